@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import torch
 from msgspec.structs import replace
 
-from benchmarks import pooled_reference
+from benchmarks.quality import pooled_reference
 from fedauc.data.loading import find_holdout, read_holdout
 from fedauc.data.spec import MAX_OUTPUT_MAGNITUDE, FeatureSettings, NumericFeature
 

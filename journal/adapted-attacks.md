@@ -10,7 +10,7 @@ fraud (`separate_patterns`, flights). No attack made a job fail.
 
 ## Method
 
-    python -m benchmarks.attack_grid DATA_DIR RESULTS.jsonl --seeds 1 --objectives pairwise \
+    python -m benchmarks.quality.attack_grid DATA_DIR RESULTS.jsonl --seeds 1 --objectives pairwise \
         --hostile-sets small large-fraud --attacks absent input_injection@1+late@1+count_inflation
 
 Every attack but `extreme_values` is combined with `count_inflation`, so members declare their

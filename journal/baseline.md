@@ -4,7 +4,7 @@ The tag `baseline` is commit 27da060, where every feature existed and the whole 
 a clean checkout. Most of the speed work in [round-speed.md](round-speed.md) came before it, so it
 is not a naive starting point, and the ratio to it says little about that work.
 
-Three alternating runs of `benchmarks/time_to_target.py`, seeds 1 to 3, on a 32-vCPU virtual machine:
+Three alternating runs of `benchmarks/speed/time_to_target.py`, seeds 1 to 3, on a 32-vCPU virtual machine:
 
 | | `baseline` | 858557c |
 |---|---|---|

@@ -55,7 +55,7 @@ that. The same commit let the margin test exclude two honest updates; it require
 | The history checker repeats the record types and the class-weight rule | It must share no code with the system |
 | `split_matrices` and the whitening's `_split_values` | The first is on the member's hot path and handles one axis only |
 | Two limits named `MAX_PARAMETER_COUNT`: 2,000,000 for any model, 262,144 for a job | The second follows from the update size. The leader builds the initial snapshot before it checks that limit |
-| `protocol/transport.py` imports `python_socks`, which is installed only as a dependency of picows | It needs the exception type that picows lets through |
+| `transport/endpoints.py` imports `python_socks`, which is installed only as a dependency of picows | It needs the exception type that picows lets through |
 | Four benchmarks and one test each find the first round from which the AUC stays at a target | Each is a few lines, on a different record type |
 | Three tests bound an elapsed time | All bounds are lower bounds, so load cannot fail them |
 | `unit_suppression` raises `IndexError` on a model without a hidden layer | The attack has no meaning there |

@@ -1,8 +1,8 @@
 # Fault campaigns and the review before them
 
 **Problem.** The deterministic simulator covers the state machines, but not sockets, processes, real
-disks or timing. Two campaigns cover those: `benchmarks/fault_campaign.py` on one machine, and
-`benchmarks/distributed_job.py` on 26. docs/guarantees.md has the current figures.
+disks or timing. Two campaigns cover those: `benchmarks/faults/fault_campaign.py` on one machine, and
+`benchmarks/faults/distributed_job.py` on 26. docs/guarantees.md has the current figures.
 
 ## Found by reading the code
 

@@ -1,7 +1,7 @@
 # A fair comparison with Flower
 
 **Problem.** A speed claim against Flower means something only if Flower runs as well as a careful
-user could make it run, on the same files, features and network. `benchmarks/flower/` has three
+user could make it run, on the same files, features and network. `benchmarks/peers/flower/` has three
 setups on Flower 1.42's legacy gRPC mode, without TLS, persistence, replication or screening:
 
 | Setup | What it measures |
@@ -12,7 +12,7 @@ setups on Flower 1.42's legacy gRPC mode, without TLS, persistence, replication 
 
 **Every time in this file is one run on a shared 32-core machine with a load average of 15-45.**
 The times chose between options; docs/benchmarks.md has the figures to quote. AUCs come from
-`benchmarks.flower.tune`, which runs the same algorithms without a network. For the same settings
+`benchmarks.peers.flower.tune`, which runs the same algorithms without a network. For the same settings
 the two drivers gave the same final AUC (0.93392). fedauc's defaults were still changing, so the
 `one-step` AUCs belong to the defaults of that hour (150 rounds, later 160).
 

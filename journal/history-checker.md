@@ -33,4 +33,4 @@ loaded core. Two thirds is Python's work per event; JSON decoding is 0.3 s. With
 ## Not checked
 
 The optimizer step, the screening decisions and the metrics are not recomputed, as that would need the
-learning code. Their oracles are in `tests/training/` and `tests/learning/`.
+learning code. Their oracles are in `tests/training/` and `tests/algorithms/`.

@@ -8,7 +8,7 @@ sums and held-out scores. The second design uses the followers' idle cores and n
 product's `Coordinator` and `Ingest` unchanged. Each follower relays its workers' messages over one extra
 mutual-TLS connection, and a message for several workers crosses it once. Failover is left out.
 
-**Method.** `benchmarks/compare_jobs.py`, three alternating jobs of 30-60 rounds each, without their
+**Method.** `benchmarks/speed/compare_jobs.py`, three alternating jobs of 30-60 rounds each, without their
 first 10 rounds. `mixed`, 1,000 members, 40 million rows. Three replica machines with 7 workers each, and
 three member machines, all 8-core virtual machines (AMD EPYC) whose network is a software tunnel. For the
 delays there were two sites: the leader with a third of the members, and both followers with the rest. So

@@ -2,7 +2,7 @@
 
 **Question.** The log is never compacted. Does anything else grow with it?
 
-**Method.** `benchmarks/long_history.py` on an 8-core virtual machine: three replica processes with two
+**Method.** `benchmarks/speed/long_history.py` on an 8-core virtual machine: three replica processes with two
 workers each, the default model, and jobs of 160 rounds. It uses only 4 members and small batches, so a
 version takes 15 ms and 340 KiB. A version of 1,000 members is about twice that size.
 
@@ -23,7 +23,7 @@ small record per job, which 125 jobs did not make visible.
 
 The page cache was warm in every run. Memory is resident set size, so the workers' shared pages count twice.
 
-**A full disk** (`benchmarks/full_disk.py`, on a 2 GiB tmpfs) stopped the replica with the right message at
+**A full disk** (`benchmarks/faults/full_disk.py`, on a 2 GiB tmpfs) stopped the replica with the right message at
 once. Two things were wrong. A start on the still full disk said only `[Errno 28] No space left on device`,
 with no path. And, seen in the code, a failed checkpoint write would have stopped the replica in the same
 way, although the checkpoint is only a cache; it is now a warning.

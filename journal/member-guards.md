@@ -3,7 +3,7 @@
 **Problem.** Each limit of the transport had a test for its refusal, but no one had measured memory and
 round time with 5% of a large consortium breaking them at once.
 
-**Method.** `benchmarks/member_guards.py`: 300 honest members, 50 misbehaving ones and three replicas with
+**Method.** `benchmarks/faults/member_guards.py`: 300 honest members, 50 misbehaving ones and three replicas with
 two workers each, all on one 8-core machine. [operations.md](../docs/operations.md#connection-limits)
 has the current figures.
 

@@ -65,7 +65,7 @@ recovers most of that, but a milder step in that direction (L1 0.2, decay 0.32) 
 on mixed-1000, which has no slack.
 
 **Independent input noise was a mistake.** On newly written data whose signal is the difference of
-correlated columns (`ledger-40` in `benchmarks/unseen`), it gave 0.865 against a pooled 0.891. With a
+correlated columns (`ledger-40` in `benchmarks/quality/unseen`), it gave 0.865 against a pooled 0.891. With a
 weak linear signal and 815 fraud rows (`linear-6`), its cap was too low: 0.710 against 0.761. The
 noise now has the columns' correlations. No single exponent of `N` suited both weak and strong
 signals, so its size also follows the pool's `1 - AUC` (one seed, or three for movies):

@@ -5,7 +5,7 @@ replicate each update before answering it. The other way answers with the versio
 logs raw updates only if a round stays open for `receipt_delay_seconds`. Both are one code path:
 `receipt_delay_seconds = 0` logs every update, and the default is 2.
 
-**Method.** `benchmarks/compare_jobs.py`, three alternating jobs each on one running cluster: `mixed`,
+**Method.** `benchmarks/speed/compare_jobs.py`, three alternating jobs each on one running cluster: `mixed`,
 1,000 members, 40 million rows, three 8-core replica machines with 7 workers, and three member machines
 (the set-up of [ingest-placement.md](ingest-placement.md), with a 10 ms minimum retransmission timeout).
 Bytes are what one follower's network interface received, with framing.

@@ -1,7 +1,7 @@
 # The time of a round
 
 All wall times are from `fedauc simulate` on a 32-vCPU AMD EPYC (family 25) virtual machine that ran
-nothing else, three runs each, with `benchmarks/round_timeline.py`. The machine has neighbours: one
+nothing else, three runs each, with `benchmarks/speed/round_timeline.py`. The machine has neighbours: one
 commit's median round ranged from 64 to 92 ms. Differences under about 5 ms are noise.
 
 ## Roofline

@@ -3,7 +3,7 @@
 Goal: with 5% hostile members, a final AUC within 0.005 of the all-honest run, at a cost of at most
 0.001 to an honest run. docs/threat-model.md has the final figures. This entry has the path there.
 
-Unless stated otherwise, a figure is one seed (1 or 2) of `benchmarks/attack_grid.py` with
+Unless stated otherwise, a figure is one seed (1 or 2) of `benchmarks/quality/attack_grid.py` with
 `pairwise`, on data seed 0. It is the AUC loss against the run without the hostile members, in the
 order mixed-300, mixed-1000, regional-300, regional-1000, flights. A *small* set holds under a tenth
 of each class, and a *large* one 30% of the fraud. Two runs that differ only in rounding differ by

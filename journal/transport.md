@@ -8,7 +8,7 @@ with aiofastnet.
 
 ## Cost with all guards on
 
-`benchmarks/transport_cost.py`, 1,000 members, one server core and one client core, OpenSSL 3.0.19,
+`benchmarks/speed/transport_cost.py`, 1,000 members, one server core and one client core, OpenSSL 3.0.19,
 three runs on a machine that other work shared:
 
 | | Run 1 | Run 2 | Run 3 |

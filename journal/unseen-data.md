@@ -166,7 +166,7 @@ need no limits that were drawn around the presets.
 ## A second blind check
 
 All nine tables had been used by then, so two more were added with the code frozen at 858557c.
-cards-150 was written without reading `data/synthetic/` or `learning/`. crashes is a public table
+cards-150 was written without reading `data/synthetic/` or `algorithms/`. crashes is a public table
 that the repository had not used. Both were committed, and both references computed, before fedauc
 ran on them. Neither they nor the defaults changed afterwards.
 

@@ -1,4 +1,4 @@
-"""`benchmarks/distributed_job.py members`, with members that work with one given replica.
+"""`benchmarks/faults/distributed_job.py members`, with members that work with one given replica.
 
     PYTHONPATH=. python members.py REPLICA_ID DEPLOYMENT MACHINE_INDEX MACHINE_COUNT ...
 
@@ -8,7 +8,7 @@ The workers of every replica announce the leader's term, so the members ignore a
 import sys
 from unittest.mock import patch
 
-from benchmarks import distributed_job
+from benchmarks.faults import distributed_job
 from fedauc.member.member import Member
 from fedauc.protocol.member_messages import ReplicaMessage
 from fedauc.simulation.simulated_member import SimulatedMember

@@ -24,8 +24,8 @@ from fedauc.coordinator.worker_pool import WorkerPool, get_default_worker_count
 from fedauc.deployment.config import ReplicaConfig, load_replica_config
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import encode_message
-from fedauc.protocol.transport import Connection, RefusedError, maintain_connection, serve
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.transport.endpoints import Connection, RefusedError, maintain_connection, serve
 
 LEADER_ID = 0
 

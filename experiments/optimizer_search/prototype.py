@@ -6,10 +6,10 @@ that overrides `DEFAULTS`. The results are in journal/optimizer.md.
 
 import numpy as np
 
-from fedauc.learning import objectives
-from fedauc.learning.metrics import compute_metrics
-from fedauc.learning.model import MultilayerPerceptron, _compute_activations, split_matrices
-from fedauc.learning.scores import compute_histograms, interpolate_table
+from fedauc.algorithms import objectives
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.algorithms.model import MultilayerPerceptron, _compute_activations, split_matrices
+from fedauc.algorithms.scores import compute_histograms, interpolate_table
 
 DEFAULTS = {
     "optimizer": "soap", "objective": "pairwise", "rounds": 100, "seed": 0, "rate": 0.06,

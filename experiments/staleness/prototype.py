@@ -19,19 +19,19 @@ from types import SimpleNamespace
 import numpy as np
 from scipy.stats import rankdata
 
-from benchmarks.quality import select_late_members, select_slow_members
-from fedauc.learning import optimizer
-from fedauc.learning.input_noise import InputNoise, compute_noise_basis
-from fedauc.learning.model import create_model
-from fedauc.learning.objectives import compute_class_scales
-from fedauc.learning.pool import GROUP_DTYPE, Segment
-from fedauc.learning.regularization import Penalties, compute_strengths
-from fedauc.learning.scores import interpolate_table, quantize_scores
-from fedauc.simulation.in_process import load_consortium
+from benchmarks.quality.final_auc import select_late_members, select_slow_members
+from fedauc.algorithms import optimizer
+from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
+from fedauc.algorithms.model import create_model
+from fedauc.algorithms.objectives import compute_class_scales
+from fedauc.algorithms.pool import GROUP_DTYPE, Segment
+from fedauc.algorithms.regularization import Penalties, compute_strengths
+from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.local import _get_dropout
 from fedauc.training.score_tables import ScoreTables
 from fedauc.training.settings import TrainingSettings
+from testing.in_process import load_consortium
 
 BATCH_ROWS = 20_000, 32_000  # Half the default count of legitimate rows, for speed.
 

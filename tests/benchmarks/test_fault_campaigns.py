@@ -2,8 +2,8 @@ import random
 
 import msgspec
 
-from benchmarks.distributed_job import find_cluster_outages, select_targets
-from benchmarks.fault_campaign import create_scenario
+from benchmarks.faults.distributed_job import find_cluster_outages, select_targets
+from benchmarks.faults.fault_campaign import create_scenario
 from fedauc.protocol.operator_messages import ReplicaStatus
 from fedauc.replication.interface import LogStatus
 from fedauc.simulation.checker.events import MajorityLost

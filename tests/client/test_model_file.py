@@ -12,6 +12,7 @@ import pytest
 import safetensors.numpy
 from typer.testing import CliRunner
 
+from fedauc.algorithms.model import ModelSettings, create_model
 from fedauc.cli.main import app
 from fedauc.client import model_file
 from fedauc.client.model_file import ModelFileError, TrainedModel, load_model, save_model
@@ -20,7 +21,6 @@ from fedauc.client.prediction import predict_table, write_scores
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.learning.model import ModelSettings, create_model
 from tests.data.support import create_table, fit_holdout, write_parquet
 
 TABLE = create_table()

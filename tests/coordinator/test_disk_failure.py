@@ -1,4 +1,4 @@
-"""A replica that cannot write its log stops. benchmarks/full_disk.py fills a real file system."""
+"""A replica that cannot write its log stops. benchmarks/faults/full_disk.py fills a real disk."""
 
 import errno
 import os

@@ -10,12 +10,12 @@ import psutil
 import pytest
 import uvloop
 
-from benchmarks.misbehaving_client import BEHAVIORS, MisbehavingClient
+from benchmarks.faults.misbehaving_client import BEHAVIORS, MisbehavingClient
 from fedauc.deployment.config import load_member_config, load_operator_config, load_replica_config
 from fedauc.member.member import REPLICA_LIMITS
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, Subscribe, Update, encode_message
-from fedauc.protocol.transport import MAX_CONNECTIONS_PER_IDENTITY, TransportError, connect
+from fedauc.transport.endpoints import MAX_CONNECTIONS_PER_IDENTITY, TransportError, connect
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 

@@ -15,7 +15,7 @@ from fedauc.deployment.config import (
 from fedauc.deployment.provisioning import ProvisioningError, create_deployment, enroll_members
 from fedauc.deployment.roster import RosterError, mark_revoked
 from fedauc.errors import FedaucError
-from fedauc.protocol.certificates import Credentials
+from fedauc.pki.certificates import Credentials
 
 HEADER = "name,max_fraud_rows,max_legitimate_rows\n"
 

@@ -1,7 +1,7 @@
 """A simulated cluster that a test drives step by step. The log's invariants are always checked."""
 
-from fedauc.simulation.deterministic.cluster import Cluster
-from fedauc.simulation.deterministic.scheduler import Scheduler
+from testing.deterministic.cluster import Cluster
+from testing.deterministic.scheduler import Scheduler
 
 DROP = 1e9  # As a delay returned by `Cluster.intercept`.
 

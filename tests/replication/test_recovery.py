@@ -3,8 +3,8 @@ import pytest
 from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import VoteRequest, VoteResponse
-from fedauc.simulation.deterministic.mutations import MUTATIONS
-from fedauc.simulation.deterministic.scheduler import ViolationError
+from testing.deterministic.mutations import MUTATIONS
+from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster
 
 

@@ -8,7 +8,7 @@ from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.offline import ReadOnlyLog
 from fedauc.replication.store import LogStore, StoreLimits
-from fedauc.simulation.deterministic.disk import SimulatedDisk
+from testing.deterministic.disk import SimulatedDisk
 
 LIMITS = StoreLimits(segment_entry_count=3, cache_bytes=0, cached_segment_count=1)
 

@@ -4,11 +4,11 @@ from collections import deque
 
 import numpy as np
 
+from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec, NumericFeature
-from fedauc.learning.model import ModelSettings
 from fedauc.member.session import MemberSession
-from fedauc.protocol.identity import Enrollment
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import Reply
 from fedauc.protocol.operator_messages import SubmitJob

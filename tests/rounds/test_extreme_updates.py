@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedauc.learning.scores import MAX_SCORE_CODE
+from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update, encode_update
 from tests.rounds.harness import System
 

@@ -2,14 +2,14 @@
 
 from collections import Counter
 
+from fedauc.algorithms.model import ModelSettings
 from fedauc.data.loading import find_holdout, list_member_files, read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
-from fedauc.learning.model import ModelSettings
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
-from fedauc.simulation.in_process import load_consortium, run_rounds
 from fedauc.training.local import create_local_trainer
 from fedauc.training.settings import TrainingSettings
+from testing.in_process import load_consortium, run_rounds
 
 MEMBER_COUNT = 60
 SETTINGS = {

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from fedauc.learning.model import ModelSettings
+from fedauc.algorithms.model import ModelSettings
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.local import create_local_trainer
 from tests.screening.support import count_findings

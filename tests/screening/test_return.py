@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.scores import GRID
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
-from fedauc.learning.model import ModelSettings, create_model
-from fedauc.learning.scores import GRID
 from fedauc.screening import gradients, statistics
 from fedauc.screening.context import Context, encode_initial_context
 from fedauc.screening.interface import Step
@@ -14,10 +14,10 @@ from fedauc.screening.screen import Screen
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.screening.whitening import Whitening
 from fedauc.screening.work_audit import WorkAudit
-from fedauc.simulation.in_process import load_consortium, run_rounds
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import decode_update, encode_update
 from fedauc.training.settings import TrainingSettings
+from testing.in_process import load_consortium, run_rounds
 from tests.screening.support import count_findings
 
 MEMBER_COUNT = 12

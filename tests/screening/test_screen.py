@@ -7,8 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.learning.model import ModelSettings, create_model
-from fedauc.learning.scores import GRID, quantize_scores
+from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.scores import GRID, quantize_scores
 from fedauc.screening.context import Context
 from fedauc.screening.inspector import UpdateInspector
 from fedauc.screening.interface import Step

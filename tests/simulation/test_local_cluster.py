@@ -3,9 +3,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from fedauc.protocol.listener import bind_socket
 from fedauc.simulation.local_cluster import reserve_port
 from fedauc.simulation.peer_network import HOST
+from fedauc.transport.listener import bind_socket
 
 
 @pytest.mark.parametrize("reuse_port", [False, True])

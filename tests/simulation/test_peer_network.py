@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 from fedauc.simulation.peer_network import HOST, PeerNetwork
-from tests.protocol.support import run_in_loop
+from tests.transport.support import run_in_loop
 
 
 @run_in_loop

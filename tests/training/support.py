@@ -3,11 +3,11 @@
 import numpy as np
 
 from fedauc.data.rows import MemberRows
-from fedauc.simulation.in_process import Consortium
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.interface import TrainingPlan
 from fedauc.training.local import create_local_trainer
+from testing.in_process import Consortium
 
 INPUT_WIDTH = 6
 # Unequal sizes, a fraud-only member, a fraud-free member and an empty member.

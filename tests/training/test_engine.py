@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 from sklearn.metrics import roc_auc_score
 
-from fedauc.learning.model import ModelSettings, create_model
+from fedauc.algorithms.model import ModelSettings, create_model
 from fedauc.training.engine import (
     MAX_SAMPLE_BYTES,
     MIN_ROW_LIMIT,

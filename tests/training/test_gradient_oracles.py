@@ -6,8 +6,8 @@ import torch
 from libauc.losses import AUCMLoss, PairwiseAUCLoss, pAUC_DRO_Loss
 from torch.nn.functional import softplus
 
-from fedauc.learning.model import ModelSettings, create_model
-from fedauc.learning.objectives import MIN_MAX_MARGIN, PARTIAL_AUC_LAMBDA
+from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.objectives import MIN_MAX_MARGIN, PARTIAL_AUC_LAMBDA
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.settings import TrainingSettings

@@ -4,12 +4,12 @@ import sys
 import numpy as np
 import pytest
 
-from fedauc.learning.model import ModelSettings
-from fedauc.simulation.in_process import run_rounds
+from fedauc.algorithms.model import ModelSettings
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.interface import TrainingError
 from fedauc.training.payload import MAX_BATCH_ROWS, decode_update
 from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(8, 8))

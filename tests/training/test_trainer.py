@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.learning.model import ModelSettings
-from fedauc.learning.pool import decode_segment
-from fedauc.learning.scores import MAX_SCORE_CODE
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.pool import decode_segment
+from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import TrainingError

@@ -42,7 +42,7 @@ def enroll_identity(
     """Issue a certificate, or renew it if the name is already enrolled. Works offline."""
     from fedauc.deployment import provisioning
     from fedauc.deployment.arguments import combine_ceilings, read_roster_file
-    from fedauc.protocol.authority import verify_signing_request
+    from fedauc.pki.authority import verify_signing_request
 
     ceilings = combine_ceilings(max_fraud_rows, max_legitimate_rows)
     if (name is not None) + (roster is not None) + create_request != 1:

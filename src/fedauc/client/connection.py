@@ -10,7 +10,7 @@ import msgspec
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.transport import (
+from fedauc.transport.endpoints import (
     Connection,
     CredentialsRejectedError,
     Limits,

@@ -14,11 +14,11 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
-from fedauc.client.output_file import replace_file
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings, create_model
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
-from fedauc.learning.metrics import Metrics
-from fedauc.learning.model import FloatArray, Model, ModelSettings, create_model
+from fedauc.files import replace_file
 
 FORMAT_VERSION = 1
 _METADATA_KEY = "fedauc"

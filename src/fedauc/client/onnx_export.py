@@ -16,11 +16,11 @@ import onnx
 from numpy.typing import ArrayLike, DTypeLike
 from onnx import TensorProto, helper, numpy_helper
 
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.client.model_file import ModelFileError, TrainedModel
-from fedauc.client.output_file import replace_file
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import build_pattern
-from fedauc.learning.model import FloatArray, Model
+from fedauc.files import replace_file
 
 OPSET_VERSION = 20  # The first with RegexFullMatch.
 ML_OPSET_VERSION = 3
@@ -154,7 +154,7 @@ def _add_torch_module(
 ) -> str:
     import torch  # An optional dependency.
 
-    from fedauc.learning.torch_model import TorchModel
+    from fedauc.algorithms.torch_model import TorchModel
 
     assert isinstance(network, TorchModel)
     state = {name: torch.tensor(value) for name, value in parameters.items()}

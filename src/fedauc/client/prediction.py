@@ -16,8 +16,8 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.output_file import replace_file
 from fedauc.data.batch import Batch
 from fedauc.data.coverage import CategoryCoverage
 from fedauc.data.encoding import Encoder
@@ -25,7 +25,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.spec import NumericFeature, normalize_column_name
 from fedauc.data.tables import MemoryTable, Table, open_table
-from fedauc.learning.model import FloatArray
+from fedauc.files import replace_file
 
 logger = logging.getLogger(__name__)
 

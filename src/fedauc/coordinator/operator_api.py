@@ -9,9 +9,8 @@ from contextlib import suppress
 import msgspec
 
 from fedauc.errors import FedaucError, describe_error
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.identity import Enrollment
-from fedauc.protocol.transport import Connection
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.records import (
@@ -23,6 +22,7 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.submission import SubmissionError, create_job_record
 from fedauc.training.interface import Engine
+from fedauc.transport.endpoints import Connection
 
 logger = logging.getLogger(__name__)
 

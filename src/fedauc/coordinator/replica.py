@@ -21,13 +21,13 @@ from fedauc.protocol.operator_messages import (
     ReplicaStatus,
     VersionSummary,
 )
-from fedauc.protocol.transport import Connection, Limits, RefusedError, maintain_connection, serve
 from fedauc.replication.service import LogService
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.worker_messages import WorkerMessage
 from fedauc.training.engine import TrainingEngine
+from fedauc.transport.endpoints import Connection, Limits, RefusedError, maintain_connection, serve
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedauc.deployment.files import write_private_file
+from fedauc.files import write_private_file
 
 logger = logging.getLogger(__name__)
 

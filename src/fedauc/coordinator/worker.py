@@ -17,10 +17,10 @@ from fedauc.deployment.config import ReplicaConfig, load_replica_config
 from fedauc.errors import describe_error
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, decode_member_message, encode_message
-from fedauc.protocol.transport import Connection, Limits, RefusedError, serve
 from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
 from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob
 from fedauc.training.engine import TrainingEngine
+from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,7 @@ from fedauc.data.spec import normalize_column_name
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, ProvisioningError
 from fedauc.errors import FedaucError
-from fedauc.protocol.identity import validate_name
+from fedauc.pki.identity import validate_name
 
 DEFAULT_PORT = 7400
 MAX_ROW_CEILING = 10**12

@@ -14,11 +14,11 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
-from fedauc.deployment.files import write_private_file
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
-from fedauc.protocol.certificates import Credentials
-from fedauc.protocol.identity import Enrollment, Role
+from fedauc.files import write_private_file
+from fedauc.pki.certificates import Credentials
+from fedauc.pki.identity import Enrollment, Role
 
 REPLICA_COUNTS = (1, 3, 5)
 DASHBOARD_PASSWORD_FILE = "dashboard-password"

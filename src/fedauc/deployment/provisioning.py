@@ -28,10 +28,10 @@ from fedauc.deployment.config import (
     load_replica_config,
     save_config,
 )
-from fedauc.deployment.files import write_private_file
 from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster
 from fedauc.errors import FedaucError
-from fedauc.protocol.authority import (
+from fedauc.files import write_private_file
+from fedauc.pki.authority import (
     DEFAULT_LIFETIME,
     Authority,
     PublicKey,
@@ -44,14 +44,14 @@ from fedauc.protocol.authority import (
     generate_key,
     read_identity,
 )
-from fedauc.protocol.certificates import (
+from fedauc.pki.certificates import (
     AUTHORITY_FILE,
     CERTIFICATE_FILE,
     KEY_FILE,
     check_private,
     read_certificate,
 )
-from fedauc.protocol.identity import Enrollment, Role, validate_name
+from fedauc.pki.identity import Enrollment, Role, validate_name
 from fedauc.replication.service import bootstrap_log
 
 AUTHORITY_KEY_FILE = "ca-key.pem"

@@ -12,9 +12,9 @@ from typing import Literal
 
 import msgspec
 
-from fedauc.deployment.files import write_private_file
 from fedauc.errors import FedaucError
-from fedauc.protocol.identity import Enrollment, Identity, Role
+from fedauc.files import write_private_file
+from fedauc.pki.identity import Enrollment, Identity, Role
 
 ROSTER_FILE = "roster.json"
 

@@ -15,7 +15,7 @@ from fedauc.protocol.member_messages import (
     decode_replica_message,
     encode_message,
 )
-from fedauc.protocol.transport import Connection, TransportError, connect
+from fedauc.transport.endpoints import Connection, TransportError, connect
 
 TIMEOUT_SECONDS = 10.0
 

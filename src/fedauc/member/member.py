@@ -20,9 +20,9 @@ from fedauc.protocol.member_messages import (
     decode_replica_message,
     encode_message,
 )
-from fedauc.protocol.transport import Connection, Limits, maintain_connection
 from fedauc.training.interface import LocalTrainer
 from fedauc.training.local import create_local_trainer
+from fedauc.transport.endpoints import Connection, Limits, maintain_connection
 
 logger = logging.getLogger(__name__)
 

@@ -1,1 +1,1 @@
-"""Messages, the WebSocket transport and certificates."""
+"""The messages of members and operators, and the job file."""

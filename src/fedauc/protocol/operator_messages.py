@@ -8,10 +8,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
-from fedauc.learning.metrics import Metrics
-from fedauc.learning.model import ModelSettings
-from fedauc.protocol.identity import Enrollment
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.replication.interface import LogStatus
 

@@ -24,7 +24,7 @@ from fedauc.replication.quorum import Trust
 from fedauc.replication.records import Incarnation
 from fedauc.replication.repair import Repair
 from fedauc.replication.state import ReplicaState
-from fedauc.replication.status import describe_obstacle
+from fedauc.replication.status import describe_unavailability
 from fedauc.replication.store import LogStore
 
 MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES  # Data and attachment together.
@@ -47,14 +47,17 @@ class ConsensusNode:
         self._repair = Repair(self.state)
         self._last_append = (store.last_index, 0.0)  # (index, time)
         metadata = store.metadata
-        is_alone = not self.state.peer_ids and not metadata.has_lost_data
-        self._trusts_disk = metadata.skips_recovery or is_alone
+        is_single_replica = not self.state.peer_ids and not metadata.has_lost_data
+        self._trusts_disk = metadata.skips_recovery or is_single_replica
         metadata.skips_recovery = False
         self._start_incarnation()
 
     def get_status(self) -> LogStatus:
         state, store = self.state, self.store
-        term, detail = state.metadata.term, describe_obstacle(state, self.leader, self.follower)
+        term, detail = (
+            state.metadata.term,
+            describe_unavailability(state, self.leader, self.follower),
+        )
         if state.trust is not Trust.ACTIVE:
             return LogStatus("recovering", term, state.leader_id, 0, store.last_index, detail)
         return LogStatus(

@@ -6,7 +6,9 @@ from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
 
 
-def describe_obstacle(state: ReplicaState, leader: Leader | None, follower: Follower | None) -> str:
+def describe_unavailability(
+    state: ReplicaState, leader: Leader | None, follower: Follower | None
+) -> str:
     """Return an empty string if there is none."""
     if state.leader_id is None:
         return _describe_missing_leader(state)

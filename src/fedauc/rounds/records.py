@@ -9,10 +9,10 @@ from typing import Literal
 
 import msgspec
 
+from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
-from fedauc.learning.metrics import Metrics
-from fedauc.protocol.identity import Enrollment
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import Snapshot, TrainingPlan

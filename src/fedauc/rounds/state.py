@@ -6,7 +6,7 @@ of versions.
 
 import msgspec
 
-from fedauc.protocol.identity import Enrollment
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job
 from fedauc.rounds.records import (
     GENESIS_DIGEST,

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.linalg import lapack
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 from fedauc.screening.context import Context
 from fedauc.screening.peers import TINY, Cohort, compute_clipping
 

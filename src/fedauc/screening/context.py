@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from ml_dtypes import bfloat16
 
-from fedauc.learning.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.screening.statistics import SKETCH_SIZE
 from fedauc.screening.whitening import Whitening, compute_gradient_sides, compute_step_sides
 

@@ -7,7 +7,7 @@ of an excluded member, so an honest member's residual would grow and it could ne
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 from fedauc.screening.peers import TINY, Cohort, compute_clipping
 
 CLIPPED_RATIO = 2.5

@@ -16,7 +16,7 @@ import math
 
 import numpy as np
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 from fedauc.screening.peers import TINY, Cohort, compute_median
 from fedauc.screening.statistics import SKETCH_SIZE
 

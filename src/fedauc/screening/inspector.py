@@ -9,8 +9,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray, Model
-from fedauc.learning.scores import CODES_PER_UNIT
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.scores import CODES_PER_UNIT
 from fedauc.screening import statistics
 from fedauc.screening.context import Context
 from fedauc.screening.interface import InspectedUpdate

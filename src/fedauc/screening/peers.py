@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 from fedauc.screening import statistics
 
 MIN_PEER_COUNT = 4  # With fewer holders of a class, no majority can judge one of them.

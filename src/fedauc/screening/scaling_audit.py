@@ -15,7 +15,7 @@ import math
 
 import numpy as np
 
-from fedauc.learning.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.screening.peers import TINY, Cohort, compute_ramp
 from fedauc.screening.statistics import BLOCK_SHARES, SEGMENT_COUNT
 

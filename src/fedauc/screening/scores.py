@@ -7,8 +7,8 @@ fabricated to corrupt the pairs lack it, and so do true scores of rows with flip
 
 import numpy as np
 
-from fedauc.learning.model import FloatArray
-from fedauc.learning.scores import SCORE_LIMIT
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.scores import SCORE_LIMIT
 from fedauc.screening.peers import TINY, Cohort, compute_median, compute_ramp
 from fedauc.screening.statistics import BLOCK_SHARES
 

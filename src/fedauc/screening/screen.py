@@ -11,8 +11,8 @@ import numpy as np
 from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray, Model
-from fedauc.learning.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
 from fedauc.screening import gradients, scores
 from fedauc.screening.collusion import CollusionScreen
 from fedauc.screening.context import Context, encode_initial_context

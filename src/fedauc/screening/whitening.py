@@ -14,7 +14,7 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.linalg import lapack
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 
 # Relative to a side's mean eigenvalue. More understates offsets in directions of low variance.
 DAMPING = 0.003

@@ -13,7 +13,7 @@ consecutive versions can be compared; the scaling audit also covers late ones.
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray
+from fedauc.algorithms.model import FloatArray
 from fedauc.screening.context import Context
 from fedauc.screening.peers import TINY, Cohort, Peers, compute_ramp
 from fedauc.screening.statistics import BLOCK_SHARES

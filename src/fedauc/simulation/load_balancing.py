@@ -4,7 +4,7 @@ import heapq
 
 import numpy as np
 
-from fedauc.protocol.identity import Enrollment
+from fedauc.pki.identity import Enrollment
 from fedauc.training.settings import TrainingSettings
 
 MESSAGE_COST_ROWS = 150  # A member's fixed cost per round, as the rows that take the same time.

@@ -10,7 +10,7 @@ from fedauc.data.loading import count_member_rows
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation import member_host
-from fedauc.simulation.in_process import compute_row_ceilings
+from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.simulated_member import HostSummary

@@ -16,10 +16,10 @@ from typing import Any
 
 import msgspec
 
+from fedauc.algorithms.model import create_model
 from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
-from fedauc.learning.model import create_model
 from fedauc.member.member import Member
 from fedauc.protocol.member_messages import (
     Assignment,
@@ -28,13 +28,13 @@ from fedauc.protocol.member_messages import (
     Update,
     encode_message,
 )
-from fedauc.protocol.transport import Connection
 from fedauc.simulation.attacks.coalition import Coalition
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.version_gate import VersionGate
 from fedauc.training.interface import LocalTrainer, MalformedUpdateError
 from fedauc.training.payload import decode_update, encode_update
+from fedauc.transport.endpoints import Connection
 
 
 class MemberFaultStart(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.linalg import blas
 
-from fedauc.learning.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.screening.inspector import STATISTIC_COUNT, UpdateInspector
 from fedauc.training.interface import TrainingPlan
 from fedauc.training.payload import PayloadView, admit_payload

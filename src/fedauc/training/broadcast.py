@@ -6,9 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from ml_dtypes import bfloat16
 
-from fedauc.learning.input_noise import InputNoise
-from fedauc.learning.model import FloatArray
-from fedauc.learning.scores import GRID
+from fedauc.algorithms.input_noise import InputNoise
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.scores import GRID
 from fedauc.training.interface import TrainingError
 from fedauc.training.payload import widen_bfloat16
 
@@ -20,7 +20,7 @@ class Broadcast(NamedTuple):
     round_index: int  # The count of rounds that the job has committed.
     class_totals: tuple[float, float]  # The consortium's effective row counts; 0 if unknown.
     input_noise: InputNoise
-    dropout: float  # See `fedauc.learning.regularization.Strengths`.
+    dropout: float  # See `fedauc.algorithms.regularization.Strengths`.
     tables: FloatArray  # [2, len(GRID)]: phi+ and phi-.
     weights: FloatArray  # The optimizer's iterate, sent as bfloat16. The model is their average.
     control_variate: FloatArray  # The last round's gradient; empty unless `local_steps` > 1.

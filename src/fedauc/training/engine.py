@@ -5,9 +5,9 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from fedauc.learning.descent import WARM_START_RATE_FACTOR, DescentState
-from fedauc.learning.metrics import Metrics
-from fedauc.learning.model import Model, create_model
+from fedauc.algorithms.descent import WARM_START_RATE_FACTOR, DescentState
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import Model, create_model
 from fedauc.training.aggregator import UpdateAggregator
 from fedauc.training.holdout import HoldoutEvaluator, compute_holdout_metrics
 from fedauc.training.interface import (

@@ -10,8 +10,8 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from fedauc.learning.metrics import Metrics, compute_metrics
-from fedauc.learning.model import FloatArray, Model
+from fedauc.algorithms.metrics import Metrics, compute_metrics
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.training.interface import TrainingError
 
 FORMAT_VERSION = 1

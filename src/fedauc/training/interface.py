@@ -22,8 +22,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
-from fedauc.learning.metrics import Metrics
 from fedauc.screening.interface import Finding
 from fedauc.training.settings import TrainingSettings
 

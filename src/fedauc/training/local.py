@@ -11,10 +11,10 @@ from functools import partial
 
 import numpy as np
 
+from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, create_model
+from fedauc.algorithms.regularization import get_noise
+from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.data.rows import MemberRows
-from fedauc.learning.model import BLOCK_ROW_COUNT, FloatArray, create_model
-from fedauc.learning.regularization import get_noise
-from fedauc.learning.scores import interpolate_table, quantize_scores
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import LocalTrainer, MemberPlan, TrainingError
 from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update, encode_update

@@ -11,7 +11,7 @@ import numpy as np
 from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
-from fedauc.learning.scores import MAX_SCORE_CODE
+from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.training.interface import MalformedUpdateError
 
 FORMAT_VERSION = 1

@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.model import FloatArray
-from fedauc.learning.objectives import compute_coefficients
-from fedauc.learning.pool import FRAME_DTYPE, ScorePool, Segment
-from fedauc.learning.scores import (
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.objectives import compute_coefficients
+from fedauc.algorithms.pool import FRAME_DTYPE, ScorePool, Segment
+from fedauc.algorithms.scores import (
     CODES_PER_POINT,
     GRID,
     MAX_SCORE_CODE,

@@ -5,8 +5,8 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from fedauc.learning.model import ModelSettings
-from fedauc.learning.objectives import ObjectiveName
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.objectives import ObjectiveName
 from fedauc.screening.settings import ScreeningSettings
 
 FINAL_ROUNDS_FRACTION = 0.15

@@ -10,12 +10,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.learning.descent import Descent, DescentState
-from fedauc.learning.input_noise import InputNoise, compute_noise_basis
-from fedauc.learning.model import FloatArray, Model
-from fedauc.learning.objectives import compute_class_scales
-from fedauc.learning.pool import GROUP_DTYPE, Segment
-from fedauc.learning.regularization import Strengths, compute_strengths, compute_width_ratio
+from fedauc.algorithms.descent import Descent, DescentState
+from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.objectives import compute_class_scales
+from fedauc.algorithms.pool import GROUP_DTYPE, Segment
+from fedauc.algorithms.regularization import Strengths, compute_strengths, compute_width_ratio
 from fedauc.screening.admission import compute_class_weights
 from fedauc.screening.interface import Finding, Step
 from fedauc.screening.screen import Screen

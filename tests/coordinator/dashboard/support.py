@@ -5,10 +5,10 @@ from contextlib import ExitStack
 
 import numpy as np
 
+from fedauc.algorithms.metrics import compute_metrics
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.deployment.config import ReplicaAddress, ReplicaConfig
-from fedauc.learning.metrics import compute_metrics
-from fedauc.protocol.authority import Authority
+from fedauc.pki.authority import Authority
 from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
@@ -17,7 +17,7 @@ from fedauc.protocol.operator_messages import (
     VersionSummary,
 )
 from fedauc.replication.interface import LogStatus
-from tests.protocol.support import close_after_test, issue_credentials
+from tests.transport.support import close_after_test, issue_credentials
 
 PASSWORD = "0123456789abcdef"
 MARKUP = """</script><!-- <img src=x onerror="window.isInjected=true"><b>$data &amp;</b>"""

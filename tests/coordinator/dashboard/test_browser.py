@@ -13,7 +13,7 @@ from tests.coordinator.dashboard.support import (
     create_job,
     create_summary,
 )
-from tests.protocol.support import run_in_loop
+from tests.transport.support import run_in_loop
 
 CHROMIUM = shutil.which("chromium")
 

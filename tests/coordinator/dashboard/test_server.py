@@ -8,10 +8,10 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedauc.coordinator.dashboard import collector, server
 from fedauc.coordinator.dashboard.view import MAX_POINT_COUNT, View, select_versions
-from fedauc.protocol import listener
+from fedauc.transport import listener
 from tests.coordinator.dashboard.support import PASSWORD, Dashboards, create_job, create_summary
-from tests.protocol.support import close_after_test, issue_credentials, run_in_loop
 from tests.support import wait_until_async
+from tests.transport.support import close_after_test, issue_credentials, run_in_loop
 
 
 def create_context(dashboards):

@@ -4,8 +4,8 @@ import weakref
 import numpy as np
 import pytest
 
-from fedauc.learning.model import ModelSettings
-from fedauc.learning.scores import CODES_PER_UNIT
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.scores import CODES_PER_UNIT
 from fedauc.screening.scaling_audit import create_scaling_masks
 from fedauc.simulation.attacks.interface import Attack, AttackError
 from fedauc.training.broadcast import decode_broadcast

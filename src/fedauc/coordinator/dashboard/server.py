@@ -25,8 +25,8 @@ from fedauc.coordinator.dashboard.metrics import ReplicaMetrics, is_ready
 from fedauc.coordinator.dashboard.page import render_page
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
-from fedauc.protocol.listener import Listener, bind_socket
-from fedauc.protocol.transport import format_address
+from fedauc.transport.endpoints import format_address
+from fedauc.transport.listener import Listener, bind_socket
 
 MAX_CONNECTION_COUNT = 64
 CONNECTION_TIMEOUT_SECONDS = 15.0

@@ -6,7 +6,7 @@ See journal/adapted-attacks.md.
 
 import numpy as np
 
-from fedauc.learning.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
+from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import MAX_GRADIENT_VALUE, Update

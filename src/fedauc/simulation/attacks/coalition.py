@@ -12,10 +12,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from fedauc.algorithms.model import create_model
 from fedauc.data.loading import list_member_files
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
-from fedauc.learning.model import create_model
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.simulation.attacks import (
     adapted_gradients,

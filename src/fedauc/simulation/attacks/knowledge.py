@@ -15,10 +15,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
-from fedauc.learning.model import FloatArray, Model
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import MemberPlan
 from fedauc.training.local import create_local_trainer

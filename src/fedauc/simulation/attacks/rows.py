@@ -5,8 +5,8 @@ An attack keeps the declared count of each class that it reports, and with it th
 
 import numpy as np
 
+from fedauc.algorithms.model import FloatArray
 from fedauc.data.rows import MemberRows
-from fedauc.learning.model import FloatArray
 from fedauc.simulation.attacks.interface import Attack
 
 

@@ -1,0 +1,120 @@
+"""Objectives, each a function from the two classes' score histograms to coefficient tables.
+
+With positive scores s, negative scores t and the model h, the gradient of every objective is
+
+    -E+[phi+(s) grad h] + E-[phi-(t) grad h]
+
+so members need only the tables phi+ and phi-, and their code does not depend on the objective.
+The pair loss is logistic: l(d) = log(1 + exp(-d)) for d = s - t. See docs/algorithm.md.
+"""
+
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
+
+ObjectiveName = Literal["pairwise", "partial-auc", "min-max", "cross-entropy"]
+Vector = NDArray[np.float64]
+
+PARTIAL_AUC_LAMBDA = 2.0
+MIN_MAX_MARGIN = 4.0
+MAX_COEFFICIENT = 1000.0  # Bounds the exponential tail of the partial-auc table phi-.
+MAX_CLASS_RATIO = 16.0
+MAX_SCORE_OFFSET = 4.0
+OFFSET_GAIN = 0.05
+
+_DIFFERENCES = np.arange(1 - len(GRID), len(GRID)) / GRID_POINTS_PER_UNIT
+_PAIR_LOSS = np.logaddexp(0, -_DIFFERENCES)
+_PAIR_SLOPE = 1 / (1 + np.exp(_DIFFERENCES))  # -l'(d)
+_PAIR_EMPHASIS = np.exp(_PAIR_LOSS / PARTIAL_AUC_LAMBDA)
+
+
+class Coefficients(NamedTuple):
+    tables: NDArray[np.float32]  # [2, len(GRID)]: phi+ and phi-.
+    dual_variables: Vector
+
+
+def _average_over_negatives(kernel: Vector, negative: Vector) -> Vector:
+    """Return sum_t negative[t] * kernel(s - t) for each grid point s.
+
+    An FFT would lose the small values, because a kernel spans many orders of magnitude.
+    """
+    occupied = np.flatnonzero(negative)
+    first, last = occupied[0], occupied[-1]
+    window = kernel[len(GRID) - 1 - last : len(kernel) - first]
+    return np.convolve(window, negative[first : last + 1], "valid")
+
+
+def _average_over_positives(kernel: Vector, positive: Vector) -> Vector:
+    """Return sum_s positive[s] * kernel(s - t) for each grid point t."""
+    return _average_over_negatives(kernel[::-1], positive)
+
+
+def _compute_pairwise(positive: Vector, negative: Vector) -> tuple[Vector, Vector, Vector]:
+    """E+ E- l(s - t): FeDXL1 (Guo, Jin, Luo and Yang, ICML 2023)."""
+    return (
+        _average_over_negatives(_PAIR_SLOPE, negative),
+        _average_over_positives(_PAIR_SLOPE, positive),
+        np.empty(0),
+    )
+
+
+def _compute_partial_auc(positive: Vector, negative: Vector) -> tuple[Vector, Vector, Vector]:
+    """E+ lambda log u(s), with the dual variable u(s) = E- exp(l(s - t) / lambda): FeDXL2."""
+    inner_means = _average_over_negatives(_PAIR_EMPHASIS, negative)
+    kernel = _PAIR_SLOPE * _PAIR_EMPHASIS
+    return (
+        _average_over_negatives(kernel, negative) / inner_means,
+        _average_over_positives(kernel, positive / inner_means),
+        inner_means,
+    )
+
+
+def _compute_min_max(positive: Vector, negative: Vector) -> tuple[Vector, Vector, Vector]:
+    """E+ (s - a)^2 + E- (t - b)^2 + 2 alpha (margin + E- t - E+ s) - alpha^2, at its saddle."""
+    a, b = float(positive @ GRID), float(negative @ GRID)
+    alpha = max(0.0, MIN_MAX_MARGIN + b - a)
+    return 2 * alpha - 2 * (GRID - a), 2 * alpha + 2 * (GRID - b), np.array([a, b, alpha])
+
+
+def _compute_cross_entropy(positive: Vector, negative: Vector) -> tuple[Vector, Vector, Vector]:
+    """E+ l(s) + E- l(-t): the class-balanced baseline, which forms no pairs."""
+    return 1 / (1 + np.exp(GRID)), 1 / (1 + np.exp(-GRID)), np.empty(0)
+
+
+_OBJECTIVES: dict[ObjectiveName, Callable[[Vector, Vector], tuple[Vector, Vector, Vector]]] = {
+    "pairwise": _compute_pairwise,
+    "partial-auc": _compute_partial_auc,
+    "min-max": _compute_min_max,
+    "cross-entropy": _compute_cross_entropy,
+}
+
+
+def compute_coefficients(objective: ObjectiveName, histograms: Vector) -> Coefficients:
+    """Return the tables for `histograms`, of shape [2, len(GRID)] with rows that sum to 1."""
+    positive, negative, dual_variables = _OBJECTIVES[objective](histograms[0], histograms[1])
+    tables = np.minimum(np.stack([positive, negative]), MAX_COEFFICIENT)
+    return Coefficients(tables.astype(np.float32), dual_variables)
+
+
+def compute_class_scales(
+    objective: ObjectiveName, mean_coefficients: Vector, mean_score: float
+) -> NDArray[np.float32]:
+    """Return the factors of the class gradients that make E+ phi+ equal to E- phi-.
+
+    A pair objective's fresh tables have that property, and stale ones do not. Such an objective
+    ignores a shift of all scores, so they would drift off the grid in a long job. Once `mean_score`
+    is beyond `MAX_SCORE_OFFSET`, the factors therefore favour the class that moves it back.
+    """
+    if objective not in ("pairwise", "partial-auc"):
+        return np.ones(2, np.float32)
+    positive, negative = mean_coefficients.clip(1e-12)
+    excess = np.clip(
+        mean_score - np.clip(mean_score, -MAX_SCORE_OFFSET, MAX_SCORE_OFFSET), -100, 100
+    )
+    ratio = negative / positive * np.exp(-OFFSET_GAIN * excess)
+    ratio = np.clip(ratio, 1 / MAX_CLASS_RATIO, MAX_CLASS_RATIO)
+    return np.array([ratio**0.5, ratio**-0.5], np.float32)

@@ -1,0 +1,41 @@
+"""Replaces files atomically: a reader sees the old or the new content, also after a failure."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+@contextmanager
+def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) -> Iterator[Path]:
+    """Yield a temporary path, which replaces `path` if the block succeeds.
+
+    `is_private` restricts the file to its owner. `is_durable` syncs the file and its directory.
+    """
+    path.parent.mkdir(mode=0o700 if is_private else 0o777, parents=True, exist_ok=True)
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    temporary_path.touch(mode=0o600 if is_private else 0o666, exist_ok=False)
+    try:
+        yield temporary_path
+        if is_durable:
+            _sync_path(temporary_path)
+        temporary_path.replace(path)
+        if is_durable:
+            _sync_path(path.parent)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def write_private_file(path: Path, data: bytes, is_durable: bool = False) -> None:
+    """`is_durable` adds fsync, for the files that cannot be issued again."""
+    with replace_file(path, is_private=True, is_durable=is_durable) as temporary_path:
+        temporary_path.write_bytes(data)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

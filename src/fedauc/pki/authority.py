@@ -1,0 +1,177 @@
+"""The cluster's certificate authority, and signing requests.
+
+- The authority signs leaf certificates directly. It alone chooses the role and the name: only the
+  public key is taken from a signing request.
+- The subject holds the role (OU) and the name (UID, because CN is limited to 64 bytes).
+- Only a replica's certificate can authenticate a server.
+- Keys are ECDSA P-256, which browsers accept for the dashboard (journal/transport.md).
+"""
+
+import ipaddress
+import secrets
+from datetime import UTC, datetime, timedelta
+from typing import Self, cast
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedauc.errors import FedaucError
+from fedauc.pki.identity import Identity, Role, validate_name
+
+AUTHORITY_LIFETIME = timedelta(days=20 * 365)
+DEFAULT_LIFETIME = timedelta(days=365)
+CLOCK_SKEW_ALLOWANCE = timedelta(hours=1)
+
+PrivateKey = ec.EllipticCurvePrivateKey
+PublicKey = ec.EllipticCurvePublicKey
+
+
+class CertificateError(FedaucError):
+    """A key, certificate or signing request cannot be used."""
+
+
+class Authority:
+    def __init__(self, key: PrivateKey, certificate: x509.Certificate) -> None:
+        self.key = key
+        self.certificate = certificate
+
+    @classmethod
+    def create_root(cls, cluster_id: str) -> Self:
+        key = generate_key()
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"fedauc {cluster_id}")])
+        usage = x509.KeyUsage(
+            digital_signature=False,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=True,
+            crl_sign=True,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        builder = (
+            _create_builder(subject, subject, key.public_key(), AUTHORITY_LIFETIME)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(usage, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+        )
+        return cls(key, builder.sign(key, hashes.SHA256()))
+
+    def issue_certificate(
+        self,
+        role: Role,
+        name: str,
+        public_key: PublicKey,
+        lifetime: timedelta = DEFAULT_LIFETIME,
+        host: str | None = None,
+    ) -> x509.Certificate:
+        """`host` lets browsers and Prometheus verify a replica. The transport ignores it."""
+        validate_name(name)
+        subject = x509.Name(
+            [
+                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role),
+                x509.NameAttribute(NameOID.USER_ID, name),
+            ]
+        )
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if role == "replica":
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        builder = (
+            _create_builder(subject, self.certificate.subject, public_key, lifetime)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(key_identifier, critical=False)
+        )
+        if host is not None:
+            builder = builder.add_extension(x509.SubjectAlternativeName([_parse_host(host)]), False)
+        return builder.sign(self.key, hashes.SHA256())
+
+
+def generate_key() -> PrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def encode_key(key: PrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def decode_key(data: bytes) -> PrivateKey:
+    return cast(PrivateKey, serialization.load_pem_private_key(data, password=None))
+
+
+def encode_public_key(public_key: PublicKey) -> bytes:
+    return public_key.public_bytes(
+        serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
+    )
+
+
+def decode_public_key(data: bytes) -> PublicKey:
+    return PublicKey.from_encoded_point(ec.SECP256R1(), data)
+
+
+def encode_certificate(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def create_signing_request(key: PrivateKey) -> bytes:
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "fedauc")])
+    request = x509.CertificateSigningRequestBuilder(subject).sign(key, hashes.SHA256())
+    return request.public_bytes(serialization.Encoding.PEM)
+
+
+def verify_signing_request(data: bytes) -> PublicKey:
+    """Return the public key of a PEM request whose sender holds the private key."""
+    try:
+        request = x509.load_pem_x509_csr(data)
+    except ValueError as error:
+        raise CertificateError("the signing request is not in PEM PKCS #10 format") from error
+    public_key = request.public_key()
+    if not isinstance(public_key, PublicKey) or public_key.curve.name != ec.SECP256R1.name:
+        raise CertificateError("the signing request's key must be ECDSA P-256")
+    if not request.is_signature_valid:
+        raise CertificateError("the signing request's signature is invalid")
+    return public_key
+
+
+def is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True
+
+
+def read_identity(certificate: x509.Certificate) -> Identity:
+    """Return the identity in a certificate that `Authority.issue_certificate` created."""
+    role, name = (str(attribute.value) for attribute in certificate.subject)
+    expires_at = certificate.not_valid_after_utc.timestamp()
+    return Identity(cast(Role, role), name, certificate.serial_number, expires_at)
+
+
+def _create_builder(
+    subject: x509.Name, issuer: x509.Name, public_key: PublicKey, lifetime: timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(1 + secrets.randbelow(2**63 - 1))
+        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_after(now + lifetime)
+    )
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)

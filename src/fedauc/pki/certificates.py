@@ -1,0 +1,105 @@
+"""One party's key and certificates on disk, and the TLS contexts made from them.
+
+- Contexts are TLS 1.3 only and are cached. The files are checked on every use, so a renewal
+  applies to the next connection without a restart.
+- While changed files are inconsistent, as during a renewal, the previous ones stay in use.
+- A key that other users can access is refused.
+"""
+
+import logging
+import ssl
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+
+from fedauc.pki.authority import CertificateError, is_issued_by, read_identity
+from fedauc.pki.identity import Identity
+
+AUTHORITY_FILE = "ca.pem"
+CERTIFICATE_FILE = "certificate.pem"
+KEY_FILE = "key.pem"
+
+logger = logging.getLogger(__name__)
+
+
+class Credentials:
+    def __init__(self, directory: Path) -> None:
+        self.directory = Path(directory)
+        self._cache: dict[str, tuple[object, Any]] = {}
+
+    @property
+    def identity(self) -> Identity:
+        identity: Identity = self._load_cached("identity", self._read_identity)
+        return identity
+
+    def get_client_context(self) -> ssl.SSLContext:
+        return self._get_context(ssl.PROTOCOL_TLS_CLIENT, ssl.CERT_REQUIRED)
+
+    def get_server_context(self) -> ssl.SSLContext:
+        return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_REQUIRED)
+
+    def get_dashboard_context(self) -> ssl.SSLContext:
+        """Return a server context that asks for no certificate. HTTP authenticates the client."""
+        return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE)
+
+    def _get_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
+        context: ssl.SSLContext = self._load_cached(
+            f"{protocol} {verify_mode}", lambda: self._create_context(protocol, verify_mode)
+        )
+        return context
+
+    def _load_cached(self, cache_key: str, load: Callable[[], Any]) -> Any:
+        cached_stamp, value = self._cache.get(cache_key, (None, None))
+        stamp = None
+        try:
+            stamp = [
+                (status.st_ino, status.st_ctime_ns)
+                for name in (AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
+                for status in [(self.directory / name).stat()]
+            ]
+            if stamp != cached_stamp:
+                value = load()
+        except (OSError, ValueError, CertificateError) as error:
+            message = f"cannot load the credentials in {self.directory}: {error}"
+            if value is None:
+                raise CertificateError(message) from error
+            if stamp != cached_stamp:
+                logger.warning("%s; the previous credentials stay in use", message)
+        self._cache[cache_key] = (stamp, value)
+        return value
+
+    def _read_identity(self) -> Identity:
+        certificate = read_certificate(self.directory / CERTIFICATE_FILE)
+        if not is_issued_by(certificate, read_certificate(self.directory / AUTHORITY_FILE)):
+            raise CertificateError(
+                f"{CERTIFICATE_FILE} is from an unknown authority, not the one in {AUTHORITY_FILE}"
+            )
+        return read_identity(certificate)
+
+    def _create_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
+        self._read_identity()
+        check_private(self.directory / KEY_FILE)
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The transport checks the replica id in the certificate instead of the host name.
+        context.check_hostname = False
+        context.verify_mode = verify_mode
+        if protocol == ssl.PROTOCOL_TLS_SERVER:
+            context.num_tickets = 0  # No client resumes a session, and tickets cost CPU time.
+        context.load_verify_locations(self.directory / AUTHORITY_FILE)
+        context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
+        return context
+
+
+def read_certificate(path: Path) -> x509.Certificate:
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes())
+    except ValueError as error:
+        raise CertificateError(f"{path} is not a PEM certificate") from error
+
+
+def check_private(path: Path) -> None:
+    if path.stat().st_mode & 0o077:
+        raise CertificateError(f"{path} is accessible to other users; run: chmod 600 {path}")

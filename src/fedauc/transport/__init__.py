@@ -1,0 +1,1 @@
+"""WebSocket connections over mutual TLS."""

@@ -1,0 +1,1 @@
+"""Test machinery that the wheel omits: the deterministic simulator and the in-process runner."""

@@ -1,0 +1,82 @@
+"""A few members with random rows, their payloads, and random job submissions."""
+
+from random import Random
+
+import numpy as np
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.data.rows import MemberRows
+from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.pki.identity import Enrollment
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.member_messages import Assignment, Model
+from fedauc.protocol.operator_messages import SubmitJob
+from fedauc.rounds.records import compute_digest
+from fedauc.training.engine import TrainingEngine
+from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from fedauc.training.interface import Engine
+from fedauc.training.local import create_local_trainer
+from testing.deterministic.tracing_engine import TracingEngine, create_payload
+
+_INPUT_WIDTH = 3
+_FEATURE_SPEC = FeatureSpec(
+    tuple(NumericFeature(f"x{index}", (0.0, 1.0), (0.0, 1.0)) for index in range(_INPUT_WIDTH))
+)
+
+
+class Consortium:
+    def __init__(self, random: Random, uses_real_engine: bool) -> None:
+        self.uses_real_engine = uses_real_engine
+        self._random = random
+        self._generator = np.random.default_rng(random.getrandbits(32))
+        row_counts = [(40, 0), (0, 200)]
+        row_counts += [
+            (random.randint(8, 60), random.randint(50, 400)) for _ in range(random.randint(1, 4))
+        ]
+        self.enrollments = [
+            Enrollment(f"member_{index}", index + 1, counts)
+            for index, counts in enumerate(row_counts)
+        ]
+        self._rows = [self._draw_member_rows(counts) for counts in row_counts]
+        features = np.concatenate(self._draw_member_rows((4, 12))[:2])
+        self.chunks = encode_holdout_chunks(features, np.arange(len(features)) < 4)
+        self._probe_rows = select_probe_rows(features)
+
+    def create_engine(self) -> Engine:
+        return TrainingEngine() if self.uses_real_engine else TracingEngine()
+
+    def create_request(self, job_id: int) -> SubmitJob:
+        random = self._random
+        spec = JobSpec(
+            rounds=random.randint(2, 16),
+            max_update_age=random.choice((0, 1, 3, 8)),
+            max_score_age=random.choice((2, 32)),
+            model=ModelSettings(hidden_sizes=(4,)),
+            quorum_fraction=random.choice((0.5, 2 / 3, 2 / 3, 1.0)),
+            connect_timeout_seconds=0.3,
+            load_timeout_seconds=0.6,
+            straggler_timeout_seconds=random.choice((0.01, 0.25)),
+            slow_member_timeout_seconds=random.choice((0.05, 0.6)),
+            receipt_delay_seconds=random.choice((0.0, 0.05, 0.3, 2.0)),
+        )
+        digests = [compute_digest(chunk) for chunk in self.chunks]
+        return SubmitJob(f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests)
+
+    def compute_payload(self, assignment: Assignment, model: Model, is_different: bool) -> bytes:
+        member_index = assignment.plan.member_index
+        rows = self._rows[member_index]
+        if not self.uses_real_engine:
+            salt = self._random.randbytes(8) if is_different else b""
+            return create_payload(member_index, model.version, rows.row_counts, salt)
+        if is_different:
+            rows = self._draw_member_rows(rows.row_counts)
+        assert model.broadcast is not None
+        trainer = create_local_trainer(assignment.plan, rows)
+        return trainer.compute_update(model.broadcast, model.version)
+
+    def _draw_member_rows(self, row_counts: tuple[int, int]) -> MemberRows:
+        positive, negative = (
+            self._generator.standard_normal((count, _INPUT_WIDTH), np.float32)
+            for count in row_counts
+        )
+        return MemberRows(positive + np.float32(1), negative, row_counts)

@@ -1,0 +1,146 @@
+"""The `Coordinator` and its workers in one simulated replica, wired as in `coordinator/`."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from fedauc.protocol.member_messages import MemberMessage
+from fedauc.rounds.coordinator import Coordinator
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
+from fedauc.rounds.records import VersionCommitted
+from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.training.interface import Engine
+from testing.deterministic.cluster import ReplicaProcess
+from testing.deterministic.scheduler import Channel, Process
+
+_LOCAL_DELAY_SECONDS = 0.002
+
+
+class WorkerProcess(Process):
+    def __init__(
+        self, replica: Process, engine: Engine, handle_message: Callable[[WorkerMessage], None]
+    ) -> None:
+        super().__init__(replica.scheduler)
+        self.outbound = Channel(replica, handle_message, _LOCAL_DELAY_SECONDS)
+        self.inbound = Channel(self, self._handle_coordinator_message, _LOCAL_DELAY_SECONDS)
+        self._ingest = Ingest(engine, self.outbound.send)
+        self._links: dict[MemberLink, None] = {}
+        self._is_flush_scheduled = False
+
+    def add_link(self, link: MemberLink) -> None:
+        self._links[link] = None
+        self._ingest.add_link(link)
+
+    def remove_link(self, link: MemberLink) -> None:
+        self._links.pop(link, None)
+        self._ingest.remove_link(link)
+
+    def handle_member_message(self, link: MemberLink, message: MemberMessage) -> None:
+        try:
+            self._ingest.handle_member_message(link, message)
+        except ProtocolError as error:
+            link.close(str(error))
+        self._schedule_flush()
+
+    def stop(self) -> None:
+        self.is_running = False
+        for link in list(self._links):
+            link.close("the worker has stopped")
+
+    def _handle_coordinator_message(self, message: CoordinatorMessage) -> None:
+        self._ingest.handle_coordinator_message(message)
+        self._schedule_flush()
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self.call_later(
+                self.scheduler.random.random() * _LOCAL_DELAY_SECONDS, self._flush_updates
+            )
+
+    def _flush_updates(self) -> None:
+        self._is_flush_scheduled = False
+        self._ingest.flush_updates()
+
+
+class CoordinatorHost:
+    def __init__(
+        self, process: ReplicaProcess, engine: Engine, worker_count: int, checkpoints: list[bytes]
+    ) -> None:
+        """`checkpoints` are this replica's earlier ones. It starts from any of them, or none."""
+        self.process = process
+        self._engine = engine
+        self._checkpoints = checkpoints
+        self._timer_deadline = math.inf
+        self._is_advance_scheduled = False
+        scheduler = process.scheduler
+        checkpoint = None
+        if checkpoints and scheduler.draw_boolean(0.7):
+            encoded = scheduler.random.choice(checkpoints)
+            checkpoint = msgspec.msgpack.decode(encoded, type=ReplicatedState)
+        environment = Environment(
+            process.replica_id,
+            engine,
+            worker_count,
+            self._send_to_workers,
+            process.get_time,
+            lambda: scheduler.now,
+        )
+        self.coordinator = Coordinator(environment, process.node, checkpoint, self._save_checkpoint)
+        self.workers = [self._create_worker(index) for index in range(worker_count)]
+
+    def handle_change(self) -> None:
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self.process.call_later(
+                self.process.scheduler.random.random() * 0.001, self._advance_coordinator
+            )
+
+    def stop(self) -> None:
+        # A worker notices the death of its replica only after a moment.
+        for worker in self.workers:
+            self.process.scheduler.call_later(0.005, worker.stop)
+
+    def kill_worker(self, worker_index: int, downtime_seconds: float) -> None:
+        if self.workers[worker_index].is_running:
+            self.workers[worker_index].stop()
+            self.process.call_later(downtime_seconds, self._restart_worker, worker_index)
+
+    def _restart_worker(self, worker_index: int) -> None:
+        self.workers[worker_index].outbound.is_open = False
+        self.workers[worker_index] = self._create_worker(worker_index)
+        self.coordinator.handle_worker_restart(worker_index)
+        self.handle_change()
+
+    def _create_worker(self, worker_index: int) -> WorkerProcess:
+        def handle_message(message: WorkerMessage) -> None:
+            self.coordinator.handle_worker_message(worker_index, message)
+            self.handle_change()
+
+        return WorkerProcess(self.process, self._engine, handle_message)
+
+    def _send_to_workers(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
+        for worker_index in worker_indexes:
+            self.workers[worker_index].inbound.send(message)
+
+    def _save_checkpoint(self, record: VersionCommitted, digest: bytes) -> None:
+        state = self.coordinator.state
+        if state.version_index == state.applied_index and record.version % 4 == 0:
+            self._checkpoints.append(msgspec.msgpack.encode(state))
+
+    def _advance_coordinator(self) -> None:
+        self._is_advance_scheduled = False
+        self.coordinator.advance_state()
+        deadline = self.coordinator.get_deadline()
+        if deadline < math.inf and deadline != self._timer_deadline:
+            delay_seconds = max(0.0, deadline - self.process.get_time()) + 1e-6
+            self.process.call_later(delay_seconds, self._handle_timer, deadline)
+        self._timer_deadline = deadline
+
+    def _handle_timer(self, deadline: float) -> None:
+        if deadline == self._timer_deadline:
+            self._timer_deadline = math.inf
+            self.handle_change()

@@ -1,0 +1,101 @@
+"""The invariants of the replicated log, checked after every event of every replica.
+
+1. A term has at most one leader.
+2. All replicas commit the same entry at an index, and can read back the proposed bytes.
+3. An entry is durable on a majority of the disks when it first commits.
+4. A leader holds every entry that an earlier term commits, before or after its election.
+5. A confirmed read covers every entry that was committed before it was requested.
+"""
+
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from fedauc.replication.interface import EntryUnavailableError
+from fedauc.replication.node import ConsensusNode
+from fedauc.replication.offline import ReadOnlyLog
+from testing.deterministic.disk import SimulatedDisk
+from testing.deterministic.scheduler import ViolationError
+
+
+class CommittedEntry(NamedTuple):
+    term: int
+    data: bytes
+    attachment: bytes | None
+    commit_term: int
+
+
+class LogChecker:
+    def __init__(self, disks: list[SimulatedDisk]) -> None:
+        self.committed: list[CommittedEntry] = []
+        self.damaged_replica_id: int | None = None  # The replica that uses the fault budget.
+        self.released_index = 0
+        self.leader_logs: dict[int, list[int]] = {}  # By term: the entries' terms at the election.
+        self._disks = disks
+        self._proposals: dict[tuple[int, int], tuple[bytes, bytes | None]] = {}
+
+    def record_proposal(self, index: int, term: int, data: bytes, attachment: bytes | None) -> None:
+        self._proposals[index, term] = data, attachment
+
+    def check_election(self, node: ConsensusNode) -> None:
+        store, term = node.store, node.store.metadata.term
+        if term in self.leader_logs:
+            raise ViolationError(f"term {term} has two leaders")
+        self.leader_logs[term] = [store.get_term(index + 1) for index in range(store.last_index)]
+        self.record_proposal(store.last_index, term, b"", None)
+        for index, entry in enumerate(self.committed, 1):
+            self._check_completeness(term, index, entry)
+
+    def check_commit(self, node: ConsensusNode, index: int) -> None:
+        term = node.store.get_term(index)
+        if index > len(self.committed):
+            entry = CommittedEntry(term, *self._proposals[index, term], node.store.metadata.term)
+            self.committed.append(entry)
+            self._check_durability(index, term)
+            for leader_term in self.leader_logs:
+                self._check_completeness(leader_term, index, entry)
+        entry = self.committed[index - 1]
+        if term != entry.term:
+            raise ViolationError(f"entry {index} committed in terms {entry.term} and {term}")
+        has_attachment = entry.attachment is not None and index > self.released_index
+        if has_attachment and not node.store.has_attachment(index):
+            raise ViolationError(f"the attachment of entry {index} vanished before its release")
+        with suppress(EntryUnavailableError):
+            if node.read_entry(index) != entry.data or (
+                has_attachment and node.read_attachment(index) != entry.attachment
+            ):
+                raise ViolationError(f"entry {index} differs from its proposal")
+
+    def wrap_read(self, node: ConsensusNode, callback: Callable[[], None]) -> Callable[[], None]:
+        required_index = len(self.committed)
+
+        def check_read() -> None:
+            if (index := node.store.commit_index) < required_index:
+                raise ViolationError(f"a read saw entry {index} after {required_index} committed")
+            callback()
+
+        return check_read
+
+    def check_final_disks(self) -> None:
+        expected = [
+            (index, entry.term, entry.data) for index, entry in enumerate(self.committed, 1)
+        ]
+        for replica_id, disk in enumerate(self._disks):
+            log = ReadOnlyLog(disk)
+            if list(log)[: len(expected)] != expected or log.damage:
+                raise ViolationError(f"disk {replica_id} lacks committed entries: {log.damage}")
+
+    def _check_completeness(self, leader_term: int, index: int, entry: CommittedEntry) -> None:
+        terms = self.leader_logs[leader_term]
+        if leader_term > entry.commit_term and terms[index - 1 : index] != [entry.term]:
+            raise ViolationError(f"the leader of term {leader_term} lacks committed entry {index}")
+
+    def _check_durability(self, index: int, term: int) -> None:
+        header_start = struct.pack("<QQ", index, term)
+        copy_count = sum(
+            replica_id == self.damaged_replica_id or disk.is_durable(".segment", header_start)
+            for replica_id, disk in enumerate(self._disks)
+        )
+        if copy_count <= len(self._disks) // 2:
+            raise ViolationError(f"entry {index} committed with {copy_count} durable copies")

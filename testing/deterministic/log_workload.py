@@ -1,0 +1,45 @@
+"""Random proposals, reads and releases on every replica that considers itself the leader."""
+
+from testing.deterministic.cluster import Cluster
+from testing.deterministic.faults import Faults
+
+
+class LogWorkload:
+    def __init__(self, cluster: Cluster) -> None:
+        self.faults: Faults = {}
+        self._cluster = cluster
+        self._scheduler = cluster.scheduler
+        self._mean_gap_seconds = cluster.scheduler.draw_duration(0.02, 1.0)
+        self._is_active = True
+        self._scheduler.call_later(0, self._send_requests)
+
+    def finish_work(self) -> None:
+        checker = self._cluster.checker
+        committed_count = len(checker.committed)
+        self._scheduler.run_until(lambda: len(checker.committed) > committed_count, "a new commit")
+        self._is_active = False
+
+    def check_results(self) -> None:
+        for process in self._cluster.processes.values():
+            for index in range(1, process.store.commit_index + 1):
+                self._cluster.checker.check_commit(process.node, index)
+
+    def _send_requests(self) -> None:
+        if not self._is_active:
+            return
+        for replica_id, process in list(self._cluster.processes.items()):
+            process.execute_action(self._call_log, replica_id)
+        delay_seconds = self._scheduler.random.expovariate(1 / self._mean_gap_seconds)
+        self._scheduler.call_later(delay_seconds, self._send_requests)
+
+    def _call_log(self, replica_id: int) -> None:
+        node, random = self._cluster.processes[replica_id].node, self._scheduler.random
+        if node.leader and self._is_active:
+            for _ in range(random.choice((0, 1, 1, 1, 4))):
+                attachment = (
+                    random.randbytes(random.randrange(40)) if random.random() < 0.3 else None
+                )
+                node.propose_entry(random.randbytes(random.randrange(1, 200)), attachment)
+            node.confirm_leadership(lambda: self._cluster.counts.update(["confirmed read"]))
+        if random.random() < 0.1:
+            node.release_attachments(random.randint(0, node.get_status().commit_index))

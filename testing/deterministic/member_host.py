@@ -1,0 +1,153 @@
+"""A member around the real `MemberSession`, with a connection to each replica.
+
+While `misbehaviour_probability` is positive, it also repeats updates, sends a second payload under
+one ID, and goes offline on a receipt.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from fedauc.protocol.member_messages import (
+    Assignment,
+    MemberMessage,
+    Model,
+    ReplicaMessage,
+    Reply,
+    Update,
+)
+from fedauc.rounds.ingest import MemberLink
+from fedauc.simulation.recording import RecordedSession, Recorder
+from testing.deterministic.coordinator_host import WorkerProcess
+from testing.deterministic.scheduler import Channel, Process, Scheduler
+
+
+class Connection:
+    """After `close`, each end keeps receiving until it notices, at a time of its own."""
+
+    def __init__(self, member: "MemberHost", replica_id: int, worker: WorkerProcess) -> None:
+        self._member_process, self._worker = member.process, worker
+        self._handle_disconnect = partial(member.handle_disconnect, replica_id)
+        self._is_closed = False
+        delay_seconds = member.max_delay_seconds
+        self.inbound = Channel(
+            member.process, partial(member.handle_message, replica_id), delay_seconds
+        )
+        self._link = MemberLink(member.name, member.serial, self.inbound.send, self.close)
+        self.outbound = Channel(
+            worker, partial(worker.handle_member_message, self._link), delay_seconds
+        )
+        worker.add_link(self._link)
+
+    def close(self, reason: str) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            draw_duration = self._worker.scheduler.draw_duration
+            self._worker.call_later(draw_duration(0.001, 0.3), self._close_worker_end)
+            self._member_process.call_later(draw_duration(0.001, 0.3), self._close_member_end)
+
+    def _close_worker_end(self) -> None:
+        self.outbound.is_open = False
+        self._worker.remove_link(self._link)
+
+    def _close_member_end(self) -> None:
+        self.inbound.is_open = False
+        self._handle_disconnect()
+
+
+class MemberHost:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        name: str,
+        serial: int,
+        recorder: Recorder,
+        replica_count: int,
+        find_worker: Callable[[int], WorkerProcess | None],
+        compute_payload: Callable[[Assignment, Model, bool], bytes],
+        counts: Counter[str],
+    ) -> None:
+        """The last argument of `compute_payload` asks for a second, different payload."""
+        self.name = name
+        self.serial = serial
+        self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
+        self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
+        self.connections: dict[int, Connection] = {}
+        self._scheduler = scheduler
+        self._recorder = recorder
+        self._replica_count = replica_count
+        self._find_worker = find_worker
+        self._compute_payload = compute_payload
+        self._counts = counts
+        self._max_compute_seconds = scheduler.draw_duration(0.01, 0.4)
+        self._start_process()
+
+    def crash(self) -> None:
+        if not self.process.is_running:
+            return
+        self.process.is_running = False
+        for connection in self.connections.values():
+            connection.close("the member has stopped")
+        self.connections = {}
+        self._scheduler.call_later(self._scheduler.draw_duration(0.01, 2.0), self._start_process)
+
+    def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
+        self.session.handle_message(replica_id, message)
+        if isinstance(message, Reply) and message.receipt:
+            self._counts[f"receipt: {message.receipt.status}"] += 1
+            if self._scheduler.draw_boolean(self.misbehaviour_probability / 2):
+                self._counts["member offline after a receipt"] += 1
+                self.crash()
+        self._start_task()
+
+    def handle_disconnect(self, replica_id: int) -> None:
+        del self.connections[replica_id]
+        self.session.handle_disconnect(replica_id)
+        self._connect_later(replica_id)
+
+    def _start_process(self) -> None:
+        self.process = Process(self._scheduler)
+        self.session = RecordedSession(self.name, self._send_message, self._recorder)
+        self._is_computing = False
+        for replica_id in range(self._replica_count):
+            self._connect_later(replica_id)
+
+    def _connect_later(self, replica_id: int) -> None:
+        self.process.call_later(
+            self._scheduler.draw_duration(0.02, 0.6), self._connect_replica, replica_id
+        )
+
+    def _connect_replica(self, replica_id: int) -> None:
+        if worker := self._find_worker(replica_id):
+            self.connections[replica_id] = Connection(self, replica_id, worker)
+        else:
+            self._connect_later(replica_id)
+
+    def _send_message(self, replica_id: int, message: MemberMessage) -> None:
+        self.connections[replica_id].outbound.send(message)
+
+    def _start_task(self) -> None:
+        if not self._is_computing and (model := self.session.get_task()):
+            self._is_computing = True
+            seconds = self._scheduler.random.random() * self._max_compute_seconds
+            self.process.call_later(seconds, self._finish_task, self.session.assignment, model)
+
+    def _finish_task(self, assignment: Assignment, model: Model) -> None:
+        self._is_computing = False
+        if assignment is not self.session.assignment:
+            self._start_task()
+            return
+        self.session.submit_update(model, self._compute_payload(assignment, model, False))
+        if self._scheduler.draw_boolean(self.misbehaviour_probability):
+            is_different = self._scheduler.draw_boolean(0.6)
+            payload = self._compute_payload(assignment, model, is_different)
+            update = Update(model.job_id, model.version, payload)
+            seconds = self._scheduler.draw_duration(0.001, 0.3)
+            self.process.call_later(seconds, self._send_again, model, update, is_different)
+
+    def _send_again(self, model: Model, update: Update, is_different: bool) -> None:
+        leader_id = self.session.leader_id
+        if leader_id is not None and self.session.model is model:
+            self._counts["second payload" if is_different else "repeated update"] += 1
+            self._recorder.record_sent(self.name, leader_id, update)
+            self._send_message(leader_id, update)

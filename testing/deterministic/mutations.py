@@ -1,0 +1,104 @@
+"""Deliberate bugs, patched in from outside, that show that the simulation can fail."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from typing import Any, NamedTuple
+from unittest.mock import patch
+
+import msgspec
+
+from fedauc.replication.election import Election
+from fedauc.replication.follower import Follower
+from fedauc.replication.leader import Leader
+from fedauc.replication.node import ConsensusNode
+from fedauc.replication.store import LogStore
+from fedauc.rounds.ingest import Ingest
+from fedauc.rounds.quorum import Quorum
+from fedauc.rounds.shard import Shard
+from fedauc.training.trainer import RoundTrainer
+from testing.deterministic.schedule import WorkloadName
+
+
+class Mutation(NamedTuple):
+    workload_name: WorkloadName
+    target: type
+    method_name: str
+    replacement: Callable[..., Any]  # Receives the original method, then the call's arguments.
+
+    def patch_method(self) -> AbstractContextManager[object]:
+        original = getattr(self.target, self.method_name)
+        return patch.object(
+            self.target, self.method_name, lambda *arguments: self.replacement(original, *arguments)
+        )
+
+
+def _skip_recovery(original: Any, node: Any) -> None:
+    node._trusts_disk = True
+    original(node)
+
+
+def _keep_superseded_votes(original: Any, election: Election, replica_ids: list[int]) -> None:
+    if not election.is_candidate:
+        original(election, replica_ids)
+
+
+def _treat_retry_as_new(original: Any, ingest: Any, name: str, update: object) -> object:
+    """Leave each copy of an update unanswered until the next version, even if it was applied."""
+    first_models = vars(ingest).setdefault("first_models", {})
+    _, first_model = first_models.setdefault(id(update), (update, ingest._model))
+    receipt = original(ingest, name, update)
+    if receipt and receipt.status == "accepted" and first_model == ingest._model:
+        return None if ingest._model.broadcast else receipt
+    return receipt
+
+
+def _skip_linearizable_read(original: Any, ingest: Ingest, link: Any, message: object) -> None:
+    original(ingest, link, message)
+    link.read_id = 0
+
+
+def _require_one_member(original: Any, quorum: Quorum, member_indexes: list[int]) -> None:
+    original(quorum, member_indexes)
+    quorum.required_count = 1
+
+
+def _sum_first_update_twice(original: Any, shard: Shard, message: Any) -> None:
+    row_bytes = len(message.coefficients) // len(message.member_indexes)
+    doubled = msgspec.structs.replace(
+        message,
+        member_indexes=message.member_indexes[:1] + message.member_indexes,
+        coefficients=message.coefficients[:row_bytes] + message.coefficients,
+    )
+    original(shard, doubled)
+
+
+def _tag_scores_as_newest(original: Any, trainer: RoundTrainer, *arguments: object) -> object:
+    segment = original(trainer, *arguments)
+    versions = segment.groups["scoring_version"]
+    versions[:] = versions.max(initial=0)  # Wrong only for late updates.
+    return segment
+
+
+MUTATIONS = {
+    "no-fsync": Mutation("system", LogStore, "_queue_syncs", lambda original, store: None),
+    "acknowledge-before-fsync": Mutation(
+        "system", Follower, "_get_durable_index", lambda original, follower: follower.matched_index
+    ),
+    "no-recovery-rule": Mutation("system", ConsensusNode, "_start_incarnation", _skip_recovery),
+    "no-crash-vectors": Mutation(
+        "log", Election, "handle_new_incarnations", _keep_superseded_votes
+    ),
+    "no-deduplication": Mutation("system", Ingest, "_find_receipt", _treat_retry_as_new),
+    "no-linearizable-read": Mutation(
+        "system", Ingest, "_handle_subscription", _skip_linearizable_read
+    ),
+    "no-leadership-confirmation": Mutation(
+        "log",
+        Leader,
+        "add_read",
+        lambda original, leader, callback: leader._reads.append((0, callback)),
+    ),
+    "no-member-quorum": Mutation("system", Quorum, "set_members", _require_one_member),
+    "double-sum": Mutation("training", Shard, "_sum_updates", _sum_first_update_twice),
+    "wrong-pool-tag": Mutation("training", RoundTrainer, "_create_segment", _tag_scores_as_newest),
+}

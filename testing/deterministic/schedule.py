@@ -1,0 +1,51 @@
+"""One schedule: faults under load, then healing, then the final checks. A seed reproduces it."""
+
+from collections import Counter
+from typing import Literal, NamedTuple
+
+from testing.deterministic.cluster import Cluster
+from testing.deterministic.faults import FaultInjector
+from testing.deterministic.log_workload import LogWorkload
+from testing.deterministic.scheduler import Scheduler
+from testing.deterministic.system_workload import SystemWorkload
+
+# "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
+WorkloadName = Literal["log", "system", "training"]
+
+REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
+FAULT_SECONDS = 8.0
+
+
+class ScheduleResult(NamedTuple):
+    counts: Counter[str]
+    entries: list[bytes]
+
+
+def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
+    """Even seeds run three replicas and odd seeds five. Any exception is a violation."""
+    scheduler = Scheduler(seed)
+    cluster = Cluster(scheduler, replica_count=5 if seed % 2 else 3)
+    uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
+    workload = (
+        LogWorkload(cluster)
+        if workload_name == "log"
+        else SystemWorkload(cluster, uses_real_engine)
+    )
+    injector = FaultInjector(cluster, workload.faults)
+    cluster.start_all_replicas()
+    scheduler.run_for(FAULT_SECONDS)
+
+    injector.heal()
+    workload.finish_work()
+    checker = cluster.checker
+    scheduler.run_until(
+        lambda: checker.damaged_replica_id is None and cluster.has_converged(), "recovery"
+    )
+    checker.check_final_disks()
+    workload.check_results()
+
+    counts = cluster.counts
+    counts["election"] = len(checker.leader_logs)
+    counts["committed entry"] = len(checker.committed)
+    counts["event"] = scheduler.event_count
+    return ScheduleResult(counts, [entry.data for entry in checker.committed])

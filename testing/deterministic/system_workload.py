@@ -1,0 +1,210 @@
+"""The whole system on top of the log: coordinators, workers, members and an operator.
+
+The independent history checker judges what the clients saw. In addition no job may fail, all
+replicas must reach the same state, and after the faults a new job must run to its end.
+"""
+
+from functools import partial
+
+from fedauc.replication.interface import EntryUnavailableError
+from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
+from fedauc.rounds.submission import create_job_record
+from fedauc.simulation.checker.events import Event, PayloadLocation
+from fedauc.simulation.checker.history import check_history
+from fedauc.simulation.recording import Recorder
+from testing.deterministic.cluster import Cluster, ReplicaProcess
+from testing.deterministic.consortium import Consortium
+from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
+from testing.deterministic.faults import Faults
+from testing.deterministic.member_host import Connection, MemberHost
+from testing.deterministic.scheduler import ViolationError
+from testing.deterministic.tracing_engine import check_aggregate
+
+_OPERATOR_POLL_SECONDS = 0.1
+
+
+class SystemWorkload:
+    def __init__(self, cluster: Cluster, uses_real_engine: bool) -> None:
+        self._cluster = cluster
+        self._scheduler = scheduler = cluster.scheduler
+        self._random = random = scheduler.random
+        self._consortium = Consortium(random, uses_real_engine)
+        self._worker_count = random.randint(1, 3)
+        self._hosts: dict[int, CoordinatorHost] = {}
+        self._checkpoints: list[list[bytes]] = [[] for _ in range(cluster.replica_count)]
+        self._events: list[Event] = []
+        self._payloads: list[bytes] = []
+        self._recorder = Recorder(
+            self._events.append,
+            lambda: scheduler.now,
+            self._store_payload if uses_real_engine else None,
+        )
+        self._members = [
+            MemberHost(
+                scheduler,
+                enrollment.name,
+                enrollment.serial,
+                self._recorder,
+                cluster.replica_count,
+                self._find_worker,
+                self._consortium.compute_payload,
+                cluster.counts,
+            )
+            for enrollment in self._consortium.enrollments
+        ]
+        self._last_job_id: int | None = None  # The operator submits no job after this one.
+        self.faults: Faults = {
+            "worker kill": self._kill_worker,
+            "worker pause": self._pause_worker,
+            "member crash": lambda: random.choice(self._members).crash(),
+            "member crash behind a paused leader": self._crash_member_behind_paused_leader,
+            "connection reset or stall": self._disturb_connections,
+            "job cancellation attempt": self._cancel_job,
+        }
+        cluster.create_application = self._create_host
+        scheduler.call_later(0, self._poll_replicas)
+
+    def finish_work(self) -> None:
+        for member in self._members:
+            member.misbehaviour_probability = 0.0
+        job_count = max(len(host.coordinator.state.jobs) for host in self._hosts.values())
+        entries = [decode_record(entry.data) for entry in self._cluster.checker.committed]
+        job_count = max([job_count, *(getattr(record, "job_id", 0) for record in entries)])
+        self._last_job_id = job_count + 1
+        self._scheduler.run_until(self._have_members_seen_the_end, "the last job")
+
+    def check_results(self) -> None:
+        entries = [entry.data for entry in self._cluster.checker.committed]
+        states = [host.coordinator.state for host in self._hosts.values()]
+        self._scheduler.run_until(
+            lambda: all(state.applied_index >= len(entries) for state in states), "applying the log"
+        )
+        entries = [entry.data for entry in self._cluster.checker.committed]
+        uses_real_engine = self._consortium.uses_real_engine
+        read_payload = self._read_payload if uses_real_engine else None
+        if violations := check_history(self._events, entries, read_payload):
+            raise ViolationError("; ".join(sorted(violations)))
+        for record in map(decode_record, entries):
+            if isinstance(record, VersionCommitted) and not uses_real_engine:
+                check_aggregate(record)
+        if any(
+            (state.digest, state.jobs) != (states[0].digest, states[0].jobs) for state in states
+        ):
+            raise ViolationError("the replicas' states differ")
+        for job in states[0].jobs:
+            if job.state == "failed":
+                raise ViolationError(f"job {job.job_id} failed: {job.reason}")
+            self._cluster.counts[f"job {job.state}"] += 1
+        self._cluster.counts["version"] += states[0].version
+
+    def _have_members_seen_the_end(self) -> bool:
+        assert self._last_job_id is not None
+        return all(
+            (model := member.session.model) is not None
+            and model.job_id >= self._last_job_id
+            and model.broadcast is None
+            for member in self._members
+        )
+
+    def _create_host(self, process: ReplicaProcess) -> CoordinatorHost:
+        engine, checkpoints = (
+            self._consortium.create_engine(),
+            self._checkpoints[process.replica_id],
+        )
+        host = CoordinatorHost(process, engine, self._worker_count, checkpoints)
+        self._hosts[process.replica_id] = host
+        return host
+
+    def _find_worker(self, replica_id: int) -> WorkerProcess | None:
+        host = self._hosts.get(replica_id)
+        if host is None or not host.process.is_running:
+            return None
+        worker = self._random.choice(host.workers)
+        return worker if worker.is_running else None
+
+    def _store_payload(self, payload: bytes) -> PayloadLocation:
+        self._payloads.append(payload)
+        return "memory", len(self._payloads) - 1, len(payload)
+
+    def _read_payload(self, location: PayloadLocation) -> bytes:
+        return self._payloads[location[1]]
+
+    def _poll_replicas(self) -> None:
+        self._scheduler.call_later(_OPERATOR_POLL_SECONDS, self._poll_replicas)
+        for host in self._hosts.values():
+            if host.process.node.leader:
+                host.process.execute_action(self._request_read, host)
+
+    def _request_read(self, host: CoordinatorHost) -> None:
+        if host.coordinator.is_serving():
+            host.coordinator.request_read(
+                partial(host.process.call_later, 0, self._run_operator_step, host)
+            )
+
+    def _run_operator_step(self, host: CoordinatorHost) -> None:
+        """Take the operator's next step. A slow commit makes it repeat a step, as a retry would."""
+        coordinator, consortium = host.coordinator, self._consortium
+        state, archive = coordinator.state, coordinator.archive
+        if not coordinator.is_serving():
+            return
+        try:
+            if state.version:
+                summary = archive.summarize_version(*archive.read_version(state.version))
+                self._recorder.record_version(summary)
+        except EntryUnavailableError:
+            return
+        job_id = len(state.jobs) + 1
+        if not state.roster:
+            coordinator.propose_record(MembersEnrolled(consortium.enrollments))
+            for chunk in consortium.chunks:
+                coordinator.propose_record(ChunkStored(chunk))
+        elif not state.chunk_indexes:
+            coordinator.propose_record(ChunkStored(consortium.chunks[0]))
+        elif not state.get_running_job() and job_id <= (self._last_job_id or job_id):
+            request, engine = consortium.create_request(job_id), consortium.create_engine()
+            now = self._scheduler.now
+            coordinator.propose_record(create_job_record(request, state, archive, engine, now))
+
+    def _draw_host(self) -> CoordinatorHost | None:
+        leader = self._cluster.find_leader()
+        return self._hosts[leader.replica_id] if leader else None
+
+    def _kill_worker(self) -> None:
+        if host := self._draw_host():
+            worker_index = self._random.randrange(self._worker_count)
+            host.kill_worker(worker_index, self._scheduler.draw_duration(0.005, 0.5))
+
+    def _pause_worker(self) -> None:
+        if host := self._draw_host():
+            worker = self._random.choice(host.workers)
+            worker.pause()
+            self._scheduler.call_later(self._scheduler.draw_duration(0.01, 1.5), worker.resume)
+
+    def _crash_member_behind_paused_leader(self) -> None:
+        """The paused leader's workers keep serving an old version to the restarted member."""
+        if host := self._draw_host():
+            host.process.pause()
+            self._scheduler.call_later(2.5, host.process.resume)
+            member = self._random.choice(self._members)
+            self._scheduler.call_later(self._random.uniform(0.8, 2.0), member.crash)
+
+    def _disturb_connections(self) -> None:
+        connections: list[Connection] = [
+            connection for member in self._members for connection in member.connections.values()
+        ]
+        for connection in connections:
+            if self._scheduler.draw_boolean(0.15):
+                connection.close("reset")
+            elif self._scheduler.draw_boolean(0.2):
+                channel = self._random.choice((connection.inbound, connection.outbound))
+                channel.stall_delivery(self._scheduler.draw_duration(0.05, 2.0))
+
+    def _cancel_job(self) -> None:
+        def cancel_running_job(host: CoordinatorHost) -> None:
+            job = host.coordinator.state.get_running_job()
+            if job and host.coordinator.is_serving():
+                host.coordinator.abort_job(job.job_id, "cancelled", "cancelled by an operator")
+                host.handle_change()
+
+        if host := self._draw_host():
+            host.process.execute_action(cancel_running_job, host)

@@ -1,0 +1,61 @@
+import numpy as np
+import pytest
+import torch
+
+from fedauc.algorithms.model import ModelError, ModelSettings, create_model
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.training.support import create_consortium
+
+
+def create_relu_network(input_width):
+    linear = torch.nn.Linear
+    return torch.nn.Sequential(linear(input_width, 5), torch.nn.ReLU(), linear(5, 1))
+
+
+def create_normalized_network(input_width):
+    layers = [torch.nn.Linear(input_width, 16), torch.nn.LayerNorm(16), torch.nn.GELU()]
+    return torch.nn.Sequential(*layers, torch.nn.Dropout(0.5), torch.nn.Linear(16, 1))
+
+
+def create_two_output_network(input_width):
+    return torch.nn.Linear(input_width, 2)
+
+
+def test_numpy_network_and_equal_torch_module_give_equal_scores_and_gradients():
+    numpy_model = create_model(ModelSettings(hidden_sizes=(5,)), 3)
+    torch_model = create_model(ModelSettings(module=f"{__name__}:create_relu_network"), 3)
+    generator = np.random.default_rng(0)
+    weights = generator.standard_normal(numpy_model.parameter_count, np.float32)
+    rows = generator.standard_normal((700, 3), np.float32)
+    order = np.r_[np.arange(15).reshape(3, 5).T.ravel(), 15:26]  # PyTorch stores the transpose.
+
+    scores, gradient = numpy_model.compute_gradient(weights, rows, np.tanh)
+    torch_scores, torch_gradient = torch_model.compute_gradient(weights[order], rows, np.tanh)
+    np.testing.assert_allclose(torch_gradient, gradient[order], rtol=1e-4, atol=1e-3)
+    for actual in (
+        scores,
+        numpy_model.compute_scores(weights, rows),
+        torch_model.compute_scores(weights[order], rows),
+    ):
+        np.testing.assert_allclose(actual, torch_scores, atol=1e-5)
+
+
+def test_torch_module_trains_with_screening():
+    torch.set_num_threads(1)
+    model = ModelSettings(module=f"{__name__}:create_normalized_network")
+    *_, final = run_rounds(create_consortium(), TrainingSettings(rounds=40, model=model))
+    assert final.metrics.auc > 0.95
+
+
+@pytest.mark.parametrize(
+    ("module", "message"),
+    [
+        ("no_such_package:create", "not installed"),
+        ("builtins:str", "not a torch.nn.Module"),
+        (f"{__name__}:create_two_output_network", "one score per row"),
+    ],
+)
+def test_unusable_module_is_refused(module, message):
+    with pytest.raises(ModelError, match=message):
+        create_model(ModelSettings(module=module), 3)

@@ -1,0 +1,54 @@
+import pytest
+
+from testing.deterministic.mutations import MUTATIONS
+from testing.deterministic.schedule import run_schedule
+from testing.deterministic.scheduler import ViolationError
+
+MAX_MUTATION_SEED_COUNT = 2000
+
+
+@pytest.mark.parametrize("first_seed", range(0, 80, 10))
+@pytest.mark.parametrize("workload_name", ["log", "system"])
+def test_schedules_have_no_violation(workload_name, first_seed):
+    for seed in range(first_seed, first_seed + 10):
+        assert run_schedule(seed, workload_name).counts["committed entry"] > 0, f"seed {seed}"
+
+
+@pytest.mark.parametrize("workload_name", ["log", "system", "training"])
+def test_seed_reproduces_the_schedule(workload_name):
+    assert run_schedule(1, workload_name) == run_schedule(1, workload_name)
+    assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
+
+
+def test_removal_of_crash_vectors_is_detected():
+    # One schedule in 12,000 reaches a forgotten vote. If the seeds' schedules change, search again:
+    # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
+    run_schedule(8125, "log")
+    with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
+        run_schedule(8125, "log")
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_message"),
+    [
+        ("no-fsync", "durable copies"),
+        ("acknowledge-before-fsync", "durable copies"),
+        ("no-recovery-rule", "lacks committed entry"),
+        ("no-deduplication", "at-most-once"),
+        ("no-linearizable-read", "linearizable-read"),
+        ("no-leadership-confirmation", "a read saw entry"),
+        ("no-member-quorum", "member-quorum"),
+        ("double-sum", "aggregate"),
+        ("wrong-pool-tag", "score-pool"),
+    ],
+)
+def test_mutation_is_detected(name, expected_message):
+    mutation = MUTATIONS[name]
+    with mutation.patch_method():
+        for seed in range(MAX_MUTATION_SEED_COUNT):
+            try:
+                run_schedule(seed, mutation.workload_name)
+            except ViolationError as error:
+                if expected_message in str(error):
+                    return
+    pytest.fail(f"{MAX_MUTATION_SEED_COUNT} schedules did not detect {name}")

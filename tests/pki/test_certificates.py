@@ -1,0 +1,68 @@
+import base64
+
+import pytest
+
+from fedauc.pki.authority import (
+    Authority,
+    CertificateError,
+    create_signing_request,
+    encode_certificate,
+    encode_key,
+    generate_key,
+    verify_signing_request,
+)
+from fedauc.pki.identity import InvalidNameError
+from tests.transport.support import issue_credentials
+
+AUTHORITY = Authority.create_root("test")
+
+
+@pytest.mark.parametrize("name", ["a", "Crédit <b>,OU=operator+UID=x", "銀" * 66])
+def test_identity_keeps_the_role_and_the_exact_name(tmp_path, name):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "member", name)
+    assert (credentials.identity.role, credentials.identity.name) == ("member", name)
+    assert 0 < credentials.identity.serial < 2**63
+    assert credentials.get_client_context() is credentials.get_client_context()
+
+
+@pytest.mark.parametrize("name", ["", ".", "..", "../x", "a\nb", "a\0", "\udcff", "x" * 201])
+def test_unsafe_name_is_refused(name):
+    with pytest.raises(InvalidNameError):
+        AUTHORITY.issue_certificate("member", name, generate_key().public_key())
+
+
+def test_key_that_others_can_read_is_refused(tmp_path):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "member", "a")
+    (tmp_path / "key.pem").chmod(0o640)
+    with pytest.raises(CertificateError, match="chmod 600"):
+        credentials.get_client_context()
+
+
+def test_certificate_of_another_authority_is_refused(tmp_path):
+    credentials = issue_credentials(tmp_path, Authority.create_root("test"), "member", "a")
+    (tmp_path / "ca.pem").write_bytes(encode_certificate(AUTHORITY.certificate))
+    with pytest.raises(CertificateError, match="unknown authority"):
+        credentials.get_client_context()
+
+
+def test_previous_context_stays_while_key_and_certificate_differ(tmp_path):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    context = credentials.get_server_context()
+    (tmp_path / "key.pem").unlink()
+    (tmp_path / "key.pem").touch(mode=0o600)
+    (tmp_path / "key.pem").write_bytes(encode_key(generate_key()))
+    assert credentials.get_server_context() is context
+    issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    assert credentials.get_server_context() is not context
+
+
+def test_signing_request_must_prove_possession_of_its_key():
+    key = generate_key()
+    request = create_signing_request(key)
+    assert verify_signing_request(request) == key.public_key()
+    first_line, *body, last_line = request.splitlines()
+    altered = base64.b64decode(b"".join(body)).replace(b"fedauc", b"fedaux")
+    with pytest.raises(CertificateError, match="signature"):
+        verify_signing_request(b"\n".join([first_line, base64.b64encode(altered), last_line]))
+    with pytest.raises(CertificateError, match="PEM"):
+        verify_signing_request(b"text")

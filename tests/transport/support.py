@@ -1,0 +1,75 @@
+"""Credentials and loopback servers for transport tests."""
+
+import asyncio
+import functools
+from contextlib import ExitStack, asynccontextmanager
+from datetime import timedelta
+
+import psutil
+import uvloop
+
+from fedauc.files import write_private_file
+from fedauc.pki.authority import encode_certificate, encode_key, generate_key
+from fedauc.pki.certificates import Credentials
+from tests.support import wait_until_async
+
+_cleanup_stack = ExitStack()
+
+
+def issue_credentials(directory, authority, role, name, lifetime=timedelta(days=1)):
+    key = generate_key()
+    certificate = authority.issue_certificate(role, name, key.public_key(), lifetime, "127.0.0.1")
+    write_private_file(directory / "ca.pem", encode_certificate(authority.certificate))
+    write_private_file(directory / "key.pem", encode_key(key))
+    write_private_file(directory / "certificate.pem", encode_certificate(certificate))
+    return Credentials(directory)
+
+
+def close_after_test(resource):
+    """Return `resource`, which `run_in_loop` closes while the event loop still runs."""
+    _cleanup_stack.callback(resource.close)
+    return resource
+
+
+@asynccontextmanager
+async def require_closed_sockets():
+    """Keep the loop running until the TCP sockets that the block opened are closed, or fail."""
+
+    def list_sockets():
+        return {(item.fd, item.laddr) for item in psutil.Process().net_connections("tcp")}
+
+    previous_sockets = list_sockets()
+    yield
+    await wait_until_async(lambda: list_sockets() <= previous_sockets)
+
+
+def run_in_loop(test, create_loop=uvloop.new_event_loop):
+    """Run an async test. Fail it if a callback raised into the loop or a socket stays open."""
+
+    @functools.wraps(test)
+    def run_test(*args, **kwargs):
+        errors = []
+
+        async def run_with_handler():
+            asyncio.get_running_loop().set_exception_handler(lambda _, error: errors.append(error))
+            async with require_closed_sockets(), asyncio.timeout(60):
+                with _cleanup_stack:
+                    await test(*args, **kwargs)
+
+        with asyncio.Runner(loop_factory=create_loop) as runner:
+            runner.run(run_with_handler())
+        assert errors == []
+
+    return run_test
+
+
+class Recorder:
+    """An `accept` callback that records connections, messages and close reasons."""
+
+    def __init__(self):
+        self.connections, self.messages, self.reasons = [], [], []
+
+    def __call__(self, connection):
+        self.connections.append(connection)
+        connection.on_message = self.messages.append
+        connection.on_close = self.reasons.append

@@ -1,0 +1,425 @@
+import asyncio
+import itertools
+import os
+import random
+import selectors
+import ssl
+from datetime import timedelta
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+from picows import WSMsgType
+
+from fedauc.pki.authority import Authority
+from fedauc.transport import connection as connection_module
+from fedauc.transport import endpoints, listener
+from fedauc.transport.connection import FRAME_BYTES
+from fedauc.transport.endpoints import (
+    CredentialsRejectedError,
+    Limits,
+    RefusedError,
+    TransportError,
+)
+from tests.support import wait_until_async
+from tests.transport.support import Recorder, close_after_test, issue_credentials, run_in_loop
+
+HOST = "127.0.0.1"
+LIMITS = Limits(max_message_bytes=4 * FRAME_BYTES, max_buffered_bytes=1 << 24)
+
+
+class Network:
+    def __init__(self, directory):
+        self.directory = directory
+        self.authority = Authority.create_root("test")
+        self.replica = self.issue_credentials("replica", "0")
+        self.member = self.issue_credentials("member", "bank é <b>")
+        self.served, self.dialed = Recorder(), Recorder()
+
+    def issue_credentials(self, role, name, **options):
+        return issue_credentials(self.directory / role, self.authority, role, name, **options)
+
+    async def serve(self, limits=LIMITS, accept=None, port=0):
+        self.server = await endpoints.serve(HOST, port, self.replica, limits, accept or self.served)
+        close_after_test(self.server)
+
+    async def connect(self, credentials=None, replica_id=0, proxy=None):
+        return await endpoints.connect(
+            HOST,
+            self.server.port,
+            credentials or self.member,
+            LIMITS,
+            replica_id,
+            self.dialed,
+            proxy,
+        )
+
+    async def open_socket(self, context=None):
+        reader, writer = await asyncio.open_connection(HOST, self.server.port, ssl=context)
+        return SimpleNamespace(reader=reader, writer=close_after_test(writer))
+
+    async def open_websocket(self, context=None):
+        """Upgrade by hand, for a client that sends invalid frames and answers no ping."""
+        client = await self.open_socket(context or self.member.get_client_context())
+        client.writer.write(
+            b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+        )
+        await client.reader.readuntil(b"\r\n\r\n")
+        return client
+
+
+@pytest.fixture
+def network(tmp_path):
+    return Network(tmp_path)
+
+
+@run_in_loop
+async def test_messages_arrive_whole_and_in_order_in_both_directions(network):
+    await network.serve()
+    connection = await network.connect()
+    sizes = [0, 1, 27_000, FRAME_BYTES, FRAME_BYTES + 1, 2 * FRAME_BYTES, 4 * FRAME_BYTES, 5]
+    messages = [random.Random(size).randbytes(size) for size in sizes]
+    for message in messages:
+        connection.send(message)
+        network.served.connections[0].send(message)
+    await wait_until_async(lambda: len(network.served.messages + network.dialed.messages) == 16)
+    assert network.served.messages == network.dialed.messages == messages
+    assert connection.identity == network.replica.identity
+    assert network.served.connections[0].identity == network.member.identity
+
+
+@run_in_loop
+async def test_message_sent_inside_accept_is_delivered(network):
+    await network.serve(accept=lambda connection: connection.send(b"first"))
+    await network.connect()
+    await wait_until_async(lambda: network.dialed.messages)
+    assert network.dialed.messages == [b"first"]
+
+
+@run_in_loop
+async def test_close_delivers_buffered_messages_and_the_reason_once(network):
+    await network.serve()
+    connection = await network.connect()
+    for _ in range(10):
+        connection.send(bytes(4 * FRAME_BYTES))
+    connection.close("é" * 300 + "\x1b")
+    connection.close("second reason")
+    connection.send(b"after close")
+    assert network.dialed.reasons == []
+    await wait_until_async(lambda: network.served.reasons)
+    assert network.served.reasons == ["é" * 300 + " "]
+    assert network.dialed.reasons == ["é" * 300 + "\x1b"]
+    assert len(network.served.messages) == 10
+
+
+@run_in_loop
+async def test_refusal_is_an_error_of_connect(network):
+    def refuse_connection(connection):
+        raise RefusedError("certificate is revoked")
+
+    await network.serve(accept=refuse_connection)
+    with pytest.raises(CredentialsRejectedError, match="connection: certificate is revoked"):
+        await network.connect()
+    assert network.dialed.connections == []
+
+
+@run_in_loop
+async def test_client_refuses_another_replica(network):
+    await network.serve()
+    with pytest.raises(TransportError, match="is replica 0, expected replica 1"):
+        await network.connect(replica_id=1)
+    assert network.dialed.connections == []
+
+
+@run_in_loop
+async def test_member_cannot_act_as_a_server(network):
+    network.replica = network.issue_credentials("member", "0")
+    await network.serve()
+    with pytest.raises(TransportError, match="purpose"):
+        await network.connect()
+
+
+@run_in_loop
+async def test_client_names_unknown_authority_expiry_and_closed_port(network, tmp_path):
+    await network.serve()
+    foreign = issue_credentials(tmp_path / "foreign", Authority.create_root("other"), "member", "a")
+    with pytest.raises(TransportError, match="unknown authority"):
+        await network.connect(foreign)
+    with pytest.raises(CredentialsRejectedError, match="has expired; renew it"):
+        await network.connect(
+            network.issue_credentials("operator", "a", lifetime=timedelta(seconds=-5))
+        )
+    network.issue_credentials("replica", "0", lifetime=timedelta(seconds=-5))
+    with pytest.raises(TransportError, match="has an expired certificate"):
+        await network.connect()
+    network.server.close()
+    with pytest.raises(TransportError, match="unreachable"):
+        await network.connect()
+
+
+@pytest.mark.parametrize("case", ["foreign", "expired", "anonymous", "tls12"])
+@run_in_loop
+async def test_server_refuses_invalid_tls_client(network, tmp_path, case):
+    await network.serve()
+    authority = Authority.create_root("test") if case == "foreign" else network.authority
+    lifetime = timedelta(seconds=-5 if case == "expired" else 600)
+    issue_credentials(tmp_path / "client", authority, "member", "a", lifetime)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(network.replica.directory / "ca.pem")
+    if case != "anonymous":
+        context.load_cert_chain(tmp_path / "client/certificate.pem", tmp_path / "client/key.pem")
+    if case == "tls12":
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises((OSError, asyncio.IncompleteReadError)):
+        await network.open_websocket(context)
+    assert network.served.connections == []
+
+
+@run_in_loop
+async def test_connection_closes_when_the_certificate_expires(network):
+    await network.serve()
+    await network.connect(network.issue_credentials("operator", "a", lifetime=timedelta(seconds=4)))
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert network.dialed.reasons == ["the certificate of operator a has expired"]
+
+
+@run_in_loop
+async def test_renewed_certificates_apply_without_a_restart(network):
+    await network.serve()
+    first = await network.connect()
+    replica, member = (
+        network.issue_credentials("replica", "0"),
+        network.issue_credentials("member", "renewed"),
+    )
+    second = await network.connect()
+    assert first.is_open
+    assert second.identity == replica.identity != first.identity
+    assert network.served.connections[1].identity == member.identity
+
+
+@pytest.mark.parametrize("limit", [100, FRAME_BYTES + 100])
+@run_in_loop
+async def test_message_above_the_limit_is_refused(network, limit):
+    await network.serve(Limits(10, 1 << 20))
+    connection = await network.connect()
+    network.served.connections[0].set_limits(Limits(limit, 1 << 20))
+    connection.send(bytes(limit))
+    connection.send(bytes(limit + 1))
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert network.dialed.reasons == [f"message exceeds the limit of {limit} bytes"]
+    assert network.served.messages == [bytes(limit)]
+
+
+@run_in_loop
+async def test_oversized_frame_is_refused_from_its_header(network):
+    await network.serve()
+    client = await network.open_websocket()
+    client.writer.write(b"\x82\xff" + (1 << 40).to_bytes(8, "big"))
+    await wait_until_async(lambda: network.served.reasons)
+    assert "exceeding max allowed size" in network.served.reasons[0]
+
+
+@pytest.mark.parametrize(
+    ("frame_type", "reason"),
+    [(WSMsgType.CONTINUATION, "out of sequence"), (WSMsgType.BINARY, "non-final")],
+)
+@run_in_loop
+async def test_invalid_fragment_is_refused(network, frame_type, reason):
+    await network.serve()
+    connection = await network.connect()
+    connection._transport.send(frame_type, b"x", False)
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert reason in network.dialed.reasons[0]
+
+
+@run_in_loop
+async def test_random_frames_close_only_their_connection(network):
+    await network.serve()
+    healthy = await network.connect(network.issue_credentials("operator", "a"))
+    for seed in range(30):
+        client = await network.open_websocket()
+        client.writer.write(random.Random(seed).randbytes(300))
+        client.writer.close()
+        await wait_until_async(lambda seed=seed: len(network.served.reasons) == seed + 1)
+    healthy.send(b"valid")
+    await wait_until_async(lambda: b"valid" in network.served.messages)
+
+
+@run_in_loop
+async def test_flood_is_disconnected(network):
+    await network.serve(Limits(100, 1 << 20, max_messages_per_second=5))
+    client = await network.open_websocket()
+    client.writer.write(b"\x82\x81\0\0\0\0x" * 10_000)
+    await wait_until_async(lambda: network.served.reasons)
+    assert network.served.reasons == ["message rate exceeds the limit of 5 per second"]
+    assert len(network.served.messages) < 100
+
+
+@run_in_loop
+async def test_fast_sender_is_throttled_without_loss(network):
+    await network.serve(Limits(FRAME_BYTES, 1 << 20, max_messages_per_second=100))
+    start_time = asyncio.get_running_loop().time()
+    connection = await network.connect()
+    for _ in range(250):
+        connection.send(bytes(30_000))
+    await wait_until_async(lambda: len(network.served.messages) == 250)
+    assert asyncio.get_running_loop().time() - start_time > 1.3
+    assert connection.is_open
+
+
+@run_in_loop
+async def test_peer_that_stops_reading_is_disconnected(network):
+    await network.serve(Limits(100, max_buffered_bytes=100_000))
+    await network.connect()
+    connection = network.served.connections[0]
+    for _ in range(1000):
+        connection.send(bytes(100_000))
+    await wait_until_async(lambda: network.served.reasons)
+    assert network.served.reasons == ["peer is not reading: over 100000 bytes are unsent"]
+
+
+@run_in_loop
+async def test_exception_in_on_message_closes_only_that_connection(network):
+    await network.serve()
+    failing, healthy = await network.connect(), await network.connect()
+    network.served.connections[0].on_message = int
+    failing.send(b"text")
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert "invalid literal" in network.dialed.reasons[0]
+    healthy.send(b"valid")
+    await wait_until_async(lambda: network.served.messages == [b"valid"])
+
+
+@run_in_loop
+async def test_idle_peer_stays_and_silent_peer_is_dropped(network, monkeypatch):
+    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(connection_module, "MAX_SILENT_INTERVALS", 3)
+    await network.serve()
+    idle = await network.connect()
+    silent = await network.open_websocket()
+    await wait_until_async(lambda: network.served.reasons)
+    await asyncio.sleep(0.5)
+    assert network.served.reasons == ["peer was silent for 0.3 s"]
+    assert idle.is_open
+    silent.writer.close()
+
+
+@run_in_loop
+async def test_oldest_connection_of_an_identity_is_replaced(network):
+    await network.serve()
+    connections = [await network.connect() for _ in range(3)]
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert [connection.is_open for connection in connections] == [False, True, True]
+
+
+@run_in_loop
+async def test_member_that_reconnects_too_often_is_refused(network, monkeypatch):
+    monkeypatch.setattr(endpoints, "MEMBER_CONNECTIONS_PER_SECOND", 0.001)
+    await network.serve()
+    for _ in range(endpoints.MEMBER_CONNECTION_BURST):
+        await network.connect()
+    with pytest.raises(TransportError, match="connections per second"):
+        await network.connect()
+    assert (await network.connect(network.issue_credentials("member", "other"))).is_open
+
+
+@run_in_loop
+async def test_stalled_handshakes_do_not_lock_out_members(network, monkeypatch):
+    monkeypatch.setattr(endpoints, "MAX_PENDING_HANDSHAKES", 4)
+    monkeypatch.setattr(listener, "EVICTION_AGE_SECONDS", 0.2)
+    await network.serve()
+    stalled = [await network.open_socket() for _ in range(8)]
+    assert (await network.connect()).is_open
+    for client in stalled[:4]:
+        assert await client.reader.read() == b""
+
+
+@run_in_loop
+async def test_stalled_handshake_times_out(network, monkeypatch):
+    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_SECONDS", 0.1)
+    await network.serve()
+    client = await network.open_socket()
+    assert await client.reader.read() == b""
+
+
+@run_in_loop
+async def test_connection_through_an_http_proxy(network):
+    await network.serve()
+    requests = []
+
+    async def copy_stream(reader, writer):
+        while data := await reader.read(65536):
+            writer.write(data)
+
+    async def serve_proxy(reader, writer):
+        close_after_test(writer)
+        requests.append(await reader.readuntil(b"\r\n\r\n"))
+        if b"Proxy-Authorization: Basic dTpw" not in requests[-1]:
+            writer.write(b"HTTP/1.1 407 Proxy Authentication Required\r\n\r\n")
+            return
+        target = await network.open_socket()
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await asyncio.gather(copy_stream(reader, target.writer), copy_stream(target.reader, writer))
+
+    proxy_server = close_after_test(await asyncio.start_server(serve_proxy, HOST, 0))
+    proxy_port = proxy_server.sockets[0].getsockname()[1]
+    with pytest.raises(TransportError, match="407"):
+        await network.connect(proxy=f"http://{HOST}:{proxy_port}")
+    connection = await network.connect(proxy=f"http://u:p@{HOST}:{proxy_port}")
+    connection.send(bytes(2 * FRAME_BYTES))
+    await wait_until_async(lambda: network.served.messages == [bytes(2 * FRAME_BYTES)])
+    assert requests[1].startswith(f"CONNECT {HOST}:{network.server.port} ".encode())
+    connection.close("done")
+    await wait_until_async(lambda: network.served.reasons == ["done"])
+
+
+@run_in_loop
+async def test_maintained_connection_survives_a_server_restart(network):
+    await network.serve()
+    port, errors = network.server.port, []
+    task = asyncio.create_task(
+        endpoints.maintain_connection(
+            HOST, port, network.member, LIMITS, 0, network.dialed, on_error=errors.append
+        )
+    )
+    await wait_until_async(lambda: network.dialed.connections)
+    network.server.close()
+    await wait_until_async(lambda: errors)
+    await network.serve(port=port)
+    await wait_until_async(lambda: len(network.dialed.connections) == 2)
+    # `accept` runs before `connect` returns. A later message shows that it has returned.
+    network.served.connections[-1].send(b"connected")
+    await wait_until_async(lambda: network.dialed.messages)
+    task.cancel()
+    await wait_until_async(lambda: len(network.served.reasons) == 2)
+    assert network.dialed.reasons == ["the server is shutting down", "the client is shutting down"]
+
+
+def test_cancelled_attempt_closes_no_descriptor_that_the_loop_still_polls(network):
+    """libuv aborts the process if such a descriptor is reused."""
+    selector = selectors.DefaultSelector()
+
+    async def run_iterations(count):
+        for _ in range(count):
+            await asyncio.sleep(0)
+            for descriptor in selector.get_map():
+                os.fstat(descriptor)  # Raises if it is closed.
+
+    async def cancel_at_each_iteration():
+        await network.serve(accept=lambda connection: None)
+        # An operator has no connection rate limit.
+        network.member = network.issue_credentials("operator", "admin")
+        for iteration_count in itertools.count():
+            attempt = asyncio.create_task(network.connect())
+            await run_iterations(iteration_count)
+            if not attempt.cancel():
+                break
+            await run_iterations(20)
+        attempt.result().close("done")
+        network.server.close()
+        await run_iterations(20)
+        assert iteration_count > 5
+
+    create_loop = partial(asyncio.SelectorEventLoop, selector)
+    run_in_loop(cancel_at_each_iteration, create_loop)()
