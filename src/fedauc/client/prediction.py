@@ -18,19 +18,15 @@ import pyarrow.parquet as pq
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
+from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
 from fedauc.data.coverage import CategoryCoverage
-from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
-from fedauc.data.spec import NumericFeature, normalize_column_name
-from fedauc.data.tables import MemoryTable, Table, open_table
 from fedauc.files import replace_file
 
 logger = logging.getLogger(__name__)
 
-# More threads were slower; see journal/new-user-check.md.
-MAX_THREAD_COUNT = 2
 SCORE_COLUMN = "score"
 
 
@@ -38,8 +34,8 @@ def predict_table(
     model: TrainedModel, table: str | Path | pa.Table, allowed_modules: Collection[str] = ()
 ) -> FloatArray:
     """Return one score per row. Columns that are not features are ignored."""
-    source = MemoryTable(table) if isinstance(table, pa.Table) else _open_input(model, Path(table))
-    parts = [scores for _, scores in _score_batches(model, source, (), allowed_modules)]
+    source = PredictionInput(table, model.feature_spec)
+    parts = [scores for _, scores in _score_batches(model, source, allowed_modules)]
     return np.concatenate([np.empty(0, np.float32), *parts])
 
 
@@ -58,10 +54,10 @@ def write_scores(
     if SCORE_COLUMN in kept_columns:
         reason = "a kept column cannot have the name of the scores"
         raise DataError(reason, output, column=SCORE_COLUMN)
-    source = _open_input(model, table, kept_columns)
+    source = PredictionInput(table, model.feature_spec, kept_columns)
     parts = (
         pa.table({**{name: batch.get_column(name) for name in kept_columns}, SCORE_COLUMN: scores})
-        for batch, scores in _score_batches(model, source, kept_columns, allowed_modules)
+        for batch, scores in _score_batches(model, source, allowed_modules)
     )
     no_rows = {name: pa.array([], pa.string()) for name in kept_columns}
     first_part = next(parts, pa.table({**no_rows, SCORE_COLUMN: pa.array([], pa.float32())}))
@@ -71,21 +67,6 @@ def write_scores(
             writer.write_table(part)
             row_count += len(part)
     return row_count
-
-
-def _get_thread_count() -> int:
-    return int(min(pa.cpu_count(), MAX_THREAD_COUNT))
-
-
-def _open_input(model: TrainedModel, path: Path, kept_columns: Sequence[str] = ()) -> Table:
-    kept_keys = set(map(normalize_column_name, kept_columns))  # These are copied as text.
-    number_columns = [
-        feature.column
-        for feature in model.feature_spec.features
-        if isinstance(feature, NumericFeature)
-        and normalize_column_name(feature.column) not in kept_keys
-    ]
-    return open_table(path, model.feature_spec.column_names, _get_thread_count(), number_columns)
 
 
 def _open_writer(
@@ -101,37 +82,25 @@ def _open_writer(
 
 
 def _score_batches(
-    model: TrainedModel, table: Table, kept_columns: Sequence[str], allowed_modules: Collection[str]
+    model: TrainedModel, source: PredictionInput, allowed_modules: Collection[str]
 ) -> Iterator[tuple[Batch, FloatArray]]:
     """Log a warning for each sign that the scores are not what the caller expects."""
     network = model.create_network(allowed_modules)
-    encoder, coverage = Encoder(model.feature_spec), CategoryCoverage(model.feature_spec)
-    columns = list(dict.fromkeys([*model.feature_spec.column_names, *kept_columns]))
+    coverage = CategoryCoverage(model.feature_spec)
     # A user's module is float32, and need not be thread-safe.
     is_built_in = model.model_settings.module is None
     weights: Any = model.get_weights().astype(np.float64 if is_built_in else np.float32)
-    thread_count = _get_thread_count() if is_built_in else 1
+    thread_count = source.thread_count if is_built_in else 1
 
     def score_batch(batch: Batch) -> FloatArray:
-        inputs = encoder.encode_batch(batch)
+        inputs = source.encode_batch(batch)
         coverage.add_rows(inputs)
         inputs = inputs if is_built_in else np.ascontiguousarray(inputs)
         return network.compute_scores(weights, inputs)
 
-    row_count, last_row = 0, table.header_row
     with ThreadPoolExecutor(thread_count) as executor:
-        batches = table.read_batches(columns)
+        batches = source.read_batches()
         for batch, future in submit_ahead(executor, score_batch, batches, thread_count):
-            row_count, last_row = row_count + len(batch), int(batch.row_numbers[-1])
             yield batch, future.result()
-
-    if not row_count:
-        logger.warning("%s: the table has no rows", table.path)
     for warning in coverage.list_warnings():
-        logger.warning("%s: %s", table.path, warning)
-    if empty_row_count := last_row - table.header_row - row_count:
-        logger.warning(
-            "%s: no score was written for %d empty rows, so later scores are offset from the "
-            "file's rows; --keep-column copies a key to the output",
-            *(table.path, empty_row_count),
-        )
+        logger.warning("%s: %s", source.path, warning)
