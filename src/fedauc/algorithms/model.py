@@ -27,7 +27,7 @@ class ModelError(FedaucError):
     """The model settings do not describe a usable model."""
 
 
-class ModelSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     hidden_sizes: Annotated[
         tuple[Annotated[int, msgspec.Meta(ge=1, le=4096)], ...], msgspec.Meta(max_length=8)
     ] = (64, 64)

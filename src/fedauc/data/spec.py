@@ -26,9 +26,7 @@ def normalize_column_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "_", name.strip().casefold())
 
 
-class NumericFeature(
-    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="numeric", omit_defaults=True
-):
+class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=True):
     """Encodes to [interpolated value, one indicator per level, missing indicator].
 
     The value is interpolated linearly from `knots` to `outputs`, and is constant beyond the first
@@ -65,9 +63,7 @@ class NumericFeature(
         return np.array(self.knots, np.float32).astype(np.float64)
 
 
-class CategoricalFeature(
-    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="categorical"
-):
+class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical"):
     """Encodes to one indicator per category. Any other value encodes to all zeros."""
 
     column: str
@@ -97,7 +93,7 @@ class CategoricalFeature(
 Feature = NumericFeature | CategoricalFeature
 
 
-class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class FeatureSpec(msgspec.Struct, frozen=True):
     """The features in input order, and the reason why each other column is not a feature."""
 
     features: tuple[Feature, ...]
@@ -120,7 +116,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return [feature.column for feature in self.features]
 
 
-class FeatureSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The `[features]` table of a job file. The type of an unlisted column is inferred."""
 
     ignore: tuple[str, ...] = ()

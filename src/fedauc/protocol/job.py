@@ -1,7 +1,12 @@
-"""The job file: what to train, and when a round may commit."""
+"""The job file: what to train, and when a round may commit.
 
+Only `load_job_spec` refuses unknown keys. The settings structs ignore them, because they are also
+decoded from log records and messages that another release wrote.
+"""
+
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -13,12 +18,19 @@ Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Fraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
+# Keys of release 0.1.0 that a later release may lack.
+_FORMER_KEYS = {
+    *("learning_rate", "regularization", "local_steps", "max_update_age", "final_update_age"),
+    *("screening.scores", "screening.gradients", "screening.influence", "screening.collusion"),
+    *("screening.work_audit", "screening.scaling_audit"),
+}
+
 
 class JobFileError(FedaucError):
     """The job file is not valid."""
 
 
-class JobSpec(TrainingSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     """The keys of a job file. docs/jobs.md describes them."""
 
     name: Name = "retrain"
@@ -43,9 +55,30 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True, forbid_unknown_fields
 def load_job_spec(path: Path) -> JobSpec:
     """Read a job file. A relative `holdout` is resolved against the file's directory."""
     try:
-        spec = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=JobSpec)
+        fields = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"))
+        spec = msgspec.convert(fields, JobSpec)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise JobFileError(f"{path}: {error}") from error
+    if problems := [
+        f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
+        if key in _FORMER_KEYS
+        else f"unknown field `{key}`"
+        for key in _find_unknown_keys(fields, spec)
+    ]:
+        raise JobFileError(f"{path}: {'; '.join(problems)}")
     if spec.holdout is None:
         return spec
     return msgspec.structs.replace(spec, holdout=str(path.parent / spec.holdout))
+
+
+def _find_unknown_keys(fields: Any, decoded: object, prefix: str = "") -> Iterator[str]:
+    """Yield the dotted name of each key in `fields` that was ignored when it became `decoded`."""
+    if isinstance(decoded, msgspec.Struct):
+        for key, value in fields.items():
+            if key in decoded.__struct_fields__:
+                yield from _find_unknown_keys(value, getattr(decoded, key), f"{prefix}{key}.")
+            elif key != decoded.__struct_config__.tag_field:
+                yield prefix + key
+    elif isinstance(decoded, tuple | list):
+        for value, item in zip(fields, decoded, strict=True):
+            yield from _find_unknown_keys(value, item, prefix)

@@ -3,7 +3,7 @@
 import msgspec
 
 
-class ScreeningSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ScreeningSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Switches for the layers of docs/threat-model.md. Admission cannot be switched off."""
 
     enabled: bool = True  # False switches off every layer below.
