@@ -33,7 +33,9 @@ class Workload:
         """The scenario's delays apply; its hostile members and faults are left out."""
         scenario = load_scenario(scenario_path)
         holdout_path = loading.find_holdout(data_directory)
-        self.spec, features, labels = loading.read_holdout(holdout_path, LABEL, FeatureSettings())
+        self.spec, features, labels, _ = loading.read_holdout(
+            holdout_path, LABEL, FeatureSettings()
+        )
         self.member_files = loading.list_member_files(data_directory)
         behaviors = assign_behaviors(scenario, list(self.member_files), seed).values()
         self.delays = np.array([b.round_trip_seconds + b.delay_seconds for b in behaviors])

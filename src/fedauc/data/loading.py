@@ -18,6 +18,7 @@ from fedauc.data.coverage import CategoryCoverage
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.fitting import fit_spec
+from fedauc.data.row_hashes import hash_rows
 from fedauc.data.rows import Holdout, MemberRows
 from fedauc.data.sampling import RowSampler
 from fedauc.data.spec import FeatureSettings, FeatureSpec, normalize_column_name
@@ -50,6 +51,8 @@ def read_holdout(
     label: str,
     feature_settings: FeatureSettings,
     spec: FeatureSpec | None = None,
+    *,
+    split_column: str | None = None,
 ) -> Holdout:
     """Encode the table with `spec`, else with the spec in the settings, else with a fitted one."""
     if spec and (conflict := feature_settings.find_conflict(spec)):
@@ -67,12 +70,22 @@ def read_holdout(
         spec = fit_spec(_read_feature_columns(table, label, feature_settings), feature_settings)
     if normalize_column_name(label) in map(normalize_column_name, spec.column_names):
         raise DataError("the label cannot also be a feature", path, column=label)
+    if split_column and normalize_column_name(split_column) == normalize_column_name(label):
+        raise DataError("the label cannot also be split_column", path, column=label)
+    # A column that is constant in this table may vary in a table that contains this one.
+    hashed_columns = spec.column_names + [
+        column for column in table.column_names if spec.ignored_columns.get(column) == "constant"
+    ]
+    columns = list(dict.fromkeys([*hashed_columns, *filter(None, [split_column])]))
+    encoder = Encoder(spec)
+
+    def convert_batch(batch: Batch) -> tuple[NDArray[np.float32], NDArray[np.uint64]]:
+        return encoder.encode_batch(batch), hash_rows(batch, hashed_columns, split_column)
+
     with ThreadPoolExecutor(pa.cpu_count()) as executor:
-        parts = list(
-            executor.map(Encoder(spec).encode_batch, table.read_batches(spec.column_names))
-        )
+        parts, hashes = zip(*executor.map(convert_batch, table.read_batches(columns)), strict=True)
     features = np.empty((len(labels), spec.input_width), np.float32)
-    return Holdout(spec, np.concatenate(parts, out=features), labels)
+    return Holdout(spec, np.concatenate(parts, out=features), labels, np.concatenate(hashes))
 
 
 def load_member_rows(

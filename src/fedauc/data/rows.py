@@ -22,3 +22,4 @@ class Holdout(NamedTuple):
     spec: FeatureSpec
     features: NDArray[np.float32]  # [row_count, input_width], C-contiguous.
     labels: NDArray[np.bool_]  # True for a positive row.
+    row_hashes: NDArray[np.uint64]  # Uniformly distributed, and equal for copies of a row.
