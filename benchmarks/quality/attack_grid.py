@@ -22,8 +22,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.algorithms.model import create_model
 from fedauc.data.loading import find_holdout, list_member_files, read_holdout
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSettings

@@ -11,8 +11,9 @@ from typing import Literal
 import numpy as np
 from scipy.special import expit
 
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.algorithms.model import FloatArray, Model, ModelSettings, create_model
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from testing.in_process import Consortium
 
 LOCAL_STEP_COUNT = 8

@@ -17,7 +17,7 @@ import numpy as np
 
 from benchmarks.quality.final_auc import select_late_members
 from fedauc.algorithms import pool as pool_module
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.objectives import compute_coefficients
 from fedauc.algorithms.scores import SCORE_LIMIT, compute_histograms, dequantize_scores
 from fedauc.training.broadcast import decode_broadcast

@@ -22,7 +22,8 @@ import pyarrow.csv, pyarrow.dataset, pyarrow.parquet
 from fedauc.client.model_file import TrainedModel, save_model
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 table = pyarrow.dataset.dataset("data/members").to_table().combine_chunks()
 pyarrow.parquet.write_table(table, "rows.parquet")
 pyarrow.csv.write_csv(table, "rows.csv")

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.descent import Descent, DescentState
-from fedauc.algorithms.model import MultilayerPerceptron
+from fedauc.algorithms.perceptron import MultilayerPerceptron
 from fedauc.algorithms.regularization import (
     MAX_L1_GAIN,
     MIN_L1_GAIN,

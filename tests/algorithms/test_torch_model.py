@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 import torch
 
-from fedauc.algorithms.model import ModelError, ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelError, ModelSettings
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import create_consortium

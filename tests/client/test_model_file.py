@@ -12,7 +12,8 @@ import pytest
 import safetensors.numpy
 from typer.testing import CliRunner
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.cli.main import app
 from fedauc.client import model_file
 from fedauc.client.model_file import ModelFileError, TrainedModel, load_model, save_model

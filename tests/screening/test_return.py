@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import GRID
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.screening import gradients, statistics

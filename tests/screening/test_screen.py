@@ -7,7 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import GRID, quantize_scores
 from fedauc.screening.context import Context
 from fedauc.screening.inspector import UpdateInspector

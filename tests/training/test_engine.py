@@ -3,7 +3,8 @@ import numpy as np
 import pytest
 from sklearn.metrics import roc_auc_score
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.training.engine import (
     MAX_SAMPLE_BYTES,
     MIN_ROW_LIMIT,

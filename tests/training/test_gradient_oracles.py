@@ -6,7 +6,8 @@ import torch
 from libauc.losses import AUCMLoss, PairwiseAUCLoss, pAUC_DRO_Loss
 from torch.nn.functional import softplus
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import MIN_MAX_MARGIN, PARTIAL_AUC_LAMBDA
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast

@@ -3,7 +3,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedauc.algorithms.model import ModelSettings, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import compute_paced_lateness, run_rounds
 from tests.training.support import INPUT_WIDTH, create_consortium

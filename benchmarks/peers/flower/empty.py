@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.factory import create_model
 from fedauc.data.rows import MemberRows
 from fedauc.training.settings import TrainingSettings
 

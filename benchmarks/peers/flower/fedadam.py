@@ -17,7 +17,8 @@ import numpy as np
 from ml_dtypes import bfloat16
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
-from fedauc.algorithms.model import FloatArray, Model, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.regularization import get_noise
 from fedauc.data.rows import MemberRows
 from fedauc.training.settings import TrainingSettings

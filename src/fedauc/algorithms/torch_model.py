@@ -7,19 +7,21 @@ the last `torch.nn.Linear`. Only parameters that require gradients are trained.
 
 import math
 import pkgutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 import torch
 
-from fedauc.algorithms.model import Dropout, FloatArray, ModelError
+from fedauc.algorithms.model import Dropout, FloatArray, Model, ModelError, split_matrices
 
 _BLOCK_ROW_COUNT = 4096
+_FACTOR_SAMPLE_COUNT = 4  # Backward passes per block of rows.
+_DIFFERENCE_STEP = 0.01  # The norm of the weight change in a finite difference.
 
 
-class TorchModel:
+class TorchModel(Model):
     def __init__(self, factory_name: str, input_width: int) -> None:
         # Parallelism comes from processes. On a busy machine, a thread pool that waits for its
         # slowest thread stalls a replica for longer than the election timeout.
@@ -41,6 +43,12 @@ class TorchModel:
         self.parameter_count = sum(self._sizes)
         if not self.parameter_count:
             raise ModelError(f"the module from {factory_name} has no trainable parameters")
+        self.input_indexes = np.full(self.parameter_count, -1)
+        for matrix in split_matrices(self.input_indexes, self.matrix_shapes):
+            if len(matrix) > 1:  # The first weight matrix is assumed to be the input layer.
+                if matrix.shape[1] == input_width:
+                    matrix[:] = np.arange(input_width)
+                break
         try:
             self.compute_scores(self.initialize_weights(0), np.zeros((2, input_width), np.float32))
         except (RuntimeError, TypeError, AttributeError) as error:
@@ -62,24 +70,18 @@ class TorchModel:
                 scores[block] = self._call_module(vector, rows[block]).numpy()
         return scores
 
-    def compute_gradient(
-        self,
-        weights: FloatArray,
-        rows: FloatArray,
-        compute_coefficients: Callable[[FloatArray], FloatArray],
-        get_dropout: Dropout | None = None,
-    ) -> tuple[FloatArray, FloatArray]:
-        vector = torch.tensor(weights, requires_grad=True)
-        with ExitStack() as stack:
-            if get_dropout and len(self._linear_layers) > 1:
-                hook = partial(_apply_dropout, get_dropout)
-                stack.enter_context(self._linear_layers[-1].register_forward_pre_hook(hook))
-            output = self._call_module(vector, rows)
-        scores = output.detach().numpy()
-        (gradient,) = torch.autograd.grad(
-            output, vector, torch.tensor(compute_coefficients(scores))
-        )
-        return scores, gradient.numpy()
+    def compute_jacobian(
+        self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None
+    ) -> "_ModuleJacobian":
+        hook = get_dropout and partial(_apply_dropout, cache(get_dropout))
+
+        def compute_output(vector: torch.Tensor) -> torch.Tensor:
+            with ExitStack() as stack:
+                if hook and len(self._linear_layers) > 1:
+                    stack.enter_context(self._linear_layers[-1].register_forward_pre_hook(hook))
+                return self._call_module(vector, rows)
+
+        return _ModuleJacobian(compute_output, weights, self.matrix_shapes)
 
     def _call_module(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
         parts = zip(self.parameter_shapes.items(), vector.split(self._sizes), strict=True)  # type: ignore[no-untyped-call]
@@ -104,6 +106,45 @@ class TorchModel:
                 f"{self._factory_name} returned {type(module).__name__}, not a torch.nn.Module"
             )
         return module.float().eval()
+
+
+class _ModuleJacobian:
+    """A `Jacobian` that needs only the forward and backward passes, which every module has."""
+
+    def __init__(
+        self,
+        compute_output: Callable[[torch.Tensor], torch.Tensor],
+        weights: FloatArray,
+        matrix_shapes: list[tuple[int, int]],
+    ) -> None:
+        self._compute_output, self._matrix_shapes = compute_output, matrix_shapes
+        self._vector = torch.tensor(weights, requires_grad=True)
+        self._output = compute_output(self._vector)
+        self.scores: FloatArray = self._output.detach().numpy()
+
+    def multiply_vector(self, vector: FloatArray) -> FloatArray:
+        length = _DIFFERENCE_STEP / (float(np.linalg.norm(vector)) + 1e-20)
+        with torch.no_grad():
+            output = self._compute_output(self._vector + length * torch.tensor(vector))
+        return np.asarray((output.numpy() - self.scores) / length, np.float32)
+
+    def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
+        (gradient,) = torch.autograd.grad(
+            self._output, self._vector, torch.tensor(coefficients), retain_graph=True
+        )
+        return gradient.numpy()
+
+    def iterate_factor_roots(
+        self, row_weights: FloatArray
+    ) -> Iterator[tuple[FloatArray, FloatArray]]:
+        # With random signs, the products of different rows' gradients have a mean of 0.
+        signs = np.random.default_rng(0).choice([-1, 1], (_FACTOR_SAMPLE_COUNT, len(row_weights)))
+        coefficients = (signs * np.sqrt(row_weights / _FACTOR_SAMPLE_COUNT)).astype(np.float32)
+        samples = [
+            split_matrices(self.sum_gradients(row), self._matrix_shapes) for row in coefficients
+        ]
+        for matrices in zip(*samples, strict=True):
+            yield np.hstack(matrices), np.vstack(matrices).T
 
 
 def _apply_dropout(

@@ -14,8 +14,10 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.model import FloatArray, Model, ModelSettings, create_model
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings
+from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
@@ -47,7 +49,8 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
                 f"the model runs the Python code {module!r}; "
                 f"if you trust it, pass --allow-module {module} (allowed_modules in Python)"
             )
-        network = create_model(self.model_settings, self.feature_spec.input_width)
+        spec = self.feature_spec
+        network = create_model(self.model_settings, spec.input_width, list_continuous_inputs(spec))
         if len(self.weights) != 4 * network.parameter_count:
             raise ModelFileError(
                 f"the model has {len(self.weights) // 4} weights, "

@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.factory import create_model
 from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError

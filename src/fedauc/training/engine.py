@@ -6,8 +6,9 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from fedauc.algorithms.descent import WARM_START_RATE_FACTOR, DescentState
+from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.model import Model, create_model
+from fedauc.algorithms.model import Model
 from fedauc.training.aggregator import UpdateAggregator
 from fedauc.training.holdout import HoldoutEvaluator, compute_holdout_metrics
 from fedauc.training.interface import (

@@ -11,7 +11,8 @@ from functools import partial
 
 import numpy as np
 
-from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, create_model
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray
 from fedauc.algorithms.regularization import get_noise
 from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.data.rows import MemberRows

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.factory import create_model
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import decode_update
 

@@ -14,7 +14,8 @@ from weakref import ReferenceType, WeakKeyDictionary, ref
 
 import numpy as np
 
-from fedauc.algorithms.model import FloatArray, create_model, split_matrices
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import FloatArray, split_matrices
 from fedauc.screening.scaling_audit import create_scaling_masks
 from fedauc.screening.whitening import Sides, Whitening, compute_gradient_sides
 from fedauc.simulation.attacks.interface import Attack, AttackError, HostileMember

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.factory import create_model
 from fedauc.data.loading import list_member_files
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec

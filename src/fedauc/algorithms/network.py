@@ -1,0 +1,148 @@
+"""The default model: basis functions, one SiLU layer, a skip path and log-sum-exp heads.
+
+    e = [x * input_scales, basis functions of the continuous inputs]
+    z = silu(e @ hidden.weight + hidden.bias) @ output.weight + e @ skip.weight + output.bias
+    score = z[0] + the sum over heads of log(mean(exp(z[head])))
+
+A head scores a row by the best matching of several patterns. The score is nearly linear in most
+weights, so a Gauss-Newton step predicts it well. See journal/gauss-newton.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedauc.algorithms.model import (
+    Dropout,
+    FloatArray,
+    LayerJacobian,
+    Model,
+    ModelSettings,
+    split_blocks,
+    split_matrices,
+)
+from fedauc.data.spec import FeatureSpec, NumericFeature
+
+# Stored models depend on the constants of this group.
+INDICATOR_SCALE = 2.0
+SQUARE_SCALE = 0.4  # The first basis function is SQUARE_SCALE * (x^2 - 1).
+COSINE_OFFSET = 3.0  # The others are amplitude * cos(frequency * (x + COSINE_OFFSET)).
+COSINE_TERMS = tuple((1.25 / order, (order + 1) * math.pi / 6) for order in (2, 3, 4))
+MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions.
+
+_INITIAL_BASIS_SCALE = 0.2
+_INITIAL_OUTPUT_SCALE = 0.85
+_MIN_EXPONENT = -25  # Avoids subnormal numbers, which are slow.
+
+
+def list_continuous_inputs(spec: FeatureSpec) -> tuple[int, ...]:
+    """Return the indexes of the inputs that interpolate between more than two knots."""
+    indexes, start = [], 0
+    for feature in spec.features:
+        if isinstance(feature, NumericFeature) and len(feature.knots) > 2:
+            indexes.append(start)
+        start += feature.width
+    return tuple(indexes)
+
+
+class BasisNetwork(Model):
+    """Activations have one column per table row, so that a head reduces contiguous arrays."""
+
+    def __init__(
+        self, settings: ModelSettings, input_width: int, continuous_inputs: Sequence[int]
+    ) -> None:
+        self.continuous_inputs = np.array(continuous_inputs, np.int64)
+        self.input_scales = np.full(input_width, INDICATOR_SCALE, np.float32)
+        self.input_scales[self.continuous_inputs] = 1
+        max_basis_count = (MAX_EMBEDDING_WIDTH - input_width) // max(len(continuous_inputs), 1)
+        self.basis_count = min(1 + len(COSINE_TERMS), max(max_basis_count, 0))
+        self._head_shape = settings.head_count, settings.head_size
+        self._unit_count = unit_count = settings.unit_count
+        width = input_width + self.basis_count * len(continuous_inputs)
+        output_count = 1 + math.prod(self._head_shape)
+        self.parameter_shapes = {
+            "hidden.weight": (width, unit_count),
+            "hidden.bias": (unit_count,),
+            "output.weight": (unit_count, output_count),
+            "skip.weight": (width, output_count),
+            "output.bias": (output_count,),
+        }
+        self.matrix_shapes = [(width + 1, unit_count), (unit_count + width + 1, output_count)]
+        self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
+        self.input_indexes = np.full(self.parameter_count, -1)
+        for matrix in split_matrices(self.input_indexes, self.matrix_shapes):
+            matrix[-1 - width : -1] = np.arange(width)[:, None]
+
+    def initialize_weights(self, seed: int) -> FloatArray:
+        generator, input_width = np.random.default_rng(seed), len(self.input_scales)
+        weights = np.zeros(self.parameter_count, np.float32)
+        hidden, output = split_matrices(weights, self.matrix_shapes)
+        # About the square root of the indicator count is nonzero in one row.
+        active_count = math.sqrt(input_width - len(self.continuous_inputs))
+        input_norm = math.sqrt(len(self.continuous_inputs) + INDICATOR_SCALE**2 * active_count)
+        hidden[:-1] = generator.normal(0, 1 / input_norm, hidden[:-1].shape)
+        hidden[input_width:] *= _INITIAL_BASIS_SCALE
+        linear = output[: self._unit_count + input_width]
+        linear[:] = generator.normal(0, _INITIAL_OUTPUT_SCALE / len(output) ** 0.5, linear.shape)
+        return weights
+
+    def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
+        scores = np.empty(len(rows), np.float32)
+        for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
+            output[:] = self._run_forward(weights, block, None)[0]
+        return scores
+
+    def compute_jacobian(
+        self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None
+    ) -> LayerJacobian:
+        unit_count = self._unit_count
+        factors = get_dropout(unit_count, len(rows)) if get_dropout else None
+        scores, inputs, gates, output_deltas = self._run_forward(weights, rows, factors)
+        # silu'(p) = gate + (1 - gate) silu(p), and `inputs` already includes the dropout.
+        slopes = 1 - gates
+        slopes *= inputs[:unit_count]
+        if factors is not None:
+            gates *= factors
+        slopes += gates
+        slopes *= split_matrices(weights, self.matrix_shapes)[1][:unit_count] @ output_deltas
+        return LayerJacobian(scores, [inputs[unit_count:], inputs], [slopes, output_deltas])
+
+    def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
+        input_width = len(self.input_scales)
+        embedding[:input_width], embedding[-1] = (rows * self.input_scales).T, 1
+        if not self.basis_count:
+            return
+        values = embedding[self.continuous_inputs]
+        square, *cosines = embedding[input_width:-1].reshape(self.basis_count, *values.shape)
+        np.multiply(values * values - 1, SQUARE_SCALE, out=square)
+        values += COSINE_OFFSET
+        for cosine, (amplitude, frequency) in zip(cosines, COSINE_TERMS, strict=False):
+            np.multiply(np.cos(frequency * values), amplitude, out=cosine)
+
+    def _run_forward(
+        self, weights: FloatArray, rows: FloatArray, dropout_factors: FloatArray | None
+    ) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
+        """Return the scores, the output layer's input, the sigmoid gates and d score / d z."""
+        hidden, output = split_matrices(weights, self.matrix_shapes)
+        inputs = np.empty((len(output), len(rows)), np.float32)
+        units, embedding = inputs[: self._unit_count], inputs[self._unit_count :]
+        self._embed_rows(rows, embedding)
+        np.matmul(hidden.T, embedding, out=units)
+        gates = 0.5 * units
+        np.tanh(gates, out=gates)
+        gates *= 0.5
+        gates += 0.5
+        units *= gates
+        if dropout_factors is not None:
+            units *= dropout_factors
+        logits = output.T @ inputs
+        heads = logits[1:].reshape(*self._head_shape, len(rows))
+        maxima = heads.max(axis=1, keepdims=True)
+        heads -= maxima
+        np.exp(np.maximum(heads, _MIN_EXPONENT, out=heads), out=heads)
+        totals = heads.sum(axis=1, keepdims=True)
+        scores = logits[0] + (maxima + np.log(totals / self._head_shape[1])).sum(axis=(0, 1))
+        heads /= totals
+        logits[0] = 1
+        return scores, inputs, gates, logits
