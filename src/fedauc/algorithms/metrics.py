@@ -8,6 +8,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.calibration import Calibration, fit_calibration
+from fedauc.algorithms.thresholds import Threshold, compute_thresholds
+
 PARTIAL_AUC_MAX_FALSE_POSITIVE_RATE = 0.01
 HISTOGRAM_BIN_COUNT = 32
 
@@ -21,6 +24,9 @@ class Metrics(msgspec.Struct, frozen=True, kw_only=True):
     score_range: tuple[float, float]  # The outer edges of both histograms' equal-width bins.
     positive_histogram: list[int]
     negative_histogram: list[int]
+    # Versions that fedauc 0.1 committed have neither of these.
+    thresholds: list[Threshold] = []
+    calibration: Calibration | None = None
 
 
 def compute_metrics(
@@ -63,4 +69,6 @@ def compute_metrics(
         score_range=(low, high),
         positive_histogram=count_bins(positive),
         negative_histogram=count_bins(negative),
+        thresholds=compute_thresholds(positive, negative),
+        calibration=fit_calibration(positive, negative),
     )
