@@ -6,27 +6,48 @@ from typing import Annotated
 
 import typer
 
+DEFAULT_DAY_COUNT = 8
+
 
 class Preset(StrEnum):
     MIXED = "mixed"
     REGIONAL = "regional"
+    CARDS = "cards"
 
 
 def write_synthetic_data(
     data_directory: Annotated[Path, typer.Argument(metavar="DATA_DIR", file_okay=False)],
     preset: Annotated[
-        Preset, typer.Option(help="`regional` adds categorical columns that identify members.")
+        Preset,
+        typer.Option(
+            help="`regional` adds categorical columns that identify members. `cards` writes one "
+            "directory per day, with merchants, drift, late labels and changing members."
+        ),
     ] = Preset.MIXED,
     members: Annotated[int, typer.Option(help="Number of members.")] = 300,
     rows: Annotated[int, typer.Option(help="Rows over all members; 100 bytes each.")] = 40_000_000,
     seed: Annotated[int, typer.Option(min=0)] = 0,
     fraud_rate: Annotated[float, typer.Option(help="Share of the rows that are fraud.")] = 0.001,
+    days: Annotated[
+        int | None, typer.Option(help=f"Days of the `cards` preset. Default: {DEFAULT_DAY_COUNT}.")
+    ] = None,
 ) -> None:
     """Write a synthetic consortium: one Parquet file per member and a held-out table."""
+    from dataclasses import replace
+
+    from fedauc.data.synthetic.days import HOLDOUT_ROW_COUNTS, write_days
     from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 
     settings = SyntheticSettings(
         preset=preset.value, member_count=members, row_count=rows, seed=seed, fraud_rate=fraud_rate
     )
+    if preset is Preset.CARDS:
+        day_count = DEFAULT_DAY_COUNT if days is None else days
+        settings = replace(settings, holdout_row_counts=HOLDOUT_ROW_COUNTS)
+        write_days(data_directory, settings, day_count)
+        print(f"Wrote {day_count} data directories of about {rows:,} rows to {data_directory}")
+        return
+    if days is not None:
+        raise typer.BadParameter("requires --preset cards", param_hint="--days")
     write_consortium(data_directory, settings)
     print(f"Wrote {rows:,} rows of {members:,} members and the held-out table to {data_directory}")

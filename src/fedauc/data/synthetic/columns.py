@@ -66,7 +66,7 @@ _TRANSFORMS: dict[str, Transform] = {
     "is_new_merchant": _define_flag(0.6),
     "is_recurring": _define_flag(1.1),
 }
-_CATEGORY_SHARES = {
+CATEGORY_SHARES = {
     "channel": {"chip": 30, "contactless": 30, "atm": 7, "online": 25, "transfer": 8},
     "card_type": {"debit": 55, "credit": 33, "business": 7, "prepaid": 5},
     "merchant_category": {
@@ -85,10 +85,10 @@ _CATEGORY_SHARES = {
 _MISSING_RATES = {"session_seconds": 0.3, "distance_from_previous_km": 0.05, "device_risk": 0.15}
 UNREPORTED_COLUMN = "network_risk"  # Some members' systems do not produce it.
 
-COLUMN_NAMES = [*_TRANSFORMS, *_CATEGORY_SHARES]
+COLUMN_NAMES = [*_TRANSFORMS, *CATEGORY_SHARES]
 COLUMN_INDEXES = {name: index for index, name in enumerate(COLUMN_NAMES)}
 # Writing a dictionary for the other columns costs time and saves no space.
-DICTIONARY_COLUMNS = [*_CATEGORY_SHARES]
+DICTIONARY_COLUMNS = [*CATEGORY_SHARES, "mcc", "merchant_id"]
 
 
 def build_category_column(indexes: NDArray[np.integer], names: list[str]) -> pa.Array:
@@ -108,7 +108,7 @@ def build_columns(
         name: pa.array(transform(latent[COLUMN_INDEXES[name]]), mask=missing_masks.get(name))
         for name, transform in _TRANSFORMS.items()
     }
-    for name, shares in _CATEGORY_SHARES.items():
+    for name, shares in CATEGORY_SHARES.items():
         thresholds = ndtri(np.cumsum(list(shares.values()))[:-1] / 100).astype(np.float32)
         indexes = (latent[COLUMN_INDEXES[name]] > thresholds[:, None]).sum(axis=0, dtype=np.int8)
         columns[name] = build_category_column(indexes, list(shares))

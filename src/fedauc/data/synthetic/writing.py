@@ -5,6 +5,7 @@ threads has no effect. The held-out table is a fresh sample of the members' pool
 """
 
 import json
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from itertools import chain
@@ -25,12 +26,12 @@ MANIFEST_NAME = "consortium.json"
 MANIFEST_FORMAT_VERSION = 1
 MAX_MEMBER_COUNT = 10_000
 MAX_ROW_COUNT = 2_000_000_000
-_CHUNK_ROW_COUNT = 1 << 16
+CHUNK_ROW_COUNT = 1 << 16
 
 
 @dataclass(frozen=True, kw_only=True)
 class SyntheticSettings:
-    preset: Literal["mixed", "regional"] = "mixed"
+    preset: Literal["mixed", "regional", "cards"] = "mixed"
     member_count: int = 300
     row_count: int = 40_000_000
     seed: int = 0
@@ -51,7 +52,7 @@ class SyntheticSettings:
 
 def write_consortium(data_directory: Path, settings: SyntheticSettings) -> None:
     """Write members/*.parquet, holdout.parquet and the manifest. Replaces only its own output."""
-    _prepare_directory(data_directory)
+    prepare_directory(data_directory)
     seeds = np.random.SeedSequence(settings.seed).spawn(settings.member_count + 2)
     population_generator, holdout_generator, *generators = map(np.random.default_rng, seeds)
     fraud_count = round(settings.row_count * settings.fraud_rate)
@@ -80,7 +81,7 @@ def write_consortium(data_directory: Path, settings: SyntheticSettings) -> None:
         list(results)
 
 
-def _prepare_directory(data_directory: Path) -> None:
+def prepare_directory(data_directory: Path) -> None:
     existing_paths = [*data_directory.glob("members/*"), *data_directory.glob("holdout.*")]
     if existing_paths and not (data_directory / MANIFEST_NAME).exists():
         raise DataError(
@@ -120,9 +121,13 @@ def _write_rows(
     """Write one row for each (member index, pattern index)."""
     chunks = (
         _draw_chunk(population, settings, members[rows], patterns[rows], generator)
-        for start in range(0, max(1, len(patterns)), _CHUNK_ROW_COUNT)
-        for rows in [slice(start, start + _CHUNK_ROW_COUNT)]
+        for start in range(0, max(1, len(patterns)), CHUNK_ROW_COUNT)
+        for rows in [slice(start, start + CHUNK_ROW_COUNT)]
     )
+    write_chunks(path, chunks)
+
+
+def write_chunks(path: Path, chunks: Iterator[pa.Table]) -> None:
     first_chunk = next(chunks)
     with pq.ParquetWriter(
         path,
