@@ -13,7 +13,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from fedauc.screening.gradients import CLIPPED_RATIO
+from fedauc.screening.screen import CLIPPED_RATIO
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_COUNT, RoundView
 from fedauc.training.payload import Update

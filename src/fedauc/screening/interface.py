@@ -20,6 +20,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+VECTOR_COUNT = 16
+
 
 class InspectedUpdate(Protocol):
     """An update that passed admission, so all of its values are finite."""

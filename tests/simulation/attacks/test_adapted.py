@@ -6,9 +6,7 @@ import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import CODES_PER_UNIT
-from fedauc.screening.scaling_audit import create_scaling_masks
 from fedauc.simulation.attacks.interface import Attack, AttackError
-from fedauc.training.broadcast import decode_broadcast
 from tests.screening.support import SmallConsortium
 from tests.simulation.attacks.support import Member
 
@@ -36,15 +34,9 @@ def member(consortium):
 
 
 @pytest.mark.parametrize("name", GRADIENT_ATTACKS)
-def test_perturbation_is_orthogonal_to_the_vectors_of_the_scaling_audit(member, name):
+def test_perturbation_changes_only_the_gradients(member, name):
     honest, hostile = member.compute_update([]), member.compute_update([name])
-    perturbation = (hostile.gradients - honest.gradients)[0]
-    audited = create_scaling_masks(member.model) * decode_broadcast(member.broadcast).weights
-    assert perturbation.any()
-    audited = audited[audited.any(axis=1)]  # A model of two layers has two segments.
-    cosines = audited @ perturbation / np.linalg.norm(audited, axis=1)
-    rounding_error = 2**-8 * np.linalg.norm(hostile.gradients[0])  # Of bfloat16.
-    assert np.abs(cosines).max() < rounding_error
+    assert (hostile.gradients != honest.gradients).any()
     assert all(map(np.array_equal, honest.score_codes, hostile.score_codes))
 
 

@@ -2,69 +2,24 @@
 
 Each adds a perturbation to the member's true gradients, and leaves its scores true.
 
-- The perturbation is orthogonal to the vectors that the scaling audit and the work audit measure.
-- Its whitened norm is `strength` times that of the member's true residual.
+- Its norm is `strength` times that of the member's true residual.
 - Most are concentrated on a few parameters, where that norm is many deviations per parameter, and
   members select different parameters, so that the collusion screen sees no shared direction.
 """
 
 import math
-from dataclasses import dataclass
-from weakref import ReferenceType, WeakKeyDictionary, ref
 
 import numpy as np
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, split_matrices
-from fedauc.screening.scaling_audit import create_scaling_masks
-from fedauc.screening.whitening import Sides, Whitening, compute_gradient_sides
 from fedauc.simulation.attacks.interface import Attack, AttackError, HostileMember
-from fedauc.simulation.attacks.knowledge import HonestSample, RoundView
+from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import Update
 
 TARGET_INPUT_COUNT = 4
 TARGET_FRACTION = 0.125
 RETARGET_INTERVAL = 8  # In versions.
-
-
-@dataclass
-class _ScreenEstimate:
-    """The coalition's copy of what screening uses for the version `view`."""
-
-    view: ReferenceType[RoundView]  # A strong reference would keep its key in `_estimates` alive.
-    weights: FloatArray
-    whitening: Whitening
-    sides: Sides
-    audited_vectors: FloatArray  # [vector_count, parameter_count]; the last step comes last.
-    corrections: FloatArray  # Row i changes only the inner product with audited vector i, by 1.
-
-    def compute_norms(self, vectors: FloatArray) -> FloatArray:
-        whitened = self.whitening.transform_vectors(vectors, self.sides)
-        norms: FloatArray = np.linalg.norm(whitened, axis=1)
-        return norms
-
-
-_estimates: WeakKeyDictionary[HonestSample, _ScreenEstimate] = WeakKeyDictionary()
-
-
-def _estimate_screen(view: RoundView) -> _ScreenEstimate:
-    previous = _estimates.get(view.sample)
-    if previous and previous.view() is view:
-        return previous
-    weights = view.broadcast.weights
-    step = weights - (previous.weights if previous else weights)
-    whitening = Whitening(view.model.matrix_shapes)
-    residuals = (view.honest_gradients - view.honest_mean).reshape(-1, len(weights))
-    residuals /= np.linalg.norm(residuals, axis=1, keepdims=True) + 1e-18
-    roots = whitening.update_roots(whitening.create_identity(), whitening.sum_moments(residuals), 0)
-    sides = compute_gradient_sides(roots)
-    audited = np.vstack([create_scaling_masks(view.model) * weights, step])
-    # Corrections are cheapest in the parameters whose honest gradients vary most.
-    scaled = audited * residuals.var(axis=0, dtype=np.float64)
-    corrections = (np.linalg.pinv(scaled @ audited.T) @ scaled).astype(np.float32)
-    estimate = _ScreenEstimate(ref(view), weights, whitening, sides, audited, corrections)
-    _estimates[view.sample] = estimate
-    return estimate
 
 
 class ConstrainedPerturbation(Attack):
@@ -79,14 +34,10 @@ class ConstrainedPerturbation(Attack):
         raise NotImplementedError
 
     def change_update(self, update: Update, view: RoundView) -> None:
-        estimate = _estimate_screen(view)
         direction = np.zeros(view.model.parameter_count, np.float32)
         self.fill_direction(split_matrices(direction, view.model.matrix_shapes), view)
-        products = estimate.audited_vectors @ direction
-        products[-1] = min(products[-1], 0)  # The work audit accepts any positive work.
-        direction -= products @ estimate.corrections
-        direction /= estimate.compute_norms(direction[None]) + 1e-18
-        norms = estimate.compute_norms(update.gradients - view.honest_mean)
+        direction /= np.linalg.norm(direction) + 1e-18
+        norms = np.linalg.norm(update.gradients - view.honest_mean, axis=1)
         update.gradients += self.strength * norms[:, None] * direction
 
 
