@@ -6,6 +6,8 @@
   winner then has the highest (term, index) of a majority of intact logs.
 - Such an election counts only the replicas of the pre-vote. They all stored the candidate's crash
   vector and are still running, so a later incarnation of any voter must exceed the one that voted.
+- A slow disk delays an election but does not restart it. A voter does not campaign while it syncs
+  its vote, and a candidate keeps its votes until another pre-vote has succeeded.
 """
 
 from fedauc.replication.messages import Message, VoteRequest, VoteResponse
@@ -16,15 +18,19 @@ _MAX_BACKOFF = 8.0
 # For this long after rejoining a running cluster, a replica lets its peers campaign first, because
 # its clients may not have reconnected yet.
 _WARM_UP_SECONDS = 10.0
+_IMPAIRED_TIMEOUT_COUNT = 5  # An impaired replica leaves the election to its peers for this long.
 
 
 class Election:
     def __init__(self, state: ReplicaState) -> None:
         self._state = state
         self._has_voted = True
-        self._pre_votes: dict[int, Trust] = {}  # Empty unless campaigning.
+        self._is_syncing_vote = False
+        self._pre_votes: dict[int, Trust] = {}  # Empty unless a pre-vote is open.
         self._votes: dict[int, Trust] = {}  # Empty unless a candidate.
+        self._pre_voter_ids: set[int] = set()  # Of the pre-vote that led to `_votes`.
         self._deadline = 0.0
+        self._leader_time = 0.0  # When this replica last led, heard its leader or voted.
         self._warm_up_end_time = _WARM_UP_SECONDS  # Its first vote ends the warm-up early.
         self._has_yielded = False
         self._term_count = 0  # Terms begun since the last one that committed an entry.
@@ -40,11 +46,16 @@ class Election:
 
     def postpone_campaign(self) -> None:
         """End any campaign and restart the election timer."""
-        self._pre_votes, self._votes = {}, {}
-        state = self._state
-        self._deadline = state.now + self.timeout_seconds * state.random.uniform(1, 1.5)
-        if state.leader_id is not None and state.now < self._warm_up_end_time:
-            self._deadline += state.election_timeout_seconds
+        self._votes = {}
+        self._leader_time = self._state.now
+        self._restart_timer()
+
+    def handle_heartbeat(self, is_leader_stalled: bool) -> None:
+        """A leader that commits nothing is replaced if a quorum no longer hears it."""
+        if is_leader_stalled:
+            self._leader_time = self._state.now
+        else:
+            self.postpone_campaign()
 
     def restart_campaign(self) -> None:
         """Begin a pre-vote at the next tick. It also announces this replica's crash vector."""
@@ -62,19 +73,22 @@ class Election:
 
     def handle_new_incarnations(self, replica_ids: list[int]) -> None:
         state = self._state
-        if self._votes:
-            for replica_id in replica_ids:
-                self._votes.pop(replica_id, None)
-        elif self._pre_votes or state.leader_id in replica_ids:
+        for replica_id in replica_ids:
+            self._votes.pop(replica_id, None)
+        if state.leader_id in replica_ids:
             state.leader_id = None
             self.restart_campaign()
+        elif self._pre_votes:
+            self._pre_votes, self._deadline = {}, state.now
 
     def handle_tick(self) -> None:
         state = self._state
         if state.now < self._deadline:
             return
-        state.leader_id = None
-        self._votes = {}
+        if not self._has_live_leader():
+            state.leader_id = None
+        if self._is_syncing_vote:
+            return
         self._pre_votes = {state.replica_id: state.trust}
         # A pre-vote disturbs nobody, so it is repeated sooner than an election.
         self._deadline = state.now + self.timeout_seconds * state.random.uniform(0.3, 0.6)
@@ -88,16 +102,15 @@ class Election:
         if request.is_pre_vote:
             is_granted = is_granted and not self._has_live_leader()
             is_outranked = (request.last_position, -peer_id) > (own_position, -state.replica_id)
-            if is_granted and not self._has_yielded and (is_outranked or not self._pre_votes):
+            should_yield = (is_outranked or not self._pre_votes) and not self._has_yielded
+            if is_granted and should_yield and not state.contacts[peer_id].is_impaired:
                 # Yielding avoids a split vote. It happens once, as the peer may be unable to win.
                 self._has_yielded = True
-                if not self._votes:
-                    self.postpone_campaign()
+                self._restart_timer()
         else:
             is_granted = is_granted and not self._has_voted
             if is_granted:
-                self._has_voted, self._warm_up_end_time = True, 0.0
-                self.postpone_campaign()
+                self._record_vote()
         state.send_after_sync(peer_id, VoteResponse(request.is_pre_vote, is_granted))
 
     def handle_response(self, peer_id: int, message: Message, response: VoteResponse) -> None:
@@ -106,36 +119,53 @@ class Election:
         if not response.is_pre_vote:
             if self._votes:
                 self._votes[peer_id] = message.trust
-        elif (
-            self._pre_votes
-            and not self._votes
-            and message.incarnations == self._state.metadata.incarnations
-        ):
+        elif self._pre_votes and message.incarnations == self._state.metadata.incarnations:
             self._pre_votes[peer_id] = message.trust
 
     def advance_state(self) -> bool:
         """Start the election after a successful pre-vote. Return True if this replica has won."""
         state = self._state
-        if not self._pre_votes or not state.store.is_metadata_durable:
+        if not state.store.is_metadata_durable:
             return False
-        if not self._votes:
-            if is_quorum(self._pre_votes.values(), state.replica_count):
+        if self._is_syncing_vote:
+            self._is_syncing_vote = False
+            self._restart_timer()
+        if self._votes and self._has_won():
+            return True
+        if self._pre_votes and is_quorum(self._pre_votes.values(), state.replica_count):
+            delay_seconds = _IMPAIRED_TIMEOUT_COUNT * state.election_timeout_seconds
+            if not state.impairment or state.now - self._leader_time >= delay_seconds:
                 self._request_votes()
-            return False
+        return False
+
+    def _has_won(self) -> bool:
         active_votes = [trust for trust in self._votes.values() if trust is Trust.ACTIVE]
-        repeated_votes = [trust for key, trust in self._votes.items() if key in self._pre_votes]
+        repeated_votes = [trust for key, trust in self._votes.items() if key in self._pre_voter_ids]
         return any(
-            is_quorum(votes, state.replica_count) for votes in (active_votes, repeated_votes)
+            is_quorum(votes, self._state.replica_count) for votes in (active_votes, repeated_votes)
         )
+
+    def _restart_timer(self) -> None:
+        state = self._state
+        self._pre_votes = {}
+        self._deadline = state.now + self.timeout_seconds * state.random.uniform(1, 1.5)
+        if state.leader_id is not None and state.now < self._warm_up_end_time:
+            self._deadline += state.election_timeout_seconds
+
+    def _record_vote(self) -> None:
+        self._has_voted = self._is_syncing_vote = True
+        self._warm_up_end_time = 0.0
+        self.postpone_campaign()
 
     def _request_votes(self) -> None:
         state = self._state
-        pre_votes = self._pre_votes
+        self._pre_voter_ids = set(self._pre_votes)
+        state.leader_id = None
         state.metadata.term += 1
         state.store.save_metadata()
         self.handle_new_term()
-        self._has_voted, self._warm_up_end_time = True, 0.0
-        self._pre_votes, self._votes = pre_votes, {state.replica_id: state.trust}
+        self._record_vote()
+        self._votes = {state.replica_id: state.trust}
         # Sent once: every voter then ran at this instant, when at most one had lost data.
         # The candidate's own vote counts only once its term is durable (`advance_state`).
         for peer_id in state.peer_ids:
@@ -143,5 +173,5 @@ class Election:
 
     def _has_live_leader(self) -> bool:
         state = self._state
-        reachable = state.get_reachable_replicas(0.75 * state.election_timeout_seconds)
-        return state.leader_id in reachable
+        is_recent = state.now - self._leader_time <= 0.75 * state.election_timeout_seconds
+        return state.leader_id == state.replica_id or (state.leader_id is not None and is_recent)

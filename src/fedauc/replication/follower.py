@@ -7,7 +7,7 @@ only what is durable, and another response follows when the sync completes.
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import AppendRejection, AppendRequest, AppendResponse
 from fedauc.replication.quorum import Trust
-from fedauc.replication.state import ReplicaState
+from fedauc.replication.state import STALL_SECONDS, ReplicaState
 
 
 class Follower:
@@ -20,7 +20,11 @@ class Follower:
         self._round_number = 0
         self._durable_round_number = 0  # The last round whose term and crash vector are on disk.
         self._reported: tuple[int, int, Trust] | None = None
-        self._report_time = state.now
+        self._report_time = self._progress_time = state.now
+
+    @property
+    def is_leader_stalled(self) -> bool:
+        return self._state.now - self._progress_time >= STALL_SECONDS
 
     def handle_request(self, request: AppendRequest) -> None:
         store = self._store
@@ -45,7 +49,11 @@ class Follower:
             if index > store.last_index:
                 store.append_entry(entry.term, entry.data, entry.attachment)
         self.matched_index = max(self.matched_index, index)
-        store.commit_index = max(store.commit_index, min(request.commit_index, self.matched_index))
+        commit_index = min(request.commit_index, self.matched_index)
+        is_idle = commit_index >= index and request.previous_term == store.metadata.term
+        if is_idle or commit_index > store.commit_index:
+            self._progress_time = self._state.now
+        store.commit_index = max(store.commit_index, commit_index)
         self._reported = None
 
     def repeat_response(self) -> None:

@@ -19,6 +19,7 @@ class LogStatus(msgspec.Struct, frozen=True):
     commit_index: int  # 0 while recovering.
     last_index: int
     detail: str = ""  # Why this replica cannot make progress, for operators.
+    impairment: str = ""  # Why this replica should not lead. `detail` includes it.
 
 
 class ReplicatedLog(Protocol):
@@ -46,4 +47,11 @@ class ReplicatedLog(Protocol):
 
         `commit_index` then covers every entry that was committed anywhere before this call.
         `callback` is dropped if this replica is not, or stops being, the leader.
+        """
+
+    def set_impairment(self, reason: str) -> None:
+        """Declare that this replica cannot lead because of `reason`. An empty `reason` ends that.
+
+        A leader hands over to an up-to-date peer that is not impaired, if there is one. The replica
+        still votes and stores entries, and campaigns only if no peer wins for five timeouts.
         """

@@ -19,8 +19,26 @@ from fedauc.replication.state import ReplicaState
 from fedauc.replication.store import ENTRY_OVERHEAD_BYTES
 
 MAX_IN_FLIGHT_BYTES = 16 << 20  # Per follower: 200 MB/s at a round trip of 80 ms.
+MAX_UNSYNCED_BYTES = 256 << 20  # Per follower: 64 MB/s on a disk that takes 2 s per sync.
 MAX_BATCH_BYTES = 1 << 20  # A message ends with the entry that reaches this size.
 _HEARTBEATS_PER_TIMEOUT = 8
+_MIN_SUCCESSOR_SPEEDUP = 10  # If all disks are slow, a new leader gains nothing.
+
+
+class Window:
+    """The sizes of the messages that a follower has not acknowledged."""
+
+    def __init__(self) -> None:
+        self.byte_count = 0
+        self._messages: deque[tuple[int, int]] = deque()
+
+    def add_message(self, last_index: int, byte_count: int) -> None:
+        self._messages.append((last_index, byte_count))
+        self.byte_count += byte_count
+
+    def acknowledge_entries(self, last_index: int) -> None:
+        while self._messages and self._messages[0][0] <= last_index:
+            self.byte_count -= self._messages.popleft()[1]
 
 
 @dataclass(slots=True)
@@ -33,8 +51,8 @@ class Progress:
     rewind_count: int = 0
     recovery_index: int | None = None
     sent_commit_index: int = 0
-    in_flight: deque[tuple[int, int]] = field(default_factory=deque)  # (last index, bytes)
-    in_flight_bytes: int = 0
+    in_flight: Window = field(default_factory=Window)
+    unsynced: Window = field(default_factory=Window)
     needs_heartbeat: bool = True
 
 
@@ -57,6 +75,21 @@ class Leader:
         reachable = state.get_reachable_replicas(timeout_seconds)
         is_new = state.now - self._start_time <= timeout_seconds
         return is_new or is_quorum(reachable.values(), state.replica_count)
+
+    def find_successor(self) -> int | None:
+        """Return a peer that is up to date and would be a better leader than this impaired one."""
+        state, store = self._state, self._store
+        reachable = state.get_reachable_replicas(state.election_timeout_seconds)
+        ranks = []
+        for peer_id, progress in self.progress.items():
+            if peer_id not in reachable or (contact := state.contacts[peer_id]).is_impaired:
+                continue
+            is_faster = contact.write_seconds * _MIN_SUCCESSOR_SPEEDUP < state.current_write_seconds
+            is_sent = not progress.is_probing and progress.next_index > store.last_index
+            is_up_to_date = is_sent and progress.match_index >= store.commit_index
+            if is_up_to_date and (is_faster or state.host_impairment):
+                ranks.append((contact.trust, contact.write_seconds, peer_id))
+        return min(ranks)[-1] if ranks else None
 
     def handle_tick(self) -> None:
         state = self._state
@@ -83,8 +116,8 @@ class Leader:
         progress.next_index = max(progress.next_index, progress.match_index + 1)
         if response.matched_index >= progress.next_index - 1:
             progress.is_probing = False
-        while progress.in_flight and progress.in_flight[0][0] <= progress.match_index:
-            progress.in_flight_bytes -= progress.in_flight.popleft()[1]
+        progress.in_flight.acknowledge_entries(response.matched_index)
+        progress.unsynced.acknowledge_entries(progress.match_index)
 
     def handle_rejection(self, peer_id: int, rejection: AppendRejection) -> None:
         progress = self.progress[peer_id]
@@ -94,8 +127,7 @@ class Leader:
         progress.next_index = max(index, progress.match_index) + 1
         progress.is_probing = self._store.get_term(index) != rejection.hint_term
         progress.rewind_count += 1
-        progress.in_flight.clear()
-        progress.in_flight_bytes = 0
+        progress.in_flight, progress.unsynced = Window(), Window()
         progress.needs_heartbeat = True
 
     def advance_state(self) -> list[Callable[[], None]]:
@@ -149,15 +181,16 @@ class Leader:
         while (
             not progress.is_probing
             and progress.next_index <= self._store.last_index
-            and progress.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+            and progress.in_flight.byte_count < MAX_IN_FLIGHT_BYTES
+            and progress.unsynced.byte_count < MAX_UNSYNCED_BYTES
         ):
             entries, size = self._read_entries(progress.next_index)
             if not entries:
                 break
             self._send_entries(peer_id, progress, entries)
             progress.next_index += len(entries)
-            progress.in_flight.append((progress.next_index - 1, size))
-            progress.in_flight_bytes += size
+            progress.in_flight.add_message(progress.next_index - 1, size)
+            progress.unsynced.add_message(progress.next_index - 1, size)
         if progress.needs_heartbeat or progress.sent_commit_index < self._store.commit_index:
             self._send_entries(peer_id, progress, [])
 

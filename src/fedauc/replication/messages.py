@@ -53,6 +53,10 @@ class AppendRejection(_Body):
     rewind_count: int
 
 
+class Resignation(_Body):
+    successor_id: int  # It campaigns at once.
+
+
 class RepairRequest(_Body):
     index: int
     term: int
@@ -72,6 +76,7 @@ Body = (
     | AppendRequest
     | AppendResponse
     | AppendRejection
+    | Resignation
     | RepairRequest
     | RepairResponse
 )
@@ -82,3 +87,5 @@ class Message(msgspec.Struct, array_like=True):
     incarnations: tuple[Incarnation, ...]  # The sender's crash vector.
     trust: Trust
     body: Body
+    is_impaired: bool = False  # The sender should not lead.
+    write_seconds: float = 0.0  # The duration of the sender's last or current disk write.

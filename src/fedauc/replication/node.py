@@ -23,12 +23,13 @@ from fedauc.replication.messages import Message
 from fedauc.replication.quorum import Trust
 from fedauc.replication.records import Incarnation
 from fedauc.replication.repair import Repair
-from fedauc.replication.state import ReplicaState
+from fedauc.replication.state import Contact, ReplicaState
 from fedauc.replication.status import describe_unavailability
 from fedauc.replication.store import LogStore
 
 MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES  # Data and attachment together.
 _IDLE_SECONDS = 0.5  # After this time without a new entry, the commit index is stored.
+_HANDOVER_INTERVAL_SECONDS = 5.0  # Bounds the elections if no successor can win.
 
 
 class LogUsageError(FedaucError):
@@ -45,7 +46,8 @@ class ConsensusNode:
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self._repair = Repair(self.state)
-        self._last_append = (store.last_index, 0.0)  # (index, time)
+        self._last_indexes = (store.last_index, store.commit_index)
+        self._change_time = self._next_handover_time = 0.0
         metadata = store.metadata
         is_single_replica = not self.state.peer_ids and not metadata.has_lost_data
         self._trusts_disk = metadata.skips_recovery or is_single_replica
@@ -54,12 +56,14 @@ class ConsensusNode:
 
     def get_status(self) -> LogStatus:
         state, store = self.state, self.store
-        term, detail = (
-            state.metadata.term,
-            describe_unavailability(state, self.leader, self.follower),
-        )
+        term, impairment = state.metadata.term, state.impairment
+        detail = describe_unavailability(state, self.leader, self.follower)
+        if impairment:
+            detail = f"cannot lead: {impairment}" + (detail and f"; {detail}")
         if state.trust is not Trust.ACTIVE:
-            return LogStatus("recovering", term, state.leader_id, 0, store.last_index, detail)
+            return LogStatus(
+                "recovering", term, state.leader_id, 0, store.last_index, detail, impairment
+            )
         return LogStatus(
             "leader" if self.leader else "candidate" if self.election.is_candidate else "follower",
             term,
@@ -67,6 +71,7 @@ class ConsensusNode:
             store.commit_index,
             store.last_index,
             detail,
+            impairment,
         )
 
     def propose_entry(self, data: bytes, attachment: bytes | None = None) -> int:
@@ -94,19 +99,25 @@ class ConsensusNode:
         if self.leader:
             self.leader.add_read(callback)
 
+    def set_impairment(self, reason: str) -> None:
+        self.state.host_impairment = reason
+
     def handle_tick(self, elapsed_seconds: float) -> None:
         state, store = self.state, self.store
-        state.now += min(max(elapsed_seconds, 0.0), state.election_timeout_seconds / 4)
+        state.advance_time(elapsed_seconds)
         if self.leader is None:
             self.election.handle_tick()
         elif self.leader.has_quorum(2 * self.election.timeout_seconds):
             self.leader.handle_tick()
+            if state.impairment and state.now >= self._next_handover_time:
+                self._hand_over_leadership(self.leader)
         else:
             self._step_down()
         self._repair.handle_tick()
-        if self._last_append[0] != store.last_index:
-            self._last_append = (store.last_index, state.now)
-        elif state.now - self._last_append[1] >= _IDLE_SECONDS:
+        if store.is_writing or self._last_indexes != (store.last_index, store.commit_index):
+            self._last_indexes = (store.last_index, store.commit_index)
+            self._change_time = state.now
+        elif state.now - self._change_time >= _IDLE_SECONDS:
             store.save_commit_index()
 
     def receive_message(self, peer_id: int, message: Message) -> None:
@@ -120,7 +131,9 @@ class ConsensusNode:
             ):
                 self._send_notice(peer_id, message)
                 return
-        state.contacts[peer_id] = (state.now, message.trust)
+        state.contacts[peer_id] = Contact(
+            state.now, message.trust, message.is_impaired, message.write_seconds
+        )
         if message.term > metadata.term:
             metadata.term = message.term
             self.store.save_metadata()
@@ -140,7 +153,7 @@ class ConsensusNode:
         """Part of a large message has arrived. From the leader, it stands for a heartbeat."""
         state = self.state
         if self.follower and peer_id == state.leader_id:
-            state.contacts[peer_id] = (state.now, Trust.ACTIVE)
+            state.contacts[peer_id] = state.contacts[peer_id]._replace(time=state.now)
             self.election.postpone_campaign()
             self.follower.repeat_response()
 
@@ -172,7 +185,11 @@ class ConsensusNode:
             self.follower.handle_request(body)
             if body.previous_term == message.term and body.commit_index >= body.previous_index:
                 self.election.handle_commit()
-            self.election.postpone_campaign()
+            self.election.handle_heartbeat(self.follower.is_leader_stalled)
+        elif isinstance(body, messages.Resignation):
+            state.leader_id = None
+            if body.successor_id == state.replica_id:
+                self.election.restart_campaign()
         elif isinstance(body, messages.AppendResponse) and self.leader:
             self.leader.handle_response(peer_id, message.trust, body)
         elif isinstance(body, messages.AppendRejection) and self.leader:
@@ -224,6 +241,14 @@ class ConsensusNode:
         self.state.metadata.has_lost_data = True
         self._trusts_disk = False
         self._start_incarnation()
+
+    def _hand_over_leadership(self, leader: Leader) -> None:
+        state = self.state
+        if (successor_id := leader.find_successor()) is not None:
+            self._next_handover_time = state.now + _HANDOVER_INTERVAL_SECONDS
+            self._step_down()
+            for peer_id in state.peer_ids:
+                state.send(peer_id, messages.Resignation(successor_id))
 
     def _step_down(self) -> None:
         self.leader = self.follower = self.state.leader_id = None

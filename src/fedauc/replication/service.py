@@ -51,8 +51,8 @@ def override_recovery(directory: Path, cluster_id: str, replica_id: int, replica
 class LogService:
     """Implements `ReplicatedLog`. Locks `directory` from construction until `run` ends.
 
-    `on_change` is called after the role, term, leader or commit index has changed, and after
-    the callbacks of `confirm_leadership`.
+    `on_change` is called after the role, term, leader, commit index or impairment has changed, and
+    after the callbacks of `confirm_leadership`.
     """
 
     def __init__(
@@ -84,7 +84,7 @@ class LogService:
         self._assemblers = [Assembler() for _ in range(replica_count)]
         self._failure: asyncio.Future[None] | None = None  # Pending while the service runs.
         self._is_advance_scheduled = False
-        self._reported: tuple[str, int, int | None, int] | None = None
+        self._reported: tuple[str, int, int | None, int, str] | None = None
 
     def get_status(self) -> LogStatus:
         return self._node.get_status()
@@ -109,6 +109,9 @@ class LogService:
             # All requests of one event loop iteration share one round of heartbeats.
             self._is_advance_scheduled = True
             asyncio.get_running_loop().call_soon(self._advance_node)
+
+    def set_impairment(self, reason: str) -> None:
+        self._node.set_impairment(reason)
 
     def receive_message(self, peer_id: int, data: bytes) -> None:
         try:
@@ -174,7 +177,13 @@ class LogService:
             for fragment in self._splitter.split_message(self._encoder.encode(message)):
                 self._send(peer_id, fragment)
         status = self._node.get_status()
-        report = (status.role, status.term, status.leader_id, status.commit_index)
+        report = (
+            status.role,
+            status.term,
+            status.leader_id,
+            status.commit_index,
+            status.impairment,
+        )
         if report != self._reported:
             self._reported = report
             loop.call_soon(self._on_change)

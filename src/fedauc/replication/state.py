@@ -5,10 +5,22 @@ timeout, so a replica that was paused does not blame its peers for the silence.
 """
 
 from random import Random
+from typing import NamedTuple
 
 from fedauc.replication.messages import Body, Message
 from fedauc.replication.quorum import Trust
 from fedauc.replication.store import LogStore
+
+STALL_SECONDS = 4.0  # A disk write or a commit that takes longer counts as blocked.
+
+
+class Contact(NamedTuple):
+    """A peer's condition, as of its last valid message."""
+
+    time: float
+    trust: Trust
+    is_impaired: bool
+    write_seconds: float
 
 
 class ReplicaState:
@@ -23,10 +35,30 @@ class ReplicaState:
         self.now = 0.0
         self.trust = Trust.RECOVERING
         self.leader_id: int | None = None
-        # The time and the trust level of each peer's last valid message.
-        self.contacts: dict[int, tuple[float, Trust]] = {}
+        self.contacts: dict[int, Contact] = {}
+        self.host_impairment = ""
+        self.current_write_seconds = 0.0
+        self._previous_write_seconds = 0.0
+        self._timed_batch_number = 0
         self.outbox: list[tuple[int, Message]] = []
         self._held_messages: list[tuple[int, Message]] = []
+
+    @property
+    def impairment(self) -> str:
+        """Why this replica should not lead, or an empty string."""
+        if self.current_write_seconds >= STALL_SECONDS:
+            return f"a write to its log has been blocked for over {STALL_SECONDS:g} s"
+        return self.host_impairment
+
+    def advance_time(self, elapsed_seconds: float) -> None:
+        elapsed_seconds = min(max(elapsed_seconds, 0.0), self.election_timeout_seconds / 4)
+        self.now += elapsed_seconds
+        batch_number = self.store.completed_batch_number
+        if batch_number != self._timed_batch_number:
+            self._previous_write_seconds = self.current_write_seconds
+            self._timed_batch_number, self.current_write_seconds = batch_number, 0.0
+        elif self.store.is_writing:
+            self.current_write_seconds += elapsed_seconds
 
     def send(self, peer_id: int, body: Body) -> None:
         self.outbox.append((peer_id, self._create_message(body)))
@@ -44,9 +76,9 @@ class ReplicaState:
 
     def get_reachable_replicas(self, max_age_seconds: float) -> dict[int, Trust]:
         reachable = {self.replica_id: self.trust}
-        for peer_id, (contact_time, trust) in self.contacts.items():
-            if self.now - contact_time <= max_age_seconds:
-                reachable[peer_id] = trust
+        for peer_id, contact in self.contacts.items():
+            if self.now - contact.time <= max_age_seconds:
+                reachable[peer_id] = contact.trust
         return reachable
 
     def finish_recovery(self) -> None:
@@ -56,4 +88,11 @@ class ReplicaState:
             self.store.save_metadata()
 
     def _create_message(self, body: Body) -> Message:
-        return Message(self.metadata.term, self.metadata.incarnations, self.trust, body)
+        return Message(
+            self.metadata.term,
+            self.metadata.incarnations,
+            self.trust,
+            body,
+            bool(self.impairment),
+            max(self._previous_write_seconds, self.current_write_seconds),
+        )

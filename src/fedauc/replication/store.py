@@ -48,7 +48,7 @@ class LogStore:
         self._unsynced_names: dict[str, None] = {}
         self._has_new_files = False
         self._next_batch_number = 1
-        self._completed_batch_number = 0
+        self.completed_batch_number = 0
         self._batch_last_index = 0
         self._metadata_batch_number = 0  # The batch that writes the current metadata.
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
@@ -62,7 +62,11 @@ class LogStore:
     @property
     def is_metadata_durable(self) -> bool:
         """Whether every change announced with `save_metadata` is on disk."""
-        return self._promise_batch_number <= self._completed_batch_number
+        return self._promise_batch_number <= self.completed_batch_number
+
+    @property
+    def is_writing(self) -> bool:
+        return self.completed_batch_number + 1 < self._next_batch_number
 
     def save_metadata(self) -> None:
         self._metadata_batch_number = self._promise_batch_number = self._next_batch_number
@@ -190,7 +194,7 @@ class LogStore:
 
     def take_batch(self) -> list[Operation]:
         """Return the pending operations, or none while a batch is in flight."""
-        if self._completed_batch_number + 1 < self._next_batch_number:
+        if self.is_writing:
             return []
         self._queue_syncs()
         self._apply_release()
@@ -204,9 +208,9 @@ class LogStore:
         return operations
 
     def complete_batch(self) -> None:
-        self._completed_batch_number += 1
+        self.completed_batch_number += 1
         self.durable_index = self._batch_last_index
-        self._contents.evict_values(self._completed_batch_number)
+        self._contents.evict_values(self.completed_batch_number)
 
     def _apply_release(self) -> None:
         index = min(self._requested_release_index, self.durable_index)
@@ -255,7 +259,7 @@ class LogStore:
     def _cache_sealed_records(
         self, first_index: int, items: list[Record], batch_number: int
     ) -> None:
-        self._sealed_records.evict_values(self._completed_batch_number)
+        self._sealed_records.evict_values(self.completed_batch_number)
         self._sealed_records.put_value(first_index, items, 1, batch_number)
 
     def _seal_segment(self) -> None:

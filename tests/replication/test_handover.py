@@ -1,0 +1,34 @@
+import pytest
+
+from tests.replication.support import ScriptedCluster
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("seed", range(5))
+def test_impaired_leader_hands_over_to_the_only_unimpaired_peer(replica_count, seed):
+    cluster = ScriptedCluster(replica_count, seed)
+    *impaired_ids, successor_id = cluster.list_leader_first()
+    for replica_id in reversed(impaired_ids):
+        cluster.processes[replica_id].node.set_impairment("it has no worker")
+        cluster.scheduler.run_for(0.2)
+    assert cluster.find_leader().replica_id == successor_id
+    cluster.commit_entry(b"data")
+    cluster.scheduler.run_for(10)
+    assert list(cluster.checker.leader_logs) == [1, 2]
+    status = cluster.get_status(impaired_ids[0])
+    assert status.impairment == "it has no worker"
+    assert status.detail == "cannot lead: it has no worker"
+
+
+def test_impaired_replica_leads_only_while_no_peer_can():
+    cluster = ScriptedCluster(3)
+    for replica_id in reversed(cluster.list_leader_first()):
+        cluster.processes[replica_id].node.set_impairment("it has no worker")
+        cluster.scheduler.run_for(3)
+    assert list(cluster.checker.leader_logs) == [1]
+    cluster.stop_replica(cluster.find_leader().replica_id)
+    cluster.commit_entry(b"data")
+    (follower,) = [process for process in cluster.processes.values() if not process.node.leader]
+    follower.node.set_impairment("")
+    cluster.scheduler.run_for(0.5)
+    assert cluster.find_leader() is follower
