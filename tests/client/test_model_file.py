@@ -39,7 +39,7 @@ def holdout(tmp_path_factory):
 
 
 def create_trained_model(spec, module=None):
-    settings = ModelSettings(module=module)
+    settings = ModelSettings(hidden_sizes=(64, 64), module=module)
     parameter_count = create_model(settings, spec.input_width).parameter_count
     weights = np.random.default_rng(0).normal(0, 0.4, parameter_count).astype(np.float32)
     return TrainedModel(
@@ -91,8 +91,8 @@ def test_unusable_files_are_rejected(tmp_path, model, monkeypatch):
         with pytest.raises(ModelFileError, match=message):
             load_model(path)
     path.write_bytes(content)
-    monkeypatch.setattr(model_file, "FORMAT_VERSION", 0)
-    with pytest.raises(ModelFileError, match="format version 1"):
+    monkeypatch.setattr(model_file, "FORMAT_VERSION", 1)
+    with pytest.raises(ModelFileError, match="format version 2"):
         load_model(path)
 
 

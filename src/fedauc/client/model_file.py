@@ -22,7 +22,8 @@ from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
 
-FORMAT_VERSION = 1
+# Version 2 only adds fields with defaults, so the same structs decode version 1.
+FORMAT_VERSION = 2
 _METADATA_KEY = "fedauc"
 
 
@@ -106,8 +107,8 @@ def _decode_metadata(path: str | Path, entries: dict[str, str]) -> _Metadata:
     if _METADATA_KEY not in entries:
         raise ModelFileError(f"{path}: not a fedauc model; metadata {_METADATA_KEY!r} is missing")
     version = msgspec.json.decode(entries[_METADATA_KEY], type=_Envelope).format_version
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         raise ModelFileError(
-            f"{path}: format version {version}; this release reads {FORMAT_VERSION}"
+            f"{path}: format version {version}; this release reads 1 to {FORMAT_VERSION}"
         )
     return msgspec.json.decode(entries[_METADATA_KEY], type=_Metadata)

@@ -5,15 +5,14 @@ import warnings
 from collections.abc import Collection
 from typing import Any
 
+import numpy as np
 import onnx
 from onnx import TensorProto, helper
 
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings
+from fedauc.algorithms.network import COSINE_OFFSET, COSINE_TERMS, SQUARE_SCALE, BasisNetwork
 from fedauc.client.model_file import ModelFileError, TrainedModel
-from fedauc.client.onnx_graph import (
-    OPSET_VERSION,
-    GraphBuilder,
-)
+from fedauc.client.onnx_graph import OPSET_VERSION, GraphBuilder
 from fedauc.data.spec import FeatureSpec
 
 
@@ -23,9 +22,50 @@ def add_network(
     """Return the float32 scores of the encoded `inputs`."""
     network = model.create_network(allowed_modules)
     parameters = model.split_weights(network)
+    if isinstance(network, BasisNetwork):
+        return _add_basis_network(builder, network, model.model_settings, parameters, inputs)
     if model.model_settings.module is None:
         return _add_perceptron(builder, list(parameters.values()), inputs)
     return _add_torch_module(builder, network, parameters, model.feature_spec, inputs)
+
+
+def _add_basis_network(
+    builder: GraphBuilder,
+    network: BasisNetwork,
+    settings: ModelSettings,
+    parameters: dict[str, FloatArray],
+    inputs: str,
+) -> str:
+    add_node = builder.add_node
+
+    def apply_constant(operator: str, value: str, constant: float | FloatArray) -> str:
+        return add_node(operator, value, builder.add_constant(constant, np.float32))
+
+    continuous_inputs = builder.add_constant(network.continuous_inputs, np.int64)
+    parts = [apply_constant("Mul", inputs, network.input_scales)]
+    values = add_node("Gather", inputs, continuous_inputs, axis=1)
+    squares = apply_constant("Sub", add_node("Mul", values, values), 1)
+    parts.append(apply_constant("Mul", squares, SQUARE_SCALE))
+    shifted_values = apply_constant("Add", values, COSINE_OFFSET)
+    for amplitude, frequency in COSINE_TERMS:
+        cosines = add_node("Cos", apply_constant("Mul", shifted_values, frequency))
+        parts.append(apply_constant("Mul", cosines, amplitude))
+    embedding = add_node("Concat", *parts[: 1 + network.basis_count], axis=1)
+
+    units = apply_constant("MatMul", embedding, parameters["hidden.weight"])
+    units = apply_constant("Add", units, parameters["hidden.bias"])
+    units = add_node("Mul", units, add_node("Sigmoid", units))
+    logits = apply_constant("MatMul", embedding, parameters["skip.weight"])
+    logits = apply_constant("Add", logits, parameters["output.bias"])
+    logits = add_node("Add", logits, apply_constant("MatMul", units, parameters["output.weight"]))
+
+    head_indexes = np.arange(1, len(parameters["output.bias"])).reshape(settings.head_count, -1)
+    head_axis = builder.add_constant([1], np.int64)
+    heads = add_node("Gather", logits, builder.add_constant(head_indexes, np.int64), axis=1)
+    heads = add_node("ReduceLogSumExp", heads, builder.add_constant([2], np.int64), keepdims=0)
+    heads = apply_constant("Sub", heads, np.log(settings.head_size))
+    linear = add_node("Gather", logits, builder.add_constant([0], np.int64), axis=1)
+    return add_node("Add", linear, add_node("ReduceSum", heads, head_axis))
 
 
 def _add_perceptron(builder: GraphBuilder, parameters: list[FloatArray], inputs: str) -> str:

@@ -1,6 +1,6 @@
 """Scores the rows of a table, in input order. A higher score ranks a row as more likely positive.
 
-The built-in network runs in float64 here and in the ONNX graph, so the two agree to float32
+A ReLU network runs in float64 here and in the ONNX graph, so the two agree to float32
 rounding whatever order their matrix products sum in.
 """
 
@@ -17,6 +17,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.perceptron import MultilayerPerceptron
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
@@ -87,9 +88,11 @@ def _score_batches(
     """Log a warning for each sign that the scores are not what the caller expects."""
     network = model.create_network(allowed_modules)
     coverage = CategoryCoverage(model.feature_spec)
-    # A user's module is float32, and need not be thread-safe.
+    # A user's module need not be thread-safe.
     is_built_in = model.model_settings.module is None
-    weights: Any = model.get_weights().astype(np.float64 if is_built_in else np.float32)
+    weights: Any = model.get_weights().astype(
+        np.float64 if isinstance(network, MultilayerPerceptron) else np.float32
+    )
     thread_count = source.thread_count if is_built_in else 1
 
     def score_batch(batch: Batch) -> FloatArray:

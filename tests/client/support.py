@@ -1,0 +1,39 @@
+"""A model of the default network with random weights."""
+
+import numpy as np
+import onnxruntime
+import pyarrow as pa
+
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.network import list_continuous_inputs
+from fedauc.client.model_file import TrainedModel
+
+
+def create_basis_model(spec, **sizes):
+    settings = ModelSettings(hidden_sizes=None, **sizes)
+    network = create_model(settings, spec.input_width, list_continuous_inputs(spec))
+    deviation = 0.5 / spec.input_width**0.5
+    weights = np.random.default_rng(0).normal(0, deviation, network.parameter_count)
+    return TrainedModel(
+        version=7,
+        job_name="retrain",
+        feature_spec=spec,
+        model_settings=settings,
+        weights=weights.astype(np.float32).tobytes(),
+        label="label",
+    )
+
+
+def run_onnx_outputs(path, table):
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(path, options)
+    inputs = {
+        item.name: table[item.name].cast(pa.float32()).to_numpy()
+        if item.type == "tensor(float)"
+        else table[item.name].cast(pa.string()).fill_null("").to_numpy()
+        for item in session.get_inputs()
+    }
+    names = [item.name for item in session.get_outputs()]
+    return dict(zip(names, session.run(None, inputs), strict=True))
