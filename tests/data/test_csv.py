@@ -11,11 +11,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data import csv_parsing, tables
+from fedauc.data import csv_parsing
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.loading import check_member_rows, count_member_rows, read_holdout
+from fedauc.data.selection import Selection
 from fedauc.data.spec import FeatureSettings
+from fedauc.data.tables import Dataset
 from tests.data.support import create_table, fit_holdout
 
 TABLE = create_table()
@@ -146,7 +148,7 @@ def test_bad_file_is_rejected(tmp_path, content, message):
 def test_ambiguous_number_follows_the_file_or_is_rejected(tmp_path, other_cell, expected):
     path = tmp_path / "bank.csv"
     path.write_text(f"x;y;label\n1.250;{other_cell};0\n")
-    (batch,) = tables.open_table(path, ["label"]).read_batches(["x"])
+    (batch,) = Dataset(path, ["label"]).read_batches(Selection(["x", "y"], ["x", "y"]))
     if expected is None:
         with pytest.raises(DataError, match=r"row 2, column 'x'.*thousands separator"):
             batch.read_numbers("x")

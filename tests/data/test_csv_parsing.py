@@ -9,7 +9,8 @@ from hypothesis import strategies as st
 
 from fedauc.data import csv_parsing
 from fedauc.data.errors import DataError
-from fedauc.data.tables import open_table
+from fedauc.data.selection import Selection
+from fedauc.data.tables import Dataset
 
 CELLS = st.text('x,"\n\ré', max_size=6)
 
@@ -17,7 +18,7 @@ CELLS = st.text('x,"\n\ré', max_size=6)
 def read_rows(path, thread_count=2):
     return [
         (row_number, list(row.values()))
-        for batch in open_table(path, ["a", "b"], thread_count).read_batches(["a", "b"])
+        for batch in Dataset(path, ["a", "b"], thread_count).read_batches(Selection(["a", "b"]))
         for row_number, row in zip(batch.row_numbers, batch.cells.to_pylist(), strict=True)
     ]
 
@@ -91,12 +92,13 @@ def test_number_columns_change_no_value_and_no_error(tmp_path, monkeypatch, mark
     plain_rows = f"0{mark}1;y\n" * 300
     path.write_text(f"a;b\n{plain_rows}{cell};y\n{plain_rows}")
 
-    def read_numbers(number_columns):
-        batches = list(open_table(path, ["a", "b"], 2, number_columns).read_batches(["a"]))
-        assert (batches[0].get_column("a").type == "double") == bool(number_columns)
+    def read_numbers(converts_all_rows):
+        selection = Selection(["a"], ["a"], converts_all_rows=converts_all_rows)
+        batches = list(Dataset(path, ["a", "b"], 2).read_batches(selection))
+        assert (batches[0].get_column("a").type == "double") == converts_all_rows
         try:
             return [str(number) for batch in batches for number in batch.read_numbers("a")]
         except DataError as error:
             return str(error)
 
-    assert read_numbers(["a"]) == read_numbers([])
+    assert read_numbers(True) == read_numbers(False)

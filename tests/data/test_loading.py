@@ -1,6 +1,5 @@
 import subprocess
 import sys
-from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -55,15 +54,12 @@ def test_sample_is_uniform_without_replacement_across_batches(tmp_path, monkeypa
 
 
 @pytest.mark.parametrize("row_limits", [(0, 0), (0, 7), (3, 1000), (30, 40)])
-def test_csv_is_parsed_once_and_gives_the_sample_of_parquet(tmp_path, monkeypatch, row_limits):
+def test_csv_gives_the_sample_of_parquet(tmp_path, monkeypatch, row_limits):
     expected = load_indexes(write_parquet(tmp_path / "bank.parquet", INDEX_TABLE), row_limits)
     assert list(map(len, expected)) == [row_limits[0], min(row_limits[1], 900)]
-    parse_rows = Mock(wraps=csv_parsing.parse_rows)
-    monkeypatch.setattr(tables, "parse_rows", parse_rows)
     monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", 256)
     pyarrow.csv.write_csv(INDEX_TABLE, tmp_path / "bank.csv")
     assert load_indexes(tmp_path / "bank.csv", row_limits) == expected
-    assert parse_rows.call_count == 1
 
 
 def test_check_warns_of_a_column_of_unknown_categories(tmp_path):

@@ -19,8 +19,9 @@ def test_row_counts_that_give_empty_updates_are_reported(tmp_path, row_counts, e
 
 @pytest.mark.parametrize("pattern", ["", "/*"])
 def test_entries_that_are_not_read_are_reported(tmp_path, pattern):
-    for name in ("day1.csv", "day2.csv.gz", "_SUCCESS", ".day1.csv.crc", "~$day1.csv"):
+    for name in ("day1.csv", "day2.xlsx", "_SUCCESS", ".day1.csv.crc", "~$day1.csv"):
         (tmp_path / name).touch()
-    (tmp_path / "month=2").mkdir()
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/day0.csv").touch()
     (warning,) = list_source_warnings(f"{tmp_path}{pattern}", (10, 10), 8)
-    assert warning.endswith(": day2.csv.gz, month=2")
+    assert warning.endswith(": day0.csv, day2.xlsx")

@@ -9,7 +9,7 @@ from onnx import TensorProto
 
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import build_pattern
+from fedauc.data.spellings import CategoryMatcher, build_pattern
 
 
 def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
@@ -58,7 +58,7 @@ def _add_categorical_feature(builder: GraphBuilder, feature: CategoricalFeature)
     is_exact = add_node("Equal", indexes, builder.add_constant(np.arange(feature.width), np.int64))
     is_inexact = add_node("Equal", indexes, builder.add_constant(-1, np.int64))
     keys: list[list[str]] = [[] for _ in feature.categories]
-    for key, index in feature.get_indexes_by_key().items():
+    for key, index in CategoryMatcher(feature.categories).indexes_by_key.items():
         keys[index].append(key)
     matches = [add_node("RegexFullMatch", text, pattern=build_pattern(own)) for own in keys]
     is_match = add_node("And", is_inexact, add_node("Concat", *matches, axis=1))

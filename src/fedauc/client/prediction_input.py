@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import pyarrow as pa
@@ -9,8 +10,11 @@ import pyarrow as pa
 from fedauc.algorithms.model import FloatArray
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
-from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
-from fedauc.data.tables import MemoryTable, Table, open_table
+from fedauc.data.errors import DataError
+from fedauc.data.selection import select_features
+from fedauc.data.sources import describe_skipped_files
+from fedauc.data.spec import FeatureSpec
+from fedauc.data.tables import Dataset, MemoryTable, Table
 
 logger = logging.getLogger(__name__)
 
@@ -25,38 +29,57 @@ class PredictionInput:
         self, table: str | Path | pa.Table, spec: FeatureSpec, kept_columns: Sequence[str] = ()
     ) -> None:
         self.thread_count = int(min(pa.cpu_count(), MAX_THREAD_COUNT))
-        self._spec = spec
-        self._kept_columns = kept_columns
+        self._selection = select_features(spec, (), kept_columns, converts_all_rows=True)
         self._encoder = Encoder(spec)
-        self._table = MemoryTable(table) if isinstance(table, pa.Table) else self._open_file(table)
-        self.path = self._table.path
+        self._tables: Sequence[Table]
+        if isinstance(table, pa.Table):
+            self.path, self._tables = "table", [MemoryTable(table)]
+        else:
+            dataset = Dataset(table, spec.column_names, self.thread_count)
+            self.path, self._tables = str(table), dataset.tables
+            if dataset.skipped_paths:
+                logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
 
     def read_batches(self) -> Iterator[Batch]:
-        """Log a warning if the batches do not correspond to the file's rows one to one."""
-        columns = list(dict.fromkeys([*self._spec.column_names, *self._kept_columns]))
-        row_count, last_row = 0, self._table.header_row
-        for batch in self._table.read_batches(columns):
-            row_count, last_row = row_count + len(batch), int(batch.row_numbers[-1])
-            yield batch
+        """Log a warning if the batches do not correspond to the files' rows one to one."""
+        kept_types = {name: self._unify_types(name) for name in self._selection.copied_columns}
+        row_count = file_row_count = 0
+        for table in self._tables:
+            last_row = table.header_row
+            for batch in table.read_batches(self._selection):
+                row_count, last_row = row_count + len(batch), int(batch.row_numbers[-1])
+                yield _cast_columns(batch, kept_types)
+            file_row_count += last_row - table.header_row
         if not row_count:
             logger.warning("%s: the table has no rows", self.path)
-        if empty_row_count := last_row - self._table.header_row - row_count:
+        if file_row_count > row_count:
             logger.warning(
                 "%s: no score was written for %d empty rows, so later scores are offset from the "
                 "file's rows; --keep-column copies a key to the output",
-                *(self.path, empty_row_count),
+                *(self.path, file_row_count - row_count),
             )
 
     def encode_batch(self, batch: Batch) -> FloatArray:
         """Threads may call this concurrently."""
         return self._encoder.encode_batch(batch)
 
-    def _open_file(self, path: str | Path) -> Table:
-        kept_keys = set(map(normalize_column_name, self._kept_columns))  # These are copied as text.
-        number_columns = [
-            feature.column
-            for feature in self._spec.features
-            if isinstance(feature, NumericFeature)
-            and normalize_column_name(feature.column) not in kept_keys
-        ]
-        return open_table(Path(path), self._spec.column_names, self.thread_count, number_columns)
+    def _unify_types(self, column: str) -> pa.DataType:
+        """Return a type that holds the column's values in every file."""
+        types = {table.get_copied_type(column) for table in self._tables} or {pa.string()}
+        try:
+            schemas = [pa.schema({column: data_type}) for data_type in types]
+            return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
+        except pa.ArrowException:
+            return pa.string()
+
+
+def _cast_columns(batch: Batch, types: dict[str, pa.DataType]) -> Batch:
+    cells = batch.cells
+    for column, data_type in types.items():
+        try:
+            values = batch.get_column(column).cast(data_type)
+        except pa.ArrowException as error:
+            reason = f"the values do not fit the type {data_type}, which other files require"
+            raise DataError(reason, batch.path, column=column) from error
+        cells = cells.set_column(cells.column_names.index(column), column, values)
+    return replace(batch, cells=cells)

@@ -1,11 +1,12 @@
-"""Consecutive rows of a table, and the conversion of their cells to numbers, labels and text.
+"""Consecutive rows of a table, and the conversion of their cells to numbers and text.
 
 - Conversion depends on the cell, not on the file format, so CSV and Parquet give equal results.
 - A cell with two readings (`1,234`) is converted only if its file shows the decimal mark.
 - Each error names the file, the row and the column.
 """
 
-from dataclasses import dataclass, replace
+from collections.abc import Collection
+from dataclasses import dataclass, field, replace
 from typing import Literal, Self
 
 import numpy as np
@@ -14,15 +15,14 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedauc.data.errors import DataError
-from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
 
 DecimalMark = Literal[".", ","]
+ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
-_TRUE_SPELLINGS = ("true", "t", "yes", "y")
-_FALSE_SPELLINGS = ("false", "f", "no", "n")
 _COMMON_MISSING_CELLS = (*MISSING_SPELLINGS, *map(str.upper, MISSING_SPELLINGS), "None")
 
 
@@ -32,7 +32,9 @@ class Batch:
     cells: pa.RecordBatch | pa.Table  # Columns have the names under which they were requested.
     row_numbers: NDArray[np.int64]  # From 1. In a CSV file, the row that a spreadsheet shows.
     decimal_mark: DecimalMark | None = "."  # None if the file does not show it.
-    trims_whitespace: bool = False  # In CSV, spaces around a cell are layout, not content.
+    # CSV and partition columns: their text declares no type, and spaces around it are layout.
+    untyped_columns: Collection[str] = ()
+    _parsed_numbers: dict[str, ParsedNumbers] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:
         return len(self.row_numbers)
@@ -44,6 +46,11 @@ class Batch:
         values = self.cells.column(column)
         return values.combine_chunks() if isinstance(values, pa.ChunkedArray) else values
 
+    def is_text(self, column: str) -> bool:
+        data_type = self.cells.column(column).type
+        data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+        return not (pa.types.is_primitive(data_type) or pa.types.is_decimal(data_type))
+
     def read_numbers(self, column: str) -> NDArray[np.float32]:
         """Return the cells rounded to float32, with NaN for a missing value."""
         numbers, is_invalid = self.parse_numbers(column)
@@ -52,25 +59,23 @@ class Batch:
         with np.errstate(over="ignore"):
             return numbers.astype(np.float32, copy=False)
 
-    def read_labels(self, column: str) -> NDArray[np.bool_]:
-        numbers, _ = self.parse_numbers(column)
-        is_positive: NDArray[np.bool_] = numbers == 1
-        is_valid = is_positive | (numbers == 0)
-        if not is_valid.all():
-            reason = "the label must be 0 or 1 (or false or true)"
-            raise self._create_cell_error(reason, column, int(is_valid.argmin()))
-        return is_positive
-
     def read_categories(self, column: str) -> tuple[list[str], NDArray[np.int32]]:
         """Return the text of the values and each row's index into it. Missing is empty text."""
         spellings, indexes = self._encode_dictionary(column)
-        if self.trims_whitespace:
+        if column in self.untyped_columns:
             spellings = pc.utf8_trim_whitespace(spellings)
         return spellings.to_pylist(), indexes
 
-    def parse_numbers(self, column: str) -> tuple[NDArray[np.floating], NDArray[np.bool_] | None]:
+    def parse_numbers(self, column: str) -> ParsedNumbers:
         """Return the numbers, and a mask of the invalid cells (NaN) if there are any."""
-        values = self.get_column(column)
+        if column not in self._parsed_numbers:  # A held-out batch is fitted, encoded and hashed.
+            self._parsed_numbers[column] = self._parse_column(column)
+        return self._parsed_numbers[column]
+
+    def _parse_column(self, column: str) -> ParsedNumbers:
+        values = convert_to_plain_type(self.get_column(column))
+        if pa.types.is_decimal(values.type):
+            values = values.cast(pa.string())  # A direct cast is not correctly rounded.
         if pa.types.is_duration(values.type):
             return values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"), None
         if pa.types.is_boolean(values.type):
@@ -101,10 +106,10 @@ class Batch:
             )
         else:
             reason = f"expected a number with the decimal mark {self.decimal_mark or '.'!r}"
-        return self._create_cell_error(reason + remedy, column, index)
+        return self.create_cell_error(reason + remedy, column, index)
 
     def _encode_dictionary(self, column: str) -> tuple[pa.Array, NDArray[np.int32]]:
-        values = self.get_column(column)
+        values = convert_to_plain_type(self.get_column(column))
         if not pa.types.is_dictionary(values.type):
             values = self._cast_values(column, values, pa.string()).dictionary_encode()
         spellings = self._cast_values(column, values.dictionary, pa.string())
@@ -114,7 +119,7 @@ class Batch:
             spellings = pa.concat_arrays([spellings, pa.nulls(1, pa.string())])
         return spellings.fill_null(""), indexes.to_numpy()
 
-    def _create_cell_error(self, reason: str, column: str, index: int) -> DataError:
+    def create_cell_error(self, reason: str, column: str, index: int) -> DataError:
         value = self.get_column(column)[index].as_py()
         detail = "the cell is empty" if value is None else f"found {value!r:.80}"
         row = int(self.row_numbers[index])
@@ -124,8 +129,19 @@ class Batch:
         try:
             return values.cast(data_type)
         except pa.ArrowException as error:
-            reason = f"type {values.type} is neither numeric nor text"
+            reason = f"type {values.type} is neither numeric nor UTF-8 text"
             raise DataError(reason, self.path, column=column) from error
+
+
+def convert_to_plain_type(values: pa.Array) -> pa.Array:
+    """Convert the layouts that Arrow's selection and text functions do not all support."""
+    if isinstance(values, pa.ExtensionArray):
+        return convert_to_plain_type(values.storage)
+    if isinstance(values, pa.RunEndEncodedArray):
+        return convert_to_plain_type(pc.run_end_decode(values))
+    if isinstance(values, pa.StringViewArray | pa.LargeStringArray):
+        return values.cast(pa.string())
+    return values.cast(pa.binary()) if isinstance(values, pa.BinaryViewArray) else values
 
 
 def _parse_text(
@@ -148,8 +164,8 @@ def _parse_text(
     text = pc.if_else(is_grouped, pc.replace_substring_regex(text, separators, ""), text)
     if mark == ",":
         text = pc.replace_substring(pc.replace_substring(text, ".", "!"), ",", ".")
-    text = pc.if_else(pc.is_in(text, pa.array(_TRUE_SPELLINGS)), "1", text)
-    text = pc.if_else(pc.is_in(text, pa.array(_FALSE_SPELLINGS)), "0", text)
+    text = pc.if_else(pc.is_in(text, pa.array(TRUE_SPELLINGS)), "1", text)
+    text = pc.if_else(pc.is_in(text, pa.array(FALSE_SPELLINGS)), "0", text)
     is_number = pc.match_substring_regex(text, _PLAIN_NUMBER)
     numbers = pc.if_else(is_number, text, None).cast(pa.float64()).to_numpy(zero_copy_only=False)
     is_invalid = pc.invert(pc.or_(is_number, is_missing)).to_numpy(zero_copy_only=False)

@@ -1,4 +1,4 @@
-"""Finds the delimiter, the header row and the decimal mark of a CSV file from its first bytes.
+"""Finds the delimiter and the header row of a CSV file from its first bytes.
 
 The caller knows some column names, so the header is the row that holds the most of them. This is
 what skips title rows; no guess from the shape of the data is needed.
@@ -7,13 +7,14 @@ what skips title rows; no guess from the shape of the data is needed.
 import codecs
 import csv
 import io
-import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-from fedauc.data.batch import AMBIGUOUS_NUMBER, DecimalMark
+import pyarrow as pa
+
 from fedauc.data.errors import DataError
 from fedauc.data.spec import normalize_column_name
 
@@ -21,11 +22,6 @@ DELIMITERS = ",;\t|"
 MAX_TITLE_ROW_COUNT = 50
 SAMPLE_BYTES = 1 << 20
 NOT_UTF8_REASON = "the text is not UTF-8; export as CSV UTF-8"
-_MIN_DECIMAL_EVIDENCE = 200  # Cells; the search for the decimal mark stops when it has this many.
-_PLAIN_NUMBER_ROW_COUNT = 200
-_DECIMAL_NUMBER = re.compile(
-    r"[-+(\u2212]?(?:\d{1,3}(?:([.,' ])\d{3})+|\d*)([.,])\d+(?:[eE][-+]?\d+|[-)])?"
-)
 
 
 class CsvLayout(NamedTuple):
@@ -33,13 +29,11 @@ class CsvLayout(NamedTuple):
     header_row: int  # From 1.
     data_offset: int  # In bytes.
     column_names: list[str]
-    decimal_mark: DecimalMark | None
-    plain_number_indexes: set[int]  # Columns whose first cells are unformatted numbers or empty.
 
 
 def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | None:
     """Return None if the file holds only whitespace."""
-    with path.open("rb") as file:
+    with pa.input_stream(path) as file:
         sample = file.read(SAMPLE_BYTES)
     try:
         text = codecs.getincrementaldecoder("utf-8-sig")().decode(sample)
@@ -48,67 +42,29 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
         raise DataError(NOT_UTF8_REASON, path, row=row) from error
     if not text.strip():
         return None
-    lines = io.StringIO(text, newline="").readlines()
+    lines = list(islice(io.StringIO(text, newline=""), MAX_TITLE_ROW_COUNT + 1))
     expected_keys = set(map(normalize_column_name, expected_columns))
-    try:
-        delimiter, header_row, line_count, names = _find_header(lines, expected_keys)
-        mark = _detect_decimal_mark(csv.reader(lines[line_count:], delimiter=delimiter), delimiter)
-        rows = csv.reader(lines[line_count:], delimiter=delimiter)
-        number_indexes = _find_plain_number_columns(rows, len(names), mark)
-    except csv.Error as error:
-        raise DataError("the file is not valid CSV", path, detail=str(error)) from error
+    if (header := _find_header(lines, expected_keys)) is None:
+        raise DataError("the file has no CSV header", path)
+    delimiter, header_row, line_count, names = header
     data_offset = len("".join(lines[:line_count]).encode())
     data_offset += len(codecs.BOM_UTF8) * sample.startswith(codecs.BOM_UTF8)
     names = [name.strip() for name in names]
-    return CsvLayout(delimiter, header_row, data_offset, names, mark, number_indexes)
+    return CsvLayout(delimiter, header_row, data_offset, names)
 
 
-def _find_header(lines: list[str], expected_keys: set[str]) -> tuple[str, int, int, list[str]]:
+def _find_header(
+    lines: list[str], expected_keys: set[str]
+) -> tuple[str, int, int, list[str]] | None:
     """Return the delimiter, and the header's row number, last line number and cells."""
     candidates = []
     for delimiter in DELIMITERS:
-        reader = csv.reader(
-            lines[: MAX_TITLE_ROW_COUNT + 1], delimiter=delimiter, skipinitialspace=True
-        )
-        for row, cells in enumerate(reader, start=1):
-            keys = {normalize_column_name(cell) for cell in cells} - {""}
-            header = (delimiter, row, reader.line_num, cells)
-            if len(expected_keys) > 1 and expected_keys <= keys:
-                return header
-            candidates.append(((len(expected_keys & keys), len(keys), -row), header))
-    return max(candidates, key=lambda candidate: candidate[0])[1]
-
-
-def _find_plain_number_columns(
-    rows: Iterator[list[str]], column_count: int, mark: DecimalMark | None
-) -> set[int]:
-    if mark is None:
-        return set()
-    pattern = re.compile(rf"[-+0-9eE{mark}]*")
-    return set(range(column_count)) - {
-        index
-        for cells in islice(rows, _PLAIN_NUMBER_ROW_COUNT)
-        for index, cell in enumerate(cells)
-        if not pattern.fullmatch(cell) or cell == "-"
-    }
-
-
-def _detect_decimal_mark(rows: Iterator[list[str]], delimiter: str) -> DecimalMark | None:
-    """Return the mark of most numbers that have one reading, such as `0,125` or `1,234.50`."""
-    marks = list(islice(_iterate_decimal_marks(rows), _MIN_DECIMAL_EVIDENCE))
-    comma_count, point_count = marks.count(","), marks.count(".")
-    if comma_count > point_count:
-        return ","
-    return "." if point_count or delimiter == "," else None
-
-
-def _iterate_decimal_marks(rows: Iterator[list[str]]) -> Iterator[str]:
-    for cells in rows:
-        for cell in map(str.strip, cells):
-            if (match := _DECIMAL_NUMBER.fullmatch(cell)) is None:
-                continue
-            separator, mark = match.groups()
-            if separator == mark:  # `1.234.567` shows the thousands separator.
-                yield "," if mark == "." else "."
-            elif not re.match(AMBIGUOUS_NUMBER, cell.strip("()-\u2212")):
-                yield mark
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        with suppress(csv.Error):  # A cell above `csv.field_size_limit` is in a data row.
+            for row, cells in enumerate(reader, start=1):
+                keys = {normalize_column_name(cell) for cell in cells} - {""}
+                header = (delimiter, row, reader.line_num, cells)
+                if len(expected_keys) > 1 and expected_keys <= keys:
+                    return header
+                candidates.append(((len(expected_keys & keys), len(keys), -row), header))
+    return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None

@@ -13,7 +13,6 @@ The values and the errors therefore do not depend on the chunk size or the threa
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +21,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from fedauc.data.csv_layout import NOT_UTF8_REASON, CsvLayout
+from fedauc.data.csv_quotes import find_stray_quote
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
 
@@ -33,26 +33,40 @@ class _ParsedChunk(NamedTuple):
     cells: pa.Table
     invalid_rows: list[pyarrow.csv.InvalidRow]  # Of the wrong length; numbered from 1 per chunk.
     partial_row: bytes  # The last row, if the chunk ends inside one of its quoted cells.
+    stray_quote_index: int | None  # Of the first row that joins several rows of the export.
 
 
 def parse_rows(
-    path: str, layout: CsvLayout, thread_count: int, number_indexes: Collection[int]
+    path: str,
+    layout: CsvLayout,
+    thread_count: int = 1,
+    number_indexes: Collection[int] = (),
+    decimal_mark: str = ".",
+    max_chunk_bytes: int = CHUNK_BYTES,
 ) -> Iterator[tuple[pa.Table, NDArray[np.int64]]]:
     """Yield all columns, with row numbers. Blank rows of the wrong length are skipped.
 
     The columns `number_indexes` are float64 in each chunk where they all hold plain numbers, which
     saves building their text. Every other column is text.
     """
-    parse_chunk = partial(_parse_chunk, layout=layout, number_indexes=number_indexes)
+    parse_chunk = partial(
+        _parse_chunk, layout=layout, number_indexes=number_indexes, decimal_mark=decimal_mark
+    )
     last_row, partial_row = layout.header_row, b""
     with ThreadPoolExecutor(thread_count) as executor:
-        chunks = _read_chunks(path, layout.data_offset)
+        chunks = _read_chunks(path, layout.data_offset, min(max_chunk_bytes, CHUNK_BYTES))
         for data, future in submit_ahead(executor, parse_chunk, chunks, thread_count):
             try:
                 chunk = parse_chunk(partial_row + data) if partial_row else future.result()
             except UnicodeDecodeError as error:
                 row_number = last_row + 1 + error.object.count(b"\n", 0, error.start)
                 raise DataError(NOT_UTF8_REASON, path, row=row_number) from error
+            if chunk.stray_quote_index is not None:
+                reason = (
+                    "a cell starts with a quote that only a later row closes; "
+                    'export with quoting, which writes a quote inside a cell as ""'
+                )
+                raise DataError(reason, path, row=last_row + 1 + chunk.stray_quote_index)
             for row in chunk.invalid_rows:
                 if row.text.replace(layout.delimiter, "").strip():
                     reason = f"expected {row.expected_columns} cells, found {row.actual_columns}"
@@ -70,12 +84,12 @@ def parse_rows(
         raise DataError("a quoted cell has no closing quote", path, row=last_row + 1, detail=detail)
 
 
-def _read_chunks(path: str, offset: int) -> Iterator[bytes]:
+def _read_chunks(path: str, offset: int, chunk_bytes: int) -> Iterator[bytes]:
     """Yield consecutive chunks that end with a line end."""
     remainder = b""
-    with Path(path).open("rb") as file:
-        file.seek(offset)
-        while data := file.read(CHUNK_BYTES):
+    with pa.input_stream(path) as file:
+        file.read(offset)
+        while data := file.read(chunk_bytes):
             # A final CR may be the first half of CRLF.
             if end := data.rfind(b"\n") + 1 or data.rfind(b"\r", 0, -1) + 1:
                 yield remainder + memoryview(data)[:end]
@@ -85,22 +99,38 @@ def _read_chunks(path: str, offset: int) -> Iterator[bytes]:
         yield remainder + b"\n"
 
 
-def _parse_chunk(data: bytes, layout: CsvLayout, number_indexes: Collection[int]) -> _ParsedChunk:
+def _parse_chunk(
+    data: bytes, layout: CsvLayout, number_indexes: Collection[int], decimal_mark: str
+) -> _ParsedChunk:
     data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
     # The quote is literal in a row of its own, and otherwise closes the open cell. In both cases
     # the last row has too many cells.
     sentinel = 'x"' + layout.delimiter * len(layout.column_names)
     data += f"{sentinel}\n".encode()
     try:
-        cells, invalid_rows = _parse_cells(data, layout, number_indexes)
+        cells, invalid_rows = _parse_cells(data, layout, number_indexes, decimal_mark)
     except pa.ArrowInvalid:  # A number has a form that only `Batch` converts, or reports.
-        cells, invalid_rows = _parse_cells(data, layout, ())
+        cells, invalid_rows = _parse_cells(data, layout, (), decimal_mark)
     partial_row = invalid_rows.pop().text.removesuffix(sentinel).encode()
-    return _ParsedChunk(cells, invalid_rows, partial_row)
+    size = len(data) - len(sentinel) - 1 - len(partial_row)
+    stray_quote_index = None
+    if data.find(b'"', 0, size) >= 0 and _count_lines(data, size) > len(cells) + len(invalid_rows):
+        delimiter = layout.delimiter.encode()
+        stray_quote_index = find_stray_quote(data[:size], delimiter, len(layout.column_names))
+    return _ParsedChunk(cells, invalid_rows, partial_row, stray_quote_index)
+
+
+def _count_lines(data: bytes, size: int) -> int:
+    """Count the line ends in `data[:size]`, which is not all of `data`."""
+    characters = np.frombuffer(data, np.uint8, size + 1)
+    is_line_end = characters == ord("\n")
+    if b"\r" in data:
+        is_line_end[:-1] |= (characters[:-1] == ord("\r")) & ~is_line_end[1:]
+    return int(np.count_nonzero(is_line_end[:-1]))
 
 
 def _parse_cells(
-    data: bytes, layout: CsvLayout, number_indexes: Collection[int]
+    data: bytes, layout: CsvLayout, number_indexes: Collection[int], decimal_mark: str
 ) -> tuple[pa.Table, list[pyarrow.csv.InvalidRow]]:
     invalid_rows: list[pyarrow.csv.InvalidRow] = []
 
@@ -122,7 +152,7 @@ def _parse_cells(
         pyarrow.csv.ConvertOptions(
             check_utf8=False,
             column_types=dict.fromkeys(names, pa.string()) | number_types,
-            decimal_point=layout.decimal_mark or ".",
+            decimal_point=decimal_mark,
             null_values=[""],
             strings_can_be_null=True,
         ),

@@ -1,11 +1,11 @@
-"""Applies a feature spec to rows. `client/onnx_export.py` builds the same function as a graph."""
+"""Applies a feature spec to rows. `client/onnx_inputs.py` builds the same function as a graph."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import compute_key
+from fedauc.data.spellings import CategoryMatcher
 
 
 class Encoder:
@@ -62,15 +62,10 @@ class _NumberEncoder:
 class _CategoryEncoder:
     def __init__(self, feature: CategoricalFeature) -> None:
         self.feature = feature
-        self._indexes = {category: index for index, category in enumerate(feature.categories)}
-        self._indexes_by_key = feature.get_indexes_by_key()
+        self._matcher = CategoryMatcher(feature.categories)
 
     def encode_column(self, batch: Batch, output: NDArray[np.float32]) -> None:
         spellings, spelling_indexes = batch.read_categories(self.feature.column)
-        indexes = np.array(list(map(self._find_category, spellings)))[spelling_indexes]
+        indexes = np.array(list(map(self._matcher.find_index, spellings)))[spelling_indexes]
         known_rows = np.flatnonzero(indexes >= 0)
         output[indexes[known_rows], known_rows] = 1
-
-    def _find_category(self, text: str) -> int:
-        index = self._indexes.get(text)
-        return self._indexes_by_key.get(compute_key(text), -1) if index is None else index

@@ -9,18 +9,28 @@
 The alternatives and their measurements are in journal/feature-encoding.md.
 """
 
-import re
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from statistics import NormalDist
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.extension import extend_features
+from fedauc.data.inference import (
+    MAX_CATEGORIES,
+    MIN_CATEGORY_ROWS,
+    Column,
+    UnusableColumnError,
+    infer_column,
+)
 from fedauc.data.spec import (
+    MAX_INPUT_WIDTH,
     MAX_MAGNITUDE,
     MAX_TEXT_LENGTH,
     CategoricalFeature,
@@ -30,177 +40,104 @@ from fedauc.data.spec import (
     NumericFeature,
     normalize_column_name,
 )
-from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS
+from fedauc.data.spellings import compute_canonical_key, merge_spellings
 
-MIN_CATEGORY_ROWS = 5
-MAX_CATEGORIES_PER_COLUMN = 128
-MAX_CATEGORIES = 384  # Over all columns. The most frequent are kept.
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
-MAX_CODE_COUNT = 32  # A column named like an identifier is a code up to this many values.
-_TYPE_REMEDY = "; if the column is not numeric, list it in features.categorical or features.ignore"
+MAX_LEVELS = 512  # Over all columns.
+CATEGORIES_PER_COLUMN = 8  # Raises the limit of MAX_CATEGORIES for a table with many text columns.
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
-_IDENTIFIER_NAME = re.compile(
-    r"(^|_)(id|uuid|guid|iban|pan|(account|acct|card|cc|customer|reference)_?(number|num|no))$"
-    r"|^(index|unnamed:_\d+)$"
-)
-_CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
-_TIME_NAME = re.compile(r"(^|_)(timestamp|datetime|date|time|ts|at|epoch)(_|$)")
-_TIME_TEXT = re.compile(
-    r"(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/. ]+(\d\d?|[^\W\d]{3,9})[-/. ]+\d{2,4}|\d\d?:\d\d"
-    r"|[^\W\d]{3,9} \d\d?, \d{4})(\D|$)"
-)
 
 
-class _UnusableColumnError(Exception):
-    """The column is ignored. The message is the reason."""
-
-
-def fit_spec(table: Batch, settings: FeatureSettings) -> FeatureSpec:
-    """Fit every column of `table`."""
+def fit_spec(
+    batches: Sequence[Batch],
+    columns: Sequence[str],
+    settings: FeatureSettings,
+    parent: FeatureSpec | None = None,
+) -> FeatureSpec:
+    """Fit `columns`. With `parent`, return that spec, extended by the fitted one."""
     numeric_keys = set(map(normalize_column_name, settings.numeric))
     categorical_keys = set(map(normalize_column_name, settings.categorical))
+    parent_types = {f.column: type(f) for f in parent.features} if parent else {}
 
-    def fit_column(column: str) -> NumericFeature | Counter[str]:
-        key = normalize_column_name(column)
-        if key in numeric_keys:
-            return _fit_numeric(column, table.read_numbers(column))
+    def fit_column(name: str) -> NumericFeature | Counter[str]:
+        column, key = Column(batches, name), normalize_column_name(name)
+        if parent_types.get(name) is CategoricalFeature:
+            return merge_spellings(column.spelling_counts)
         if key in categorical_keys:
-            return _count_categories(table, column)
-        return _infer_column(table, column)
+            return column.count_categories()
+        if key in numeric_keys or (name in parent_types and not column.count_text_cells()):
+            return _fit_numeric(name, column.require_numbers())
+        values = infer_column(column)
+        return values if isinstance(values, Counter) else _fit_numeric(name, values)
 
-    columns = sorted(table.cells.column_names, key=normalize_column_name)
     with ThreadPoolExecutor(pa.cpu_count()) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
-    fitted: dict[str, NumericFeature | Counter[str]] = {}
-    ignored_columns = dict.fromkeys(settings.ignore, "listed in features.ignore")
-    for column, future in futures.items():
+    numeric: list[NumericFeature] = []
+    counts_by_column: dict[str, Counter[str]] = {}
+    reasons = dict.fromkeys(settings.ignore, "listed in features.ignore")
+    for column in sorted(columns, key=normalize_column_name):
         try:
-            fitted[column] = future.result()
-        except _UnusableColumnError as error:
-            ignored_columns[column] = str(error)
+            if isinstance(result := futures[column].result(), Counter):
+                counts_by_column[column], reasons[column] = result, "every category is rare"
+            else:
+                numeric.append(result)
+        except UnusableColumnError as error:
+            reasons[column] = str(error)
 
-    categories = _select_categories({c: f for c, f in fitted.items() if isinstance(f, Counter)})
-    features: list[Feature] = []
-    for column, result in fitted.items():
-        if isinstance(result, NumericFeature):
-            features.append(result)
-        elif categories[column]:
-            features.append(CategoricalFeature(column, tuple(sorted(categories[column]))))
-        else:
-            ignored_columns[column] = "every category is rare"
+    # A numeric column is usable without its indicators, so categories have priority over them.
+    categorical = _select_categories(counts_by_column, MAX_INPUT_WIDTH - len(numeric))
+    numeric = _limit_indicators(numeric, MAX_INPUT_WIDTH - sum(f.width for f in categorical))
+    features: list[Feature] = [*categorical, *numeric]
+    features.sort(key=lambda feature: normalize_column_name(feature.column))
+    if parent:
+        features = extend_features(parent.features, features)
+    for feature in features:
+        reasons.pop(feature.column, None)
     if not features:
-        raise DataError("no column is usable as a feature", table.path, detail=str(ignored_columns))
+        raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
     try:
-        return FeatureSpec(tuple(features), ignored_columns)
+        return settings.create_spec(features, reasons)
     except ValueError as error:
-        raise DataError(f"{error}; list columns in features.ignore", table.path) from error
+        raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
 
 
-def _infer_column(table: Batch, column: str) -> NumericFeature | Counter[str]:
-    data_type = table.get_column(column).type
-    if pa.types.is_temporal(data_type) and not pa.types.is_duration(data_type):
-        raise _UnusableColumnError("timestamp")
-    if pa.types.is_nested(data_type) or pa.types.is_binary(data_type):
-        raise _UnusableColumnError(f"unsupported type {data_type}")
-    name = normalize_column_name(re.sub(r"(?<=[a-z])(?=[A-Z])", "_", column))
-    numbers, is_invalid = table.parse_numbers(column)
-    present = numbers[~np.isnan(numbers)]
-    is_integer = bool(np.all(present == np.round(present)))
-    if _IDENTIFIER_NAME.search(name) and is_integer:
-        counts = _count_categories(table, column)
-        if len(counts) > MAX_CODE_COUNT or len(table) < len(counts) * MIN_CATEGORY_ROWS:
-            raise _UnusableColumnError("identifier")
-        return counts
-    if is_invalid is not None:
-        # A few bad cells in a numeric column are an error, not a reason to make it categorical.
-        is_varied = not is_integer or len(np.unique(present)) > MAX_CATEGORIES_PER_COLUMN
-        if is_varied and len(present) > is_invalid.sum():
-            raise table.create_number_error(column, int(is_invalid.argmax()), _TYPE_REMEDY)
-        return _infer_text_column(table, column)
-    if len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max()):
-        raise _UnusableColumnError("timestamp")
-    if len(present) and is_integer:
-        if len(present) >= 100 and (np.all(np.diff(present) > 0) or present.min() >= 1e9):
-            raise _UnusableColumnError("identifier or timestamp")
-        if _is_code_column(table, column, name, len(np.unique(present))):
-            return _count_categories(table, column)
-    return _fit_numeric(column, numbers)
+def _select_categories(
+    counts_by_column: dict[str, Counter[str]], max_width: int
+) -> list[CategoricalFeature]:
+    """Take each column's most frequent category, then each one's second, up to the limit."""
+    candidates = []
+    for column_index, (column, counts) in enumerate(counts_by_column.items()):
+        frequent = sorted(
+            (-count, compute_canonical_key(value), value)
+            for value, count in counts.items()
+            if count >= MIN_CATEGORY_ROWS and len(value) <= MAX_TEXT_LENGTH
+        )
+        candidates += [
+            (rank, negated_count, column_index, column, key, value)
+            for rank, (negated_count, key, value) in enumerate(frequent)
+        ]
+    limit = min(max(MAX_CATEGORIES, CATEGORIES_PER_COLUMN * len(counts_by_column)), max_width)
+    categories: dict[str, list[tuple[str, str]]] = {}
+    for *_, column, key, value in sorted(candidates)[: max(limit, len(counts_by_column))]:
+        categories.setdefault(column, []).append((key, value))
+    return [
+        CategoricalFeature(column, tuple(value for _, value in sorted(pairs)))
+        for column, pairs in categories.items()
+    ]
 
 
-def _is_date_range(minimum: float, maximum: float) -> bool:
-    """Match YYYYMMDD, Unix time, and the day numbers of spreadsheets from 1995 to 2050."""
-    return minimum >= 19_000_101 or 34_700 <= minimum <= maximum <= 54_800
-
-
-def _is_code_column(table: Batch, column: str, name: str, value_count: int) -> bool:
-    """Return whether cells that all parse as integers are categories nevertheless."""
-    data_type = table.get_column(column).type
-    is_declared_text = pa.types.is_dictionary(data_type)  # A string column of a Parquet file.
-    if not (is_declared_text or pa.types.is_string(data_type) or _CODE_NAME.search(name)):
-        return False
-    counts = _count_categories(table, column)
-    values = {value.lower() for value in counts} - set(MISSING_SPELLINGS)
-    if any(map(str.isalpha, values)):
-        return len(values) > value_count  # `F` and `N` in one column are not both false.
-    is_padded = any(re.fullmatch(r"0\d+", value) for value in values)
-    is_code = is_declared_text or is_padded or bool(_CODE_NAME.search(name))
-    return is_code and value_count > 2 and _is_concentrated(counts)
-
-
-def _infer_text_column(table: Batch, column: str) -> Counter[str]:
-    counts = _count_categories(table, column)
-    frequent_values = [value for value, _ in counts.most_common(20) if value != MISSING_CATEGORY]
-    if 2 * sum(bool(_TIME_TEXT.match(value)) for value in frequent_values) > len(frequent_values):
-        raise _UnusableColumnError("timestamp")
-    if not _is_concentrated(counts):
-        _reject_formatted_numbers(table, column, frequent_values)
-        raise _UnusableColumnError("identifier or free text")
-    return counts
-
-
-def _reject_formatted_numbers(table: Batch, column: str, values: list[str]) -> None:
-    """Ignoring amounts like `$12.50` or `1,234` as free text would silently lose a feature."""
-    pattern = r"[-+(]?[$€£¥]? ?-?\d+([.,' ]\d{3})*[.,]\d+ ?([$€£¥%]|[A-Z]{3})?\)?|[$€£¥]\d+|\d+ ?%"
-    _, is_invalid = table.parse_numbers(column)
-    if is_invalid is not None and all(re.fullmatch(pattern, value) for value in values):
-        raise table.create_number_error(column, int(is_invalid.argmax()), _TYPE_REMEDY)
-
-
-def _is_concentrated(counts: Counter[str]) -> bool:
-    """Return whether the categories that would be kept cover most of the non-missing rows."""
-    row_counts = [count for value, count in counts.most_common() if value != MISSING_CATEGORY]
-    kept = [count for count in row_counts[:MAX_CATEGORIES_PER_COLUMN] if count >= MIN_CATEGORY_ROWS]
-    return 2 * sum(kept) >= sum(row_counts)
-
-
-def _count_categories(table: Batch, column: str) -> Counter[str]:
-    spellings, indexes = table.read_categories(column)
-    counts: Counter[str] = Counter()
-    for spelling, count in zip(spellings, np.bincount(indexes).tolist(), strict=False):
-        # `NA` and `None` can be real categories, so only the other spellings are merged.
-        key = spelling.strip().lower()
-        is_missing = key in MISSING_SPELLINGS and key not in ("na", "none")
-        if count:
-            counts[MISSING_CATEGORY if is_missing else spelling] += count
-    if len(counts) < 2:
-        raise _UnusableColumnError("constant")
-    return counts
-
-
-def _select_categories(counts_by_column: dict[str, Counter[str]]) -> dict[str, list[str]]:
-    candidates = sorted(
-        (-count, normalize_column_name(column), value, column)
-        for column, counts in counts_by_column.items()
-        for value, count in counts.items()
-        if count >= MIN_CATEGORY_ROWS and len(value) <= MAX_TEXT_LENGTH
-    )
-    categories: dict[str, list[str]] = {column: [] for column in counts_by_column}
-    remaining_count = MAX_CATEGORIES
-    for _, _, value, column in candidates:
-        if remaining_count and len(categories[column]) < MAX_CATEGORIES_PER_COLUMN:
-            categories[column].append(value)
-            remaining_count -= 1
-    return categories
+def _limit_indicators(features: list[NumericFeature], max_width: int) -> list[NumericFeature]:
+    """Keep the missing indicators, then the levels of the columns that have the fewest."""
+    missing_budget = max_width - len(features)
+    level_budget = min(MAX_LEVELS, missing_budget - sum(f.has_missing_indicator for f in features))
+    limited = []
+    for feature in sorted(features, key=lambda feature: len(feature.levels)):
+        missing_budget -= feature.has_missing_indicator
+        level_budget -= len(feature.levels)
+        has_indicator = feature.has_missing_indicator and missing_budget >= 0
+        levels = feature.levels if level_budget >= 0 else ()
+        limited.append(replace(feature, levels=levels, has_missing_indicator=has_indicator))
+    return limited
 
 
 def _fit_numeric(column: str, numbers: NDArray[np.floating]) -> NumericFeature:
@@ -208,7 +145,7 @@ def _fit_numeric(column: str, numbers: NDArray[np.floating]) -> NumericFeature:
     has_missing = len(present) < len(numbers)
     values, counts = np.unique(present, return_counts=True)
     if len(values) + has_missing < 2:
-        raise _UnusableColumnError("constant" if len(values) else "no values")
+        raise UnusableColumnError("constant" if len(values) else "no values")
     if len(values) == 1:
         return NumericFeature(column, (0.0, 1.0), (0.0, 0.0), has_missing_indicator=True)
 

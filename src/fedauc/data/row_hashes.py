@@ -6,7 +6,6 @@ Changing it would move rows that trained a stored model into the rows that evalu
 """
 
 import re
-import unicodedata
 from collections.abc import Iterable
 
 import numpy as np
@@ -15,9 +14,10 @@ from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batch import Batch
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS, compute_key
+from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
 
 Hashes = NDArray[np.uint64]
+_TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
 
 
 def hash_rows(batch: Batch, columns: Iterable[str], split_column: str | None) -> Hashes:
@@ -50,9 +50,9 @@ def _hash_features(batch: Batch, columns: Iterable[str]) -> Hashes:
 
 def _hash_text(text: str) -> int:
     """Return 0 for a missing value."""
-    key = compute_key(unicodedata.normalize("NFKC", text.upper()))
-    if match := re.fullmatch(r"0*([0-9]+)(?:[.,]0*)?", key):
-        key = match[1]
+    key = compute_canonical_key(text)
+    if match := _TIMESTAMP.fullmatch(key):  # Writers differ in separators and trailing zeros.
+        key = match[1] + re.sub(r"\D", "", match[2]).rstrip("0")
     return 0 if key in MISSING_SPELLINGS else xxh3_64_intdigest(key.encode())
 
 

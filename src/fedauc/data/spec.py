@@ -6,12 +6,14 @@
 """
 
 import re
+from collections.abc import Hashable, Sequence
+from functools import lru_cache
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.spellings import list_keys
+from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
 
 MAX_INPUT_WIDTH = 2048
 MAX_KNOT_COUNT = 256
@@ -21,6 +23,7 @@ MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 MAX_OUTPUT_MAGNITUDE = 100.0
 
 
+@lru_cache(maxsize=4 * MAX_INPUT_WIDTH)
 def normalize_column_name(name: str) -> str:
     """Return the key under which `Card Age`, `card-age` and `CARD_AGE` are the same column."""
     return re.sub(r"[\s_-]+", "_", name.strip().casefold())
@@ -81,16 +84,34 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical"):
     def width(self) -> int:
         return len(self.categories)
 
-    def get_indexes_by_key(self) -> dict[str, int]:
-        """Map spelling keys to category indexes, for text that equals no category exactly."""
-        indexes: dict[str, int] = {}
-        for index, category in enumerate(self.categories):
-            for key in list_keys(category):
-                indexes.setdefault(key, index)
-        return indexes
-
 
 Feature = NumericFeature | CategoricalFeature
+
+
+class LabelValues(msgspec.Struct, frozen=True, kw_only=True):
+    """The `[features.labels]` table of a job file. Values match as categories do; "" is missing."""
+
+    positive: tuple[str | int, ...] = ()  # If empty: 1, true or yes.
+    negative: tuple[str | int, ...] = ()  # If empty: 0, false or no.
+    skip: tuple[str | int, ...] = ()  # Rows with these labels are not used.
+
+    def __post_init__(self) -> None:
+        if bool(self.positive) != bool(self.negative):
+            raise ValueError("labels.positive and labels.negative must be given together")
+        keys: set[str] = set()
+        for group in self.list_groups():
+            group_keys = set(map(compute_key, group))
+            if shared_keys := keys & group_keys:
+                raise ValueError(
+                    f"label {min(shared_keys)!r} is in two of labels.positive, negative and skip"
+                )
+            keys |= group_keys
+
+    def list_groups(self) -> list[list[str]]:
+        """Return the positive, the negative and the skipped values as text."""
+        positive = self.positive or ("1", *TRUE_SPELLINGS)
+        negative = self.negative or ("0", *FALSE_SPELLINGS)
+        return [list(map(str, group)) for group in (positive, negative, self.skip)]
 
 
 class FeatureSpec(msgspec.Struct, frozen=True):
@@ -98,6 +119,8 @@ class FeatureSpec(msgspec.Struct, frozen=True):
 
     features: tuple[Feature, ...]
     ignored_columns: dict[str, str] = {}
+    optional_columns: tuple[str, ...] = ()  # Features that are missing values if a file lacks them.
+    labels: LabelValues = LabelValues()
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:
@@ -123,6 +146,8 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     numeric: tuple[str, ...] = ()
     categorical: tuple[str, ...] = ()
     spec: tuple[Feature, ...] = ()  # `[[features.spec]]` tables. If given, nothing is fitted.
+    optional: tuple[str, ...] = ()
+    labels: LabelValues = LabelValues()
 
     def __post_init__(self) -> None:
         listed_columns = [*self.ignore, *self.numeric, *self.categorical]
@@ -132,9 +157,16 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
                 raise ValueError("spec cannot be combined with ignore, numeric or categorical")
             FeatureSpec(self.spec)
 
+    def create_spec(
+        self, features: Sequence[Feature], ignored_columns: dict[str, str]
+    ) -> FeatureSpec:
+        keys = set(map(normalize_column_name, self.optional))
+        optional = tuple(f.column for f in features if normalize_column_name(f.column) in keys)
+        return FeatureSpec(tuple(features), ignored_columns, optional, self.labels)
+
     def find_conflict(self, spec: FeatureSpec) -> str | None:
         """Return the setting that `spec`, which was fitted for an earlier job, does not satisfy."""
-        if self.spec and self.spec != spec.features:
+        if self.spec and -1 in map_input_indexes(spec, FeatureSpec(self.spec)):
             return "features.spec"
         types = {normalize_column_name(feature.column): type(feature) for feature in spec.features}
         for key, columns, expected_type in (
@@ -143,10 +175,28 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
             ("categorical", self.categorical, CategoricalFeature),
         ):
             for column in columns:
-                # A listed column that was constant is in no spec, whatever its type.
+                # A listed column that is new or was constant is not in `spec`.
                 if types.get(normalize_column_name(column), expected_type) is not expected_type:
                     return f"{column!r} in features.{key}"
         return None
+
+
+def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
+    """Return the index in `new_spec` of each input of `old_spec`, or -1 if it was dropped."""
+    new_indexes = {key: index for index, key in enumerate(_list_input_keys(new_spec))}
+    return [new_indexes.get(key, -1) for key in _list_input_keys(old_spec)]
+
+
+def _list_input_keys(spec: FeatureSpec) -> list[Hashable]:
+    keys: list[Hashable] = []
+    for feature in spec.features:
+        own_keys: Sequence[Hashable]
+        if isinstance(feature, NumericFeature):
+            own_keys = [(feature.knots, feature.outputs), *feature.levels, None][: feature.width]
+        else:
+            own_keys = feature.categories
+        keys += [(normalize_column_name(feature.column), key) for key in own_keys]
+    return keys
 
 
 def _require_distinct_columns(column_names: list[str]) -> None:

@@ -2,18 +2,24 @@
 
 Two texts match if their keys are equal. A key ignores letter case, Unicode compatibility forms,
 typographic quotes and dashes, and surrounding space, quotes and sentence punctuation. Signs and a
-leading point are significant: `A+` is not `A-`, and `.5` is not `5`.
+leading point are significant: `A+` is not `A-`, and `.5` is not `5`. The key of a number has no
+padding, trailing zeros, digit groups or exponent: `00742`, `742.00` and `7.42e+2` are `742`.
 
-ONNX cannot normalize text, but it can match a regular expression. So a key maps each character
-to exactly one character, which lets `build_pattern` accept exactly the texts that have a key.
+ONNX cannot normalize text, but it can match a regular expression. So any other key maps each
+character to one character, which lets `build_pattern` accept exactly the texts that have a key.
 """
 
 import re
 import unicodedata
-from functools import cache
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from decimal import Decimal
+from functools import cache, cached_property
 
 MISSING_CATEGORY = ""
 MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
+TRUE_SPELLINGS = ("true", "t", "yes", "y")
+FALSE_SPELLINGS = ("false", "f", "no", "n")
 _LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
 _TRAILING_CHARACTERS = _LEADING_CHARACTERS + ".,;:!\u3001\u3002"
 _PLAIN_PUNCTUATION = {
@@ -22,23 +28,100 @@ _PLAIN_PUNCTUATION = {
     **dict.fromkeys("\u2010\u2013\u2014\u2212", "-"),
 }
 _FOLDED_CODE_POINTS = range(0x30000)  # No later character has a case or a compatibility form.
+# A comma before exactly three digits separates groups, and any other comma is a decimal mark.
+_NUMBER = re.compile(
+    r"-?(?:\d+(?:\.\d+)?|[1-9]\d{0,2}(?:[,' ]\d{3})+(?:\.\d+)?|(?P<comma>\d+,\d+)"
+    r"|(?:[1-9](?:\.\d+)?|0)e[+-]0*\d\d?)",
+    re.ASCII,
+)
+
+
+class CategoryMatcher:
+    """Finds the category that a text equals, or else the first one that has the text's key."""
+
+    def __init__(self, categories: Sequence[str]) -> None:
+        self._indexes = {category: index for index, category in enumerate(categories)}
+        self._categories = categories
+
+    @cached_property
+    def indexes_by_key(self) -> dict[str, int]:
+        indexes: dict[str, int] = {}
+        for index, category in enumerate(self._categories):
+            for key in _list_keys(category):
+                indexes.setdefault(key, index)
+        # A boolean column is `true` in one file and `1` in the next.
+        classes = ("1", *TRUE_SPELLINGS), ("0", *FALSE_SPELLINGS)
+        keys = indexes.keys() - set(MISSING_SPELLINGS)
+        if len(keys) == 2 and all(keys & set(spellings) for spellings in classes):
+            for spellings in classes:
+                indexes |= dict.fromkeys(spellings, indexes[min(keys & set(spellings))])
+        return indexes
+
+    def find_index(self, text: str) -> int:
+        """Return -1 if no category matches."""
+        index = self._indexes.get(text)
+        return self.indexes_by_key.get(compute_key(text), -1) if index is None else index
 
 
 def compute_key(text: str) -> str:
-    folded = text.lower() if text.isascii() else "".join(map(_fold_character, text))
-    return folded.lstrip(_LEADING_CHARACTERS).rstrip(_TRAILING_CHARACTERS)
+    key = _fold_text(text)
+    if (match := _NUMBER.fullmatch(key)) is None:
+        return key
+    key = format(Decimal(re.sub("[,' ]", "." if match["comma"] else "", key)), "f")
+    return key.rstrip("0").rstrip(".") if "." in key else key
 
 
-def list_keys(category: str) -> list[str]:
+def compute_canonical_key(text: str) -> str:
+    """Return one key for the spellings of all lengths, such as `Straße` and `STRASSE`."""
+    return compute_key(text if text.isascii() else unicodedata.normalize("NFKC", text.upper()))
+
+
+def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
+    """Return the row count of each category, under the spelling that matches most of its rows."""
+    groups: dict[str, Counter[str]] = {}
+    for text, count in spelling_counts.items():
+        key, spelling = compute_canonical_key(text), text.strip()
+        if key in MISSING_SPELLINGS and key not in ("na", "none"):
+            # Punctuation alone, such as `*`, can be a category.
+            key = spelling = text if spelling and not key else MISSING_CATEGORY
+        elif _NUMBER.fullmatch(key):
+            key = spelling = _fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
+        groups.setdefault(key, Counter())[spelling] += count
+    # `NA` is a category (North America) only if the column spells a missing value in another way.
+    if len(keys := groups.keys() & {"na", "none", MISSING_CATEGORY}) == 1:
+        groups[MISSING_CATEGORY] = Counter({MISSING_CATEGORY: groups.pop(keys.pop()).total()})
+    return Counter({_select_spelling(group): group.total() for group in groups.values()})
+
+
+def build_pattern(keys: list[str]) -> str:
+    """Return an RE2 expression that fully matches the texts whose key is one of `keys`."""
+    if not keys:
+        return r"[^\s\S]"  # Matches nothing.
+    alternatives = "|".join(
+        _build_number_pattern(key) if _NUMBER.fullmatch(key) else _build_text_pattern(key)
+        for key in keys
+    )
+    leading, trailing = map(_build_character_class, (_LEADING_CHARACTERS, _TRAILING_CHARACTERS))
+    return f"{leading}*(?:{alternatives}){trailing}*"
+
+
+def _select_spelling(counts: Counter[str]) -> str:
+    def count_matches(spelling: str) -> tuple[int, int, str]:
+        keys = _list_keys(spelling)
+        match_count = sum(counts[text] for text in counts if compute_key(text) in keys)
+        return match_count, counts[spelling], spelling
+
+    candidates = sorted(counts, key=lambda text: (-counts[text], text))[:8]
+    return max(candidates, key=count_matches) if len(candidates) > 1 else candidates[0]
+
+
+def _list_keys(category: str) -> list[str]:
     """Return the keys of `category` and of its spellings that have other lengths."""
     key = compute_key(category)
     if key == MISSING_CATEGORY:
         return list(MISSING_SPELLINGS) if category == MISSING_CATEGORY else []
-    if match := re.fullmatch(r"0*([0-9]+)(?:\.0)?", key):
-        # A code is an integer in one file, a float in the next and zero-padded in a third.
-        digits = match[1]
-        padded = [digits.zfill(length) for length in range(1, 9)]
-        return [key, f"{digits}.0", f"{digits},0", *padded]
+    if category.isascii():
+        return [key]
     return [
         compute_key(unicodedata.normalize(form, spelling))
         for spelling in (category, category.upper())
@@ -46,13 +129,40 @@ def list_keys(category: str) -> list[str]:
     ]
 
 
-def build_pattern(keys: list[str]) -> str:
-    """Return an RE2 expression that fully matches the texts whose key is one of `keys`."""
-    alternatives = "|".join("".join(map(_build_character_class, key)) for key in keys)
-    if not keys:
-        return r"[^\s\S]"  # Matches nothing.
-    leading, trailing = map(_build_character_class, (_LEADING_CHARACTERS, _TRAILING_CHARACTERS))
-    return f"{leading}*(?:{alternatives}){trailing}*"
+def _build_number_pattern(key: str) -> str:
+    """Mirror `_NUMBER` for one value."""
+    build = _build_text_pattern
+    zero, point, comma = map(build, "0.,")
+    integer, _, fraction = key.removeprefix("-").partition(".")
+    groups = [integer[max(end - 3, 0) : end] for end in range(len(integer), 0, -3)][::-1]
+    grouped = _build_character_class(",' ").join(map(build, groups))
+
+    def build_fraction(digits: str) -> str:
+        return f"{point}{build(digits)}{zero}*" if digits else f"(?:{point}{zero}+)?"
+
+    padding = 3 - len(fraction)  # The count of zeros that would make the comma a group separator.
+    paddings = [f"{zero}{{{max(padding + 1, 0)},}}", *(zero * count for count in range(padding))]
+    forms = [
+        f"(?:{zero}*{build(integer)}|{grouped}){build_fraction(fraction)}",
+        f"{zero}*{build(integer)}{comma}{build(fraction)}(?:{'|'.join(paddings)})",
+    ]
+    digits, exponent = (integer + fraction).strip("0"), Decimal(key).adjusted()
+    sign = _build_character_class("+" * (exponent >= 0) + "-" * (exponent <= 0))
+    if not digits:
+        forms.append(f"{build('0e')}{sign}{zero}*{_build_character_class('0123456789')}{{1,2}}")
+    elif abs(exponent) < 100:
+        mantissa = build(digits[0]) + build_fraction(digits[1:])
+        forms.append(f"{mantissa}{build('e')}{sign}{zero}*{build(str(abs(exponent)))}")
+    return f"{build('-' * key.startswith('-'))}(?:{'|'.join(forms)})"
+
+
+def _build_text_pattern(key: str) -> str:
+    return "".join(map(_build_character_class, key))
+
+
+def _fold_text(text: str) -> str:
+    folded = text.lower() if text.isascii() else "".join(map(_fold_character, text))
+    return folded.lstrip(_LEADING_CHARACTERS).rstrip(_TRAILING_CHARACTERS)
 
 
 def _fold_character(character: str) -> str:

@@ -1,167 +1,206 @@
-"""Streams the rows of a Parquet file, a CSV file or an in-memory table.
+"""Streams the rows of a table: Parquet and CSV files, or an in-memory table.
 
 - Memory depends on the batch size, not on the file size.
-- By default a reader parses on one thread: parallelism comes from the member processes.
-- Columns are matched by name, in any order and letter case.
+- Columns are matched by name, in any order and letter case, in each file separately. So the files
+  of one table may differ in format, column order and types.
 """
 
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
-from fedauc.data.batch import Batch
+from fedauc.data.batch import Batch, convert_to_plain_type
 from fedauc.data.csv_layout import CsvLayout, detect_layout
-from fedauc.data.csv_parsing import parse_rows
+from fedauc.data.csv_reading import read_csv_batches
 from fedauc.data.errors import DataError
+from fedauc.data.parquet_reading import ParquetReader
+from fedauc.data.selection import Selection
+from fedauc.data.sources import detect_format, list_source_files, parse_partitions
 from fedauc.data.spec import normalize_column_name
 
-TABLE_SUFFIXES = (".parquet", ".csv", ".tsv")
 BATCH_ROW_COUNT = 1 << 16
-_PARQUET_BUFFER_BYTES = 1 << 18
 
 
 class Table(ABC):
+    """One file, or an in-memory table."""
+
     header_row = 0  # The number of the row before the first data row.
+    row_count: int | None = None  # None if it is unknown until the rows are read.
 
     def __init__(self, path: str, column_names: list[str]) -> None:
         self.path = path
         self.column_names = column_names
-        self._indexes_by_key: dict[str, list[int]] = {}
-        for index, name in enumerate(column_names):
-            self._indexes_by_key.setdefault(normalize_column_name(name), []).append(index)
-
-    def read_batches(self, columns: Sequence[str]) -> Iterator[Batch]:
-        """Yield the non-empty batches of `columns`."""
-        with _report_read_errors(self.path):
-            yield from filter(len, self._read_batches(columns))
+        self._names_by_key: dict[str, list[str]] = {}
+        for name in column_names:
+            self._names_by_key.setdefault(normalize_column_name(name), []).append(name)
+        partitions = parse_partitions(Path(path).parts[:-1])
+        self._partitions = {normalize_column_name(key): partitions[key] for key in partitions}
 
     @abstractmethod
-    def _read_batches(self, columns: Sequence[str]) -> Iterator[Batch]: ...
+    def _read_batches(self, selection: Selection) -> Iterator[Batch]:
+        """`selection` holds distinct members of `column_names`."""
 
-    def find_columns(self, columns: Sequence[str], remedy: str = "") -> list[int]:
-        """Return the index of each of `columns`. `remedy` ends the error for a missing one."""
-        matches = [self._indexes_by_key.get(normalize_column_name(name), []) for name in columns]
-        missing = [repr(name) for name, found in zip(columns, matches, strict=True) if not found]
-        if missing:
+    @abstractmethod
+    def _get_type(self, name: str) -> pa.DataType: ...
+
+    def read_batches(self, selection: Selection) -> Iterator[Batch]:
+        """Yield the non-empty batches."""
+        if self.row_count == 0:  # An export of no rows often has no columns either.
+            return
+        self.require_columns([c for c in selection.columns if c not in selection.optional_columns])
+        names = {column: name for column in selection.columns if (name := self._find_name(column))}
+
+        def list_names(columns: Collection[str]) -> list[str]:
+            return list(dict.fromkeys(names[column] for column in columns if column in names))
+
+        own_selection = replace(
+            selection,
+            columns=list_names(names) or self.column_names[:1],
+            number_columns=set(list_names(selection.number_columns)),
+            copied_columns=list_names(selection.copied_columns),
+        )
+
+        def get_cells(batch: Batch, column: str) -> pa.Array:
+            if column not in names:
+                value = self._partitions.get(normalize_column_name(column))
+                return pa.repeat(pa.scalar(value, pa.string()), len(batch))
+            cells = batch.get_column(names[column])
+            return cells if column in selection.copied_columns else convert_to_plain_type(cells)
+
+        added_columns = frozenset(selection.columns) - names.keys()
+        with _report_read_errors(self.path):
+            for batch in filter(len, self._read_batches(own_selection)):
+                cells = pa.record_batch({c: get_cells(batch, c) for c in selection.columns})
+                yield replace(
+                    batch,
+                    cells=cells,
+                    untyped_columns=selection.columns if batch.untyped_columns else added_columns,
+                )
+
+    def require_columns(self, columns: Sequence[str], remedy: str = "") -> None:
+        """`remedy` ends the error for a missing column."""
+        keys = self._names_by_key.keys() | self._partitions.keys()
+        if missing := [repr(name) for name in columns if normalize_column_name(name) not in keys]:
             listed = ", ".join(missing[:10]) + (", ..." if len(missing) > 10 else "")
             reason = f"column {listed} is" if len(missing) == 1 else f"columns {listed} are"
             detail = f"the file has {self.column_names!r:.800}"
             raise DataError(f"{reason} missing{remedy}", self.path, detail=detail)
-        for name, found in zip(columns, matches, strict=True):
-            if len(found) > 1:
-                raise DataError(f"{len(found)} columns have this name", self.path, column=name)
-        return [found[0] for found in matches]
 
-    def _add_row_numbers(
-        self, batches: Iterator[pa.RecordBatch], columns: Sequence[str]
-    ) -> Iterator[Batch]:
-        first_row = 1
-        for cells in batches:
-            row_numbers = np.arange(first_row, first_row + cells.num_rows)
-            yield Batch(self.path, cells.rename_columns(list(columns)), row_numbers)
-            first_row += cells.num_rows
+    def get_copied_type(self, column: str) -> pa.DataType:
+        """Return the type that `column` has as one of `Selection.copied_columns`."""
+        with _report_read_errors(self.path):
+            return self._get_type(name) if (name := self._find_name(column)) else pa.string()
+
+    def _find_name(self, column: str) -> str | None:
+        names = self._names_by_key.get(normalize_column_name(column), [])
+        if len(names) > 1:
+            raise DataError(f"{len(names)} columns have this name", self.path, column=column)
+        return names[0] if names else None
 
 
 class MemoryTable(Table):
     def __init__(self, table: pa.Table, path: str = "table") -> None:
         super().__init__(path, table.column_names)
-        self._table = table
+        self._table, self.row_count = table, table.num_rows
 
-    def _read_batches(self, columns: Sequence[str]) -> Iterator[Batch]:
-        if self._table.num_rows:
-            selection = self._table.select(self.find_columns(columns))
-            yield from self._add_row_numbers(selection.to_batches(BATCH_ROW_COUNT), columns)
+    def _read_batches(self, selection: Selection) -> Iterator[Batch]:
+        table = self._table.select(selection.columns)
+        return _add_row_numbers(self.path, table.to_batches(BATCH_ROW_COUNT))
+
+    def _get_type(self, name: str) -> pa.DataType:
+        return self._table.schema.field(name).type
 
 
 class ParquetTable(Table):
     def __init__(self, path: Path) -> None:
-        self._metadata = pq.read_metadata(path)
-        schema = self._metadata.schema.to_arrow_schema()
-        index_columns = [name for name in schema.names if name.startswith("__index_level_")]
-        self._text_columns = [
-            field.name
-            for field in schema
-            if pa.types.is_string(field.type) or pa.types.is_large_string(field.type)
-        ]
-        super().__init__(str(path), [name for name in schema.names if name not in index_columns])
+        self._reader = ParquetReader(path)
+        names = [name for name in self._reader.schema.names if "__index_level_" not in name]
+        super().__init__(str(path), names)
+        self.row_count = self._reader.metadata.num_rows
 
-    def _read_batches(self, columns: Sequence[str]) -> Iterator[Batch]:
-        # An export of no rows often has no columns either.
-        if self._metadata.num_rows == 0:
-            return
-        names = [self.column_names[index] for index in self.find_columns(columns)]
-        with pq.ParquetFile(
-            self.path,
-            metadata=self._metadata,
-            read_dictionary=[name for name in self._text_columns if name in names],
-            buffer_size=_PARQUET_BUFFER_BYTES,
-            pre_buffer=False,
-        ) as file:
-            batches = file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False)
-            yield from self._add_row_numbers((cells.select(names) for cells in batches), columns)
+    def _read_batches(self, selection: Selection) -> Iterator[Batch]:
+        return _add_row_numbers(self.path, self._reader.read_cells(selection, BATCH_ROW_COUNT))
+
+    def _get_type(self, name: str) -> pa.DataType:
+        return self._reader.get_copied_type(name)
 
 
 class CsvTable(Table):
-    """Yields a cell as text or a number, or as null if it is empty. Skips rows of empty cells."""
-
-    def __init__(
-        self, path: Path, layout: CsvLayout, thread_count: int, number_columns: Collection[str]
-    ) -> None:
+    def __init__(self, path: Path, layout: CsvLayout, thread_count: int) -> None:
         super().__init__(str(path), layout.column_names)
         self.header_row = layout.header_row
         self._layout = layout
         self._thread_count = thread_count
-        self._number_indexes = layout.plain_number_indexes & {
-            index
-            for name in number_columns
-            for index in self._indexes_by_key.get(normalize_column_name(name), ())
-        }
 
-    def _read_batches(self, columns: Sequence[str]) -> Iterator[Batch]:
-        indexes = self.find_columns(columns)
-        chunks = parse_rows(self.path, self._layout, self._thread_count, self._number_indexes)
-        for cells, row_numbers in chunks:
-            filled_rows = _find_filled_rows(cells)
-            if filled_rows is not None:
-                cells, row_numbers = cells.filter(filled_rows), row_numbers[filled_rows]
-            selection = cells.select(indexes).rename_columns(list(columns))
-            mark = self._layout.decimal_mark
-            yield Batch(self.path, selection, row_numbers, mark, trims_whitespace=True)
+    def _read_batches(self, selection: Selection) -> Iterator[Batch]:
+        return read_csv_batches(self.path, self._layout, selection, self._thread_count)
+
+    def _get_type(self, name: str) -> pa.DataType:
+        return pa.string()
 
 
-def _find_filled_rows(cells: pa.Table) -> np.ndarray | None:
-    """Return a mask of the rows with at least one cell, or None if that is all rows."""
-    if any(column.null_count == 0 for column in cells.columns):
-        return None
-    masks = [column.is_valid().to_numpy(zero_copy_only=False) for column in cells.columns]
-    return np.asarray(np.any(masks, axis=0))
+class Dataset:
+    """The files of a file, directory or glob, read in the order of their paths."""
+
+    def __init__(
+        self, source: str | Path, expected_columns: Collection[str], thread_count: int = 1
+    ) -> None:
+        """`expected_columns` identifies a CSV file's header, and `thread_count` threads parse."""
+        self.source = source
+        self.paths, self.skipped_paths = list_source_files(source)
+        if not self.paths:
+            is_absent = detect_format(Path(source)) and not set(str(source)) & set("*?[")
+            if is_absent and not Path(source).exists():
+                raise DataError("the file does not exist", source)
+            raise DataError("no Parquet or CSV file was found", source)
+        self._expected_columns = expected_columns
+        self._thread_count = thread_count
+
+    @cached_property
+    def tables(self) -> list[Table]:
+        """The files that may have rows."""
+        tables = map(self._open_file, self.paths)
+        return [table for table in tables if table.row_count != 0]
+
+    def list_columns(self) -> list[str]:
+        """Return the columns of any file, and the partition columns that `source` leaves open."""
+        source_parts = Path(self.source).parts
+        names: dict[str, str] = {}
+        for table in self.tables:
+            parts = [part for part in Path(table.path).parts[:-1] if part not in source_parts]
+            for name in filter(None, [*table.column_names, *parse_partitions(parts)]):
+                names.setdefault(normalize_column_name(name), name)
+        return list(names.values())
+
+    def read_batches(self, selection: Selection) -> Iterator[Batch]:
+        for table in self.tables:
+            yield from table.read_batches(selection)
+
+    def _open_file(self, path: Path) -> Table:
+        with _report_read_errors(str(path)):
+            if (file_format := detect_format(path)) is None:
+                raise DataError("the file name must end in one of .parquet, .csv, .tsv", path)
+            if not path.stat().st_size:
+                return MemoryTable(pa.table({}), str(path))
+            if file_format == "parquet":
+                return ParquetTable(path)
+            layout = detect_layout(path, self._expected_columns)
+        if layout is None:
+            return MemoryTable(pa.table({}), str(path))
+        return CsvTable(path, layout, self._thread_count)
 
 
-def open_table(
-    path: Path,
-    expected_columns: Collection[str],
-    thread_count: int = 1,
-    number_columns: Collection[str] = (),
-) -> Table:
-    """In a CSV file, `expected_columns` identifies the header, and `thread_count` threads parse.
-
-    `number_columns` are those that the caller only reads as numbers, so their text is not needed.
-    """
-    suffix = path.suffix.lower()
-    if suffix not in TABLE_SUFFIXES:
-        raise DataError(f"the file name must end in one of {', '.join(TABLE_SUFFIXES)}", path)
-    with _report_read_errors(str(path)):
-        if path.stat().st_size and suffix == ".parquet":
-            return ParquetTable(path)
-        layout = detect_layout(path, expected_columns)
-    if layout is None:
-        return MemoryTable(pa.table({}), str(path))
-    return CsvTable(path, layout, thread_count, number_columns)
+def _add_row_numbers(path: str, batches: Iterator[pa.RecordBatch]) -> Iterator[Batch]:
+    first_row = 1
+    for cells in batches:
+        yield Batch(path, cells, np.arange(first_row, first_row + cells.num_rows))
+        first_row += cells.num_rows
 
 
 @contextmanager
@@ -170,5 +209,5 @@ def _report_read_errors(path: str) -> Iterator[None]:
         yield
     except FileNotFoundError as error:
         raise DataError("the file does not exist", path) from error
-    except (OSError, UnicodeDecodeError, pa.ArrowException) as error:
+    except (OSError, UnicodeError, pa.ArrowException) as error:
         raise DataError("the file cannot be read", path, detail=f"{error!s:.300}") from error

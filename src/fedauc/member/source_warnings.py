@@ -1,8 +1,6 @@
 """Explains why a member with valid files contributes fewer rows than its owner expects."""
 
-from fedauc.data.loading import list_skipped_files
-
-MAX_LISTED_FILES = 5
+from fedauc.data.sources import describe_skipped_files, list_source_files
 
 
 def list_source_warnings(
@@ -16,7 +14,6 @@ def list_source_warnings(
     ]
     if not any(row_counts):
         warnings.append("the files hold no rows, so this member sends empty updates")
-    if paths := list_skipped_files(source):
-        names = ", ".join(path.name for path in paths[:MAX_LISTED_FILES])
-        warnings.append(f"skipped {len(paths)} entries that are not Parquet or CSV files: {names}")
+    if paths := list_source_files(source).skipped_paths:
+        warnings.append(describe_skipped_files(paths))
     return warnings

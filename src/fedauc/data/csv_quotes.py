@@ -1,0 +1,35 @@
+"""Finds a stray quote that makes a CSV parser join several rows into one.
+
+An export that does not escape quotes may start a cell with one, as in `"Blue Door Ca`. The parser
+then reads up to the next quote as one cell. If that quote is in the same column of a later row,
+the joined row has the expected length, and the rows between are lost without an error.
+"""
+
+import re
+
+_NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
+
+
+def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:
+    """Return the index of the first row with a stray quote. `data` holds whole rows."""
+    boundaries = re.escape(delimiter) + rb"\r\n"
+    quoted_cell = rb'"(?<![^%b]")[^"]*(?:""[^"]*)*"([^%b]*)' % (boundaries, boundaries)
+    joined_line_count = 0
+    for match in re.finditer(quoted_cell, data):
+        if (line_count := len(match[0].splitlines())) == 1:
+            continue
+        start = data.rfind(b"\n", 0, match.start()) + 1
+        end = data.find(b"\n", match.end())
+        lines = data[start:end].splitlines() if end >= 0 else []
+        rows = [line.split(delimiter) for line in lines if line.strip()]
+        # A writer that escapes quotes never puts text after a closing quote.
+        if match[1].strip() or _are_data_rows(rows, column_count):
+            return len(data[: match.start() + 1].splitlines()) - 1 - joined_line_count
+        joined_line_count += line_count - 1
+    return None
+
+
+def _are_data_rows(rows: list[list[bytes]], column_count: int) -> bool:
+    return all(len(row) == column_count for row in rows) and any(
+        all(map(_NUMBER.fullmatch, column)) for column in zip(*rows, strict=True)
+    )

@@ -1,0 +1,86 @@
+"""Reads the selected columns of a CSV file, and finds the decimal mark of their numbers."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedauc.data.batch import AMBIGUOUS_NUMBER, Batch, DecimalMark
+from fedauc.data.csv_layout import CsvLayout
+from fedauc.data.csv_parsing import parse_rows
+from fedauc.data.selection import Selection
+from fedauc.data.spellings import MISSING_SPELLINGS
+
+_SAMPLE_CHUNK_BYTES = 1 << 16
+_MAX_SAMPLE_CHUNK_COUNT = 16
+_MIN_DECIMAL_EVIDENCE = 200  # Cells; the search for the decimal mark stops when it has this many.
+
+
+def read_csv_batches(
+    path: str, layout: CsvLayout, selection: Selection, thread_count: int
+) -> Iterator[Batch]:
+    """Yield a cell as text or a number, or as null if it is empty. Skip rows of empty cells."""
+    indexes = list(map(layout.column_names.index, selection.columns))
+    number_indexes = list(map(layout.column_names.index, selection.number_columns))
+    mark, plain_indexes = _sample_numbers(path, layout, number_indexes)
+    plain_indexes -= set(map(layout.column_names.index, selection.copied_columns))
+    typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
+    for cells, row_numbers in parse_rows(path, layout, thread_count, typed_indexes, mark or "."):
+        if all(column.null_count for column in cells.columns):
+            is_filled = np.any([column.is_valid().to_numpy() for column in cells.columns], axis=0)
+            cells, row_numbers = cells.filter(is_filled), row_numbers[is_filled]
+        cells = cells.select(indexes).rename_columns(list(selection.columns))
+        yield Batch(path, cells, row_numbers, mark, untyped_columns=selection.columns)
+
+
+def _sample_numbers(
+    path: str, layout: CsvLayout, indexes: Sequence[int]
+) -> tuple[DecimalMark | None, set[int]]:
+    """Return the decimal mark, and the columns whose first cells are unformatted or empty.
+
+    The mark is that of most numbers that have one reading, such as `0,125` or `1,234.50`.
+    """
+    point_count = comma_count = 0
+    plain_indexes = set(indexes)
+    chunks = parse_rows(path, layout, max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
+    for chunk_index, (cells, _) in enumerate(chunks, start=1):
+        columns = [chunk for index in indexes for chunk in cells.column(index).chunks]
+        text = pa.chunked_array(columns, pa.string()).combine_chunks().fill_null("")
+        is_plain = _match_cells(text, r"([-+]?[0-9.,][-+0-9eE.,]*)?", len(indexes)).all(axis=1)
+        plain_indexes -= set(np.compress(~is_plain, indexes).tolist())
+        point_counts, comma_counts = _count_decimal_marks(text, len(indexes))
+        point_count, comma_count = point_count + point_counts, comma_count + comma_counts
+        if (
+            point_count + comma_count >= _MIN_DECIMAL_EVIDENCE
+            or chunk_index == _MAX_SAMPLE_CHUNK_COUNT
+        ):
+            break
+    if comma_count > point_count:
+        return ",", plain_indexes
+    return "." if point_count or layout.delimiter == "," else None, plain_indexes
+
+
+def _count_decimal_marks(text: pa.Array, column_count: int) -> tuple[int, int]:
+    """Return the (point, comma) counts in the columns that mostly hold numbers."""
+    text = pc.utf8_lower(pc.utf8_trim_whitespace(text))
+    is_missing = pc.is_in(text, pa.array(MISSING_SPELLINGS))
+    text = pc.utf8_trim(pc.if_else(is_missing, "", text), "()+-\u2212")
+    number_counts = _match_cells(text, r"[\d.,' \pZ\x{2019}]+(e[-+]?\d+)?", column_count).sum(1)
+    is_numeric = 2 * number_counts > _match_cells(text, r"(?s:.+)", column_count).sum(1)
+    is_address = r"\d{1,3}(\.\d{1,3}){3}"  # An IPv4 address may look like a grouped number.
+    is_evidence = ~_match_cells(text, f"{AMBIGUOUS_NUMBER}|{is_address}", column_count)
+    is_evidence &= is_numeric[:, None]
+
+    def count_mark(mark: str, separator: str) -> int:
+        grouped = rf"\d{{1,3}}([{separator}' \pZ\x{{2019}}]\d{{3}})+"
+        pattern = rf"({grouped}|\d*)[{mark}]\d+(e[-+]?\d+)?|\d{{1,3}}([{separator}]\d{{3}}){{2,}}"
+        return int((_match_cells(text, pattern, column_count) & is_evidence).sum())
+
+    return count_mark(".", ","), count_mark(",", ".")
+
+
+def _match_cells(text: pa.Array, pattern: str, column_count: int) -> np.ndarray:
+    """Return a [column_count, row_count] mask. `text` holds the columns one after the other."""
+    is_match = pc.match_substring_regex(text, f"^(?:{pattern})$").to_numpy(zero_copy_only=False)
+    return np.reshape(is_match, (column_count, len(text) // column_count))

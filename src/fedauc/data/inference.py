@@ -1,0 +1,197 @@
+"""Decides whether a held-out column is numeric, categorical or not a feature.
+
+The result depends on the column's name and values. The file format matters in one case only: a
+Parquet file that stores integers as text declares them to be codes.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedauc.data.batch import Batch
+from fedauc.data.errors import DataError
+from fedauc.data.spec import normalize_column_name
+from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, merge_spellings
+
+MIN_CATEGORY_ROWS = 5
+MAX_CATEGORIES = 384  # Text is categorical if this many values cover half of the rows.
+MAX_CODE_COUNT = 32  # A column named like an identifier is a code up to this many values.
+_TYPE_REMEDY = "; if the column is not numeric, list it in features.categorical or features.ignore"
+_IDENTIFIER_NAME = re.compile(
+    r"(^|_)(id|uuid|guid|iban|pan|(account|acct|card|cc|customer|reference)_?(number|num|no))$"
+    r"|^(index|unnamed:_\d+)$"
+)
+_CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
+_AGGREGATE_NAME = re.compile(r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same)_")
+_TIME_NAME = re.compile(r"(^|_)(timestamp|datetime|date|time|ts|at|epoch)(_|$)")
+_DAY, _MONTH = r"(0?[1-9]|[12]\d|3[01])", r"(0?[1-9]|1[0-2])"
+_MONTH_NAME = (
+    r"(jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[yig]|mei|ju[nil]|giu|lug|aug|aoû|ago|se[pt]"
+    r"|o[cktu]t|nov|d[eéi][cz])[^\W\d]*"
+)
+_TIME_TEXT = re.compile(
+    rf"(\d{{4}}[-/.]{_MONTH}[-/.]{_DAY}|0000-00-00|([01]?\d|2[0-4]):[0-5]\d"
+    rf"|({_DAY}[-/. ]+({_MONTH}|{_MONTH_NAME})|({_MONTH}|{_MONTH_NAME})[-/. ]+{_DAY},?)"
+    r"[-/. ]+(\d\d){1,2})([ T,:+Z_]|[ap]m|$)",
+    re.IGNORECASE,
+)
+
+# The values of a numeric column, or the row count of each category.
+ColumnValues = NDArray[np.floating] | Counter[str]
+
+
+class UnusableColumnError(Exception):
+    """The column is ignored. The message is the reason."""
+
+
+class Column:
+    """One column of all batches, which may come from files of different types."""
+
+    def __init__(self, batches: Sequence[Batch], name: str) -> None:
+        self.name = name
+        self.batches = batches
+
+    @cached_property
+    def numbers(self) -> NDArray[np.floating]:
+        """NaN for a cell that is missing or not a number."""
+        return np.concatenate([batch.parse_numbers(self.name)[0] for batch in self.batches])
+
+    @cached_property
+    def spelling_counts(self) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        for batch in self.batches:
+            spellings, indexes = batch.read_categories(self.name)
+            for spelling, count in zip(spellings, np.bincount(indexes).tolist(), strict=False):
+                counts[spelling] += count
+        return +counts
+
+    def count_categories(self) -> Counter[str]:
+        counts = merge_spellings(self.spelling_counts)
+        if len(counts) < 2:
+            raise UnusableColumnError("no values" if MISSING_CATEGORY in counts else "constant")
+        return counts
+
+    def count_text_cells(self) -> int:
+        masks = (batch.parse_numbers(self.name)[1] for batch in self.batches)
+        return sum(int(mask.sum()) for mask in masks if mask is not None)
+
+    def require_numbers(self, remedy: str = "") -> NDArray[np.floating]:
+        for batch in self.batches:
+            if (is_invalid := batch.parse_numbers(self.name)[1]) is not None:
+                raise batch.create_number_error(self.name, int(is_invalid.argmax()), remedy)
+        return self.numbers
+
+
+def is_named_as_code(column: str) -> bool:
+    """Return whether the name alone shows that the column holds no quantities."""
+    name = _split_words(column)
+    return bool(_IDENTIFIER_NAME.search(name)) or _is_code_name(name)
+
+
+def infer_column(column: Column) -> ColumnValues:
+    for data_type in {batch.get_column(column.name).type for batch in column.batches}:
+        if pa.types.is_temporal(data_type) and not pa.types.is_duration(data_type):
+            raise UnusableColumnError("timestamp")
+    name = _split_words(column.name)
+    try:
+        present = column.numbers[~np.isnan(column.numbers)]
+    except DataError as error:
+        reason = "identifier" if _IDENTIFIER_NAME.search(name) else "neither numbers nor text"
+        raise UnusableColumnError(reason) from error
+    text_count = column.count_text_cells()
+    is_integer = bool(np.all(present == np.round(present)))
+    is_discrete = is_integer or text_count > len(present)
+    if _IDENTIFIER_NAME.search(name) and is_discrete:
+        return _infer_identifier_column(column)
+    if _is_code_name(name) and is_discrete and (text_count or len(np.unique(present)) > 2):
+        return _require_concentration(column.count_categories(), is_exempt=name.endswith("mcc"))
+    if text_count:
+        # A few bad cells in a numeric column are an error, not a reason to make it categorical.
+        if len(present) > text_count and (not is_integer or len(np.unique(present)) > 128):
+            column.require_numbers(_TYPE_REMEDY)
+        return _infer_text_column(column, name)
+    if len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max()):
+        raise UnusableColumnError("timestamp")
+    if len(present) and is_integer:
+        if len(present) >= 100 and (_is_serial_number(present) or present.min() >= 1e9):
+            raise UnusableColumnError("identifier or timestamp")
+        if _is_spelled_as_code(column, present):
+            return column.count_categories()
+    return column.numbers
+
+
+def _split_words(column: str) -> str:
+    return normalize_column_name(re.sub(r"(?<=[a-z])(?=[A-Z])", "_", column))
+
+
+def _is_code_name(name: str) -> bool:
+    """Match `mcc`, but not `count_same_mcc`."""
+    return bool(_CODE_NAME.search(name)) and not _AGGREGATE_NAME.search(name)
+
+
+def _is_date_range(minimum: float, maximum: float) -> bool:
+    """Match YYYYMMDD, Unix time, and the day numbers of spreadsheets from 1995 to 2050."""
+    return minimum >= 19_000_101 or 34_700 <= minimum <= maximum <= 54_800
+
+
+def _is_serial_number(values: NDArray[np.floating]) -> bool:
+    """In a partitioned table, a serial number increases within each file only."""
+    return bool(np.mean(values[1:] > values[:-1]) >= 0.75) and len(np.unique(values)) == len(values)
+
+
+def _infer_identifier_column(column: Column) -> Counter[str]:
+    if len(column.spelling_counts) <= MAX_CATEGORIES:  # Merging a million spellings is slow.
+        counts = column.count_categories()
+        if len(counts) <= min(MAX_CODE_COUNT, counts.total() / MIN_CATEGORY_ROWS):
+            return counts
+    raise UnusableColumnError("identifier")
+
+
+def _is_spelled_as_code(column: Column, present: NDArray[np.floating]) -> bool:
+    """Return whether cells that all parse as integers are categories nevertheless."""
+    text_batches = [batch for batch in column.batches if batch.is_text(column.name)]
+    if not text_batches:
+        return False
+    value_count = len(np.unique(present))
+    values = {value.strip().lower() for value in column.spelling_counts} - set(MISSING_SPELLINGS)
+    if letters := {value[0] for value in values if value.isalpha()}:
+        return len(letters) > value_count  # `F` and `N` in one column are not both false.
+    is_declared = any(column.name not in batch.untyped_columns for batch in text_batches)
+    is_padded = any(re.fullmatch(r"0\d+", value) for value in values)
+    is_code = (is_declared or is_padded) and value_count > 2
+    return is_code and _is_concentrated(column.count_categories())
+
+
+def _infer_text_column(column: Column, name: str) -> Counter[str]:
+    counts = column.count_categories()
+    values = [value for value, _ in counts.most_common(20) if value != MISSING_CATEGORY]
+    other_values = [value for value in values if not _TIME_TEXT.match(value)]
+    # Some sort codes and version numbers are valid dates, but not all of a column's are.
+    has_invalid_date = any(re.fullmatch(r"\d+([-/. ]\d+){2}", value) for value in other_values)
+    is_code = (has_invalid_date and not _TIME_NAME.search(name)) or name.endswith("version")
+    if 2 * len(other_values) < len(values) and not is_code:
+        raise UnusableColumnError("timestamp")
+    # Ignoring amounts like `$12.50` or `1,234` as free text would silently lose a feature.
+    pattern = r"[-+(]?[$€£¥]? ?-?\d+([.,' ]\d{3})*[.,]\d+ ?([$€£¥%]|[A-Z]{3})?\)?|[$€£¥]\d+|\d+ ?%"
+    is_amount = all(re.fullmatch(pattern, value) and value.count(".") < 3 for value in values)
+    if is_amount and (len(counts) > 128 or not _is_concentrated(counts)):
+        column.require_numbers(_TYPE_REMEDY)
+    return _require_concentration(counts)
+
+
+def _require_concentration(counts: Counter[str], is_exempt: bool = False) -> Counter[str]:
+    if is_exempt or _is_concentrated(counts):
+        return counts
+    raise UnusableColumnError("identifier or free text")
+
+
+def _is_concentrated(counts: Counter[str]) -> bool:
+    """Return whether the most frequent categories cover half of the non-missing rows."""
+    row_counts = [count for value, count in counts.most_common() if value != MISSING_CATEGORY]
+    kept = [count for count in row_counts[:MAX_CATEGORIES] if count >= MIN_CATEGORY_ROWS]
+    return 2 * sum(kept) >= sum(row_counts)

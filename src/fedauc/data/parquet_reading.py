@@ -1,0 +1,104 @@
+"""Decodes the columns of a Parquet file, whichever writer encoded them."""
+
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from fedauc.data.errors import DataError
+from fedauc.data.selection import Selection
+
+_BUFFER_BYTES = 1 << 18
+_TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
+
+
+class ParquetReader:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        with pq.ParquetFile(path) as file:
+            self.metadata, self.schema = file.metadata, file.schema_arrow
+            self._leaf_indexes = {tuple(p): i for i, p in enumerate(file.reader.column_paths)}
+        self._copied_types: dict[str, pa.DataType] = {}
+
+    def read_cells(self, selection: Selection, batch_row_count: int) -> Iterator[pa.RecordBatch]:
+        dictionary_columns = [
+            name
+            for name in selection.columns
+            if name not in selection.copied_columns and self._has_dictionary_text(name)
+        ]
+        units = {
+            name: self.get_copied_type(name).unit
+            for name in selection.copied_columns
+            if self._is_int96(name)
+        }
+        # A reader has one unit for all INT96 columns, so those in microseconds need a second one.
+        extra_names = [name for name, unit in units.items() if unit == "us"]
+        extra_batches = self._read_columns(extra_names, batch_row_count, int96_unit="us")
+        for cells in self._read_columns(selection.columns, batch_row_count, dictionary_columns):
+            for name, extra_cells in _zip_columns(next(extra_batches)) if extra_names else ():
+                cells = cells.drop_columns(name).append_column(name, extra_cells)
+            yield cells
+
+    def get_copied_type(self, name: str) -> pa.DataType:
+        """Return a type that holds the column's values exactly."""
+        if name not in self._copied_types:
+            data_type = self.schema.field(name).type
+            if self._is_int96(name):
+                data_type = pa.timestamp(self._select_int96_unit(name), data_type.tz)
+            self._copied_types[name] = data_type
+        return self._copied_types[name]
+
+    def _read_columns(
+        self,
+        names: Sequence[str],
+        batch_row_count: int = 1 << 16,
+        dictionary_columns: Collection[str] = (),
+        int96_unit: str = "ns",
+    ) -> Iterator[pa.RecordBatch]:
+        with pq.ParquetFile(
+            self._path,
+            metadata=self.metadata,
+            read_dictionary=dictionary_columns,
+            buffer_size=_BUFFER_BYTES,
+            pre_buffer=False,
+            coerce_int96_timestamp_unit=int96_unit,
+            page_checksum_verification=True,
+        ) as file:
+            # Batches end with their row group, so that two readers yield the same rows.
+            for index in range(self.metadata.num_row_groups):
+                yield from file.iter_batches(batch_row_count, [index], names, use_threads=False)
+
+    def _has_dictionary_text(self, name: str) -> bool:
+        """Arrow cannot read the DELTA encodings into a dictionary."""
+        if self.schema.field(name).type.id not in _TEXT_TYPE_IDS:
+            return False
+        row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
+        chunks = (row_group.column(self._leaf_indexes[name,]) for row_group in row_groups)
+        return all(
+            chunk.has_dictionary_page and "DELTA" not in "".join(chunk.encodings)
+            for chunk in chunks
+        )
+
+    def _is_int96(self, name: str) -> bool:
+        index = self._leaf_indexes.get((name,))
+        return index is not None and self.metadata.schema.column(index).physical_type == "INT96"
+
+    def _select_int96_unit(self, name: str) -> str:
+        """Nanoseconds wrap around outside the years 1678 to 2261, and Arrow does not check."""
+        has_nanoseconds = has_overflow = False
+        readers = [self._read_columns([name], int96_unit=unit) for unit in ("us", "ns")]
+        for batches in zip(*readers, strict=True):
+            microseconds, nanoseconds = (cells.column(name).cast(pa.int64()) for cells in batches)
+            remainders = pc.subtract(nanoseconds, pc.multiply(microseconds, 1000))
+            has_nanoseconds |= pc.not_equal(remainders, 0).true_count > 0
+            has_overflow |= pc.greater_equal(pc.abs(microseconds), 2**63 // 1000).true_count > 0
+        if has_nanoseconds and has_overflow:
+            reason = "no timestamp type holds both nanoseconds and years outside 1678 to 2261"
+            raise DataError(reason, self._path, column=name)
+        return "ns" if has_nanoseconds else "us"
+
+
+def _zip_columns(cells: pa.RecordBatch) -> Iterator[tuple[str, pa.Array]]:
+    return zip(cells.column_names, cells.columns, strict=True)
