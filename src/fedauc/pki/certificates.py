@@ -14,7 +14,14 @@ from typing import Any
 
 from cryptography import x509
 
-from fedauc.pki.authority import CertificateError, is_issued_by, read_identity
+from fedauc.pki import signatures
+from fedauc.pki.authority import (
+    CertificateError,
+    PrivateKey,
+    decode_key,
+    is_issued_by,
+    read_identity,
+)
 from fedauc.pki.identity import Identity
 
 AUTHORITY_FILE = "ca.pem"
@@ -43,6 +50,24 @@ class Credentials:
     def get_dashboard_context(self) -> ssl.SSLContext:
         """Return a server context that asks for no certificate. HTTP authenticates the client."""
         return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE)
+
+    def sign_key(self, masking_key: bytes) -> bytes:
+        key, certificate = self._load_cached("signer", self._read_signer)
+        return signatures.sign_key(key, certificate, masking_key)
+
+    def verify_key(self, masking_key: bytes, signature: bytes) -> int:
+        """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
+        path = self.directory / AUTHORITY_FILE
+        authority = self._load_cached("authority", lambda: read_certificate(path))
+        return signatures.verify_key(authority, masking_key, signature)
+
+    def _read_signer(self) -> tuple[PrivateKey, x509.Certificate]:
+        self._read_identity()
+        key = decode_key((self.directory / KEY_FILE).read_bytes())
+        certificate = read_certificate(self.directory / CERTIFICATE_FILE)
+        if key.public_key() != certificate.public_key():
+            raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
+        return key, certificate
 
     def _get_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
         context: ssl.SSLContext = self._load_cached(

@@ -1,0 +1,159 @@
+"""The terms of one round's sum: their groups and integer weights, and what may be opened.
+
+A *term* is one class of one update. Its weight is its base weight times its group's *level*. The
+screener sees only a group's sum under the base weights, so a group has one level: under two, values
+that cancel in the products would reappear in the sum.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.masking.quantization import FULL_SCALE_ROWS, compute_batch_scales
+
+MIN_GROUP_ROWS = 32  # Neither products nor scores are opened for fewer rows.
+MIN_GROUP_ROWS_WITHOUT_SCREENER = 512  # The helper, which screens then, knows the vectors.
+TOTAL_BASE_WEIGHT = 2**11
+FULL_LEVEL = 16
+# A sum must be spread over this many rows, or over `REQUIRED_ROW_SHARE` of the round's if fewer.
+REQUIRED_ROW_COUNT = 1024
+REQUIRED_ROW_SHARE = 1 / 4
+MAX_ROW_WEIGHT_RATIO = 2  # Between the heaviest row of a sum and the rows that count as its spread.
+
+Integers = NDArray[np.int64]
+TERM_DTYPE = np.dtype(
+    [
+        ("member_index", "<u4"),
+        ("key_index", "<u4"),
+        ("batch_size", "<i4"),
+        ("row_count", "<i4"),  # The batch size, up to the class weight, which ceilings limit.
+        ("base_weight", "<i4"),
+        ("group_index", "<i4"),  # -1 if the base weight is 0. Unique across the classes.
+        ("score_group_index", "<i4"),  # -1 unless the term's histogram is opened in a group.
+    ]
+)
+
+
+class SumPlan:
+    """Arrays by term have the shape [update_count, 2]. `levels` has one entry per group."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        terms = np.frombuffer(data, TERM_DTYPE).reshape(-1, 2)
+        self.member_indexes: Integers = terms["member_index"][:, 0].astype(np.int64)
+        self.key_indexes: Integers = terms["key_index"][:, 0].astype(np.int64)
+        self.batch_sizes: Integers = terms["batch_size"].astype(np.int64)
+        self.row_counts: Integers = terms["row_count"].astype(np.int64)
+        self.base_weights: Integers = terms["base_weight"].astype(np.int64)
+        self.group_indexes: Integers = terms["group_index"].astype(np.int64)
+        self.score_group_indexes: Integers = terms["score_group_index"].astype(np.int64)
+        self.group_count = int(self.group_indexes.max(initial=-1)) + 1
+        self.score_group_count = int(self.score_group_indexes.max(initial=-1)) + 1
+
+    def sum_groups(self, values: Integers) -> Integers:
+        """Return each group's sum of [update_count, 2, n] `values` under the base weights."""
+        sums = np.zeros((self.group_count + 1, values.shape[2]), np.int64)
+        np.add.at(sums, self.group_indexes, self.base_weights[..., None] * values)
+        return sums[:-1]
+
+    def compute_group_totals(self, values: NDArray[np.number]) -> NDArray[np.float64]:
+        """Return for each term the total of `values` over its group, or 0 if it has no group."""
+        totals = np.bincount(self.group_indexes.ravel() + 1, values.ravel().astype(np.float64))
+        return np.where(self.group_indexes < 0, 0.0, totals[self.group_indexes + 1])
+
+    def get_term_levels(self, levels: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        return np.append(levels, np.uint8(0))[self.group_indexes]
+
+    def compute_weights(self, levels: NDArray[np.uint8]) -> Integers:
+        return self.base_weights * self.get_term_levels(levels)
+
+    def compute_levels(
+        self, multipliers: NDArray[np.floating], min_sum_rows: int
+    ) -> NDArray[np.uint8]:
+        """Return the highest levels that the terms' `multipliers` and the helper allow."""
+        limits = np.full(self.group_count + 1, float(FULL_LEVEL))
+        np.minimum.at(limits, self.group_indexes, np.rint(FULL_LEVEL * multipliers))
+        while True:
+            levels = limits[:-1].astype(np.uint8)
+            ratios = self._compute_allowed_ratios(levels, min_sum_rows)
+            if ratios.min(initial=1) >= 1:
+                return levels
+            term_limits = np.floor(self.get_term_levels(levels) * ratios)
+            np.minimum.at(limits, self.group_indexes, term_limits)
+
+    def find_disclosure(self, levels: NDArray[np.uint8], min_sum_rows: int) -> str | None:
+        """Return why the helper must not open this sum, or None if it may."""
+        if (np.diff(self.member_indexes) <= 0).any():
+            return "the sum's member indexes do not ascend"
+        if self._compute_allowed_ratios(levels, min_sum_rows).min(initial=1) < 1:
+            return "the sum's weights isolate too few rows"
+        indexes = self.score_group_indexes.ravel() + 1
+        if (np.bincount(indexes, self.row_counts.ravel())[1:] < MIN_GROUP_ROWS).any():
+            return f"a score histogram has fewer than {MIN_GROUP_ROWS} rows"
+        return None
+
+    def _compute_allowed_ratios(
+        self, levels: NDArray[np.uint8], min_sum_rows: int
+    ) -> NDArray[np.float64]:
+        """Return the factor, at most 1, that brings each term's weight per row within the limit."""
+        row_weights = self.compute_weights(levels) / np.maximum(self.batch_sizes, FULL_SCALE_ROWS)
+        limits = np.zeros(2)
+        for class_index, sizes in enumerate(self.row_counts.T):
+            required = max(min_sum_rows, min(REQUIRED_ROW_COUNT, REQUIRED_ROW_SHARE * sizes.sum()))
+            order = np.argsort(-row_weights[:, class_index])
+            position = np.searchsorted(sizes[order].cumsum(), required)
+            if position < len(order):
+                weight = row_weights[order[position], class_index]
+                limits[class_index] = MAX_ROW_WEIGHT_RATIO * weight
+        ratios = np.ones_like(row_weights)
+        np.divide(limits, row_weights, out=ratios, where=row_weights > limits)
+        return ratios
+
+
+def create_plan(
+    member_indexes: Integers,
+    key_indexes: Integers,
+    batch_sizes: Integers,
+    class_weights: NDArray[np.float64],
+    is_distrusted: NDArray[np.bool_],
+    has_screener: bool,
+    generator: np.random.Generator,
+) -> SumPlan:
+    """Arguments have one row per update. Members that screening distrusts are grouped together."""
+    terms = np.zeros(batch_sizes.shape, TERM_DTYPE)
+    terms["member_index"], terms["key_index"] = member_indexes[:, None], key_indexes[:, None]
+    terms["batch_size"] = batch_sizes
+    terms["row_count"] = np.minimum(batch_sizes, np.ceil(class_weights))
+    shares = class_weights / class_weights.sum(axis=0).clip(1e-30)
+    base_weights = np.rint(TOTAL_BASE_WEIGHT * shares / compute_batch_scales(batch_sizes.clip(1)))
+    terms["base_weight"] = np.maximum(base_weights, class_weights >= batch_sizes.clip(1))
+    terms["group_index"] = terms["score_group_index"] = -1
+    min_rows = MIN_GROUP_ROWS if has_screener else MIN_GROUP_ROWS_WITHOUT_SCREENER
+
+    for class_terms in terms.T:
+        sizes = class_terms["row_count"]
+        # Members of one size class share a group, so that one false count cannot empty it. Groups
+        # change in every round, so that screening's averages tell a liar from its partners.
+        size_classes = np.frexp(sizes)[1]
+        order = np.lexsort((generator.random(len(sizes)), -size_classes, ~is_distrusted))
+        order = order[class_terms["base_weight"][order] > 0]
+        first_index = terms["group_index"].max(initial=-1) + 1
+        class_terms["group_index"][order] = first_index + _form_groups(sizes[order], min_rows)
+        order = order[class_terms["batch_size"][order] < MIN_GROUP_ROWS]
+        if sizes[order].sum() >= MIN_GROUP_ROWS:
+            first_index = terms["score_group_index"].max() + 1
+            groups = _form_groups(sizes[order], MIN_GROUP_ROWS)
+            class_terms["score_group_index"][order] = first_index + groups
+    return SumPlan(terms.tobytes())
+
+
+def _form_groups(sizes: Integers, min_rows: int) -> Integers:
+    """Return each entry's group. Every group has `min_rows`, unless all entries have fewer."""
+    is_alone = sizes >= min_rows
+    groups: Integers = np.cumsum(is_alone) - 1
+    group_index, row_count = int(is_alone.sum()), 0
+    for position in np.flatnonzero(~is_alone).tolist():
+        groups[position] = group_index
+        row_count += sizes[position]
+        if row_count >= min_rows:
+            group_index, row_count = group_index + 1, 0
+    return groups.clip(max=max(group_index - 1, 0))  # The remainder joins the previous group.

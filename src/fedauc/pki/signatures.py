@@ -1,0 +1,47 @@
+"""A replica's signature on its masking key, which reaches the members through the leader."""
+
+from datetime import UTC, datetime
+from typing import cast
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from fedauc.pki.authority import (
+    CertificateError,
+    PrivateKey,
+    PublicKey,
+    encode_certificate,
+    is_issued_by,
+    read_identity,
+)
+
+# Cannot begin the content that a TLS 1.3 handshake signs with the same key.
+_PREFIX = b"fedauc masking key 1\0"
+_ALGORITHM = ec.ECDSA(hashes.SHA256())
+
+
+def sign_key(key: PrivateKey, certificate: x509.Certificate, masking_key: bytes) -> bytes:
+    """Return `certificate` and its key's signature on `masking_key`."""
+    signature = key.sign(_PREFIX + masking_key, _ALGORITHM)
+    return msgspec.msgpack.encode((encode_certificate(certificate), signature))
+
+
+def verify_key(authority: x509.Certificate, masking_key: bytes, signature: bytes) -> int:
+    """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
+    try:
+        encoded, value = msgspec.msgpack.decode(signature, type=tuple[bytes, bytes])
+        certificate = x509.load_pem_x509_certificate(encoded)
+        if not is_issued_by(certificate, authority):
+            raise CertificateError("the masking key's certificate is from an unknown authority")
+        cast(PublicKey, certificate.public_key()).verify(value, _PREFIX + masking_key, _ALGORITHM)
+    except (msgspec.DecodeError, ValueError, InvalidSignature) as error:
+        raise CertificateError("the masking key's signature is invalid") from error
+    identity = read_identity(certificate)
+    if identity.role != "replica":
+        raise CertificateError(f"the masking key is signed by {identity.role} {identity.name!r}")
+    if certificate.not_valid_after_utc < datetime.now(UTC):
+        raise CertificateError(f"the certificate of replica {identity.name} has expired")
+    return int(identity.name)

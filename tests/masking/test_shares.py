@@ -1,0 +1,81 @@
+import numpy as np
+import pytest
+
+from fedauc.masking.helper import MaskHolder, MemberKey
+from fedauc.masking.opening import RangeCheck
+from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_gradient, quantize_vectors
+from fedauc.masking.shares import ProductShares, compute_share_products
+from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
+
+RANDOM_COUNT = 14
+
+
+class SingleShare:
+    def __init__(self, share):
+        self.share = share
+
+    def get_gradient_share(self, member_index, class_index):
+        return self.share
+
+    def compute_products(self, vectors):
+        matrix = vectors.get_matrix().astype(float)
+        return compute_share_products(self, [0], [(True, False)], matrix)
+
+
+def draw_vectors(generator, parameter_count):
+    values = generator.standard_normal((RANDOM_COUNT, parameter_count), np.float32)
+    values[:, 0] = 0  # As for a coordinate that whitening suppresses.
+    return quantize_vectors(values, RANDOM_COUNT, generator)
+
+
+def check_range(values, generator):
+    """Return whether the leader accepts a member whose unmasked integers are `values`."""
+    secret, member = generator.bytes(32), KeyPair(generator.bytes(32))
+    stream = MaskStream(member.derive_mask_key(KeyPair(secret).public_key, 0))
+    masked = values.astype(np.uint32) + stream.expand_gradient_mask(5, 0, len(values))
+    vectors, holder = draw_vectors(generator, len(values)), MaskHolder(secret, generator.bytes(32))
+    holder.open_round(5, vectors)
+    check = RangeCheck(1, vectors)
+    products = SingleShare(masked).compute_products(vectors)
+    check.add_leader_shares(ProductShares([0], [9], products.tobytes()))
+    assert check.check_updates() == ([], [])
+    check.add_helper_shares(holder.add_keys([MemberKey(0, 9, member.public_key, (True, False))]))
+    return check.check_updates() == ([0], [])
+
+
+@pytest.mark.parametrize("parameter_count", [1, 300, 2**19])
+def test_products_are_exact_modulo_the_ring(parameter_count):
+    generator = np.random.default_rng(0)
+    vectors = draw_vectors(generator, parameter_count)
+    matrix = vectors.get_matrix().astype(np.int32).view(np.uint32)
+    share = np.where(vectors.get_matrix()[0] > 0, 2**31 - 1, 2**31 + 1).astype(np.uint32)
+    assert (SingleShare(share).compute_products(vectors)[0, 0] == matrix @ share).all()
+
+
+def test_rounding_has_no_bias_and_a_large_gradient_is_clipped():
+    gradient = np.full(20_000, 0.3 / TYPICAL_NORM, np.float32)
+    assert quantize_gradient(gradient, 256, 1, 0).mean() == pytest.approx(0.3, abs=0.01)
+    clipped = quantize_gradient(1e9 * gradient, 256, 1, 0)
+    assert np.linalg.norm(clipped) == pytest.approx(MAX_NORM, rel=1e-3)
+
+
+def test_noise_is_bounded_and_differs_by_key_class_and_version():
+    noise = np.array([expand_product_noise(bytes(32), version, [0, 1], 500) for version in (0, 1)])
+    assert np.abs(noise).max() <= MAX_NOISE
+    assert noise.std() > 2**24
+    assert np.abs(np.corrcoef(noise.reshape(8, -1)) - np.eye(8)).max() < 0.2
+
+
+def test_largest_honest_gradient_passes_the_range_check():
+    generator = np.random.default_rng(0)
+    for nonzero_count in (1, 10, 500) * 20:
+        gradient = np.zeros(500, np.float32)
+        gradient[-nonzero_count:] = generator.standard_normal(nonzero_count)
+        assert check_range(quantize_gradient(gradient, 256, 1e-9, 0), generator)
+
+
+@pytest.mark.parametrize("values", [[2**31], [2**31, 2**31], [2**30], [2**32 // 3], [2**24] * 50])
+def test_values_that_wrap_around_fail_the_range_check(values):
+    generator = np.random.default_rng(0)
+    padded = np.pad(values, (0, 500 - len(values)))
+    assert not any(check_range(padded, generator) for _ in range(50))
