@@ -3,7 +3,8 @@
 The files are read once, and only the sampled rows are converted.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -36,17 +37,29 @@ __all__ = [
 
 
 def load_member_rows(
-    source: str | Path, spec: FeatureSpec, label: str, row_limits: tuple[int, int], seed: int
+    source: str | Path,
+    spec: FeatureSpec,
+    label: str,
+    row_limits: tuple[int, int],
+    seed: int,
+    withheld_columns: Collection[str] = (),
 ) -> MemberRows:
-    return encode_sample(sample_member_rows(source, spec, label, row_limits, seed), spec)
+    sampler = sample_member_rows(source, spec, label, row_limits, seed, withheld_columns)
+    return encode_sample(sampler, spec)
 
 
 def sample_member_rows(
-    source: str | Path, spec: FeatureSpec, label: str, row_limits: tuple[int, int], seed: int
+    source: str | Path,
+    spec: FeatureSpec,
+    label: str,
+    row_limits: tuple[int, int],
+    seed: int,
+    withheld_columns: Collection[str] = (),
 ) -> RowSampler:
     """Sample at most `row_limits` (positive, negative) rows from a file, directory or glob."""
     sampler = RowSampler(row_limits, seed)
-    for batch, labels in _read_source(source, select_features(spec, [label]), label, spec.labels):
+    selection = replace(select_features(spec, [label]), withheld_columns=withheld_columns)
+    for batch, labels in _read_source(source, selection, label, spec.labels):
         sampler.add_batch(batch, labels)
     return sampler
 

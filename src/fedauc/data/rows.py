@@ -23,3 +23,31 @@ class Holdout(NamedTuple):
     features: NDArray[np.float32]  # [row_count, input_width], C-contiguous.
     labels: NDArray[np.bool_]  # True for a positive row.
     row_hashes: NDArray[np.uint64]  # Uniformly distributed, and equal for copies of a row.
+
+
+def list_distinct_rows(rows: NDArray[np.float32], max_count: int) -> list[int]:
+    """Return the indexes of the first `max_count` distinct rows.
+
+    A gradient of copies of one row reveals that row, so a privacy limit counts copies once.
+    """
+    indexes: dict[bytes, int] = {}
+    for index, row in enumerate(rows):
+        indexes.setdefault(row.tobytes(), index)
+        if len(indexes) == max_count:
+            break
+    return list(indexes.values())
+
+
+def remove_copies(rows: MemberRows, min_class_rows: int) -> MemberRows:
+    """Reduce each class that has fewer than `min_class_rows` distinct rows to those rows.
+
+    A larger class keeps its copies: in a table of few columns, their frequencies are the signal.
+    """
+    samples, row_counts = [rows.positive, rows.negative], list(rows.row_counts)
+    for class_index, sample in enumerate(samples):
+        indexes = list_distinct_rows(sample, min_class_rows)
+        if len(indexes) < min(min_class_rows, len(sample)):
+            samples[class_index], row_counts[class_index] = sample[indexes], len(indexes)
+    return rows._replace(
+        positive=samples[0], negative=samples[1], row_counts=(row_counts[0], row_counts[1])
+    )

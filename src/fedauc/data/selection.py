@@ -16,6 +16,7 @@ class Selection:
     copied_columns: Collection[str] = ()  # These keep the file's type, or its text.
     # Set if every row's `number_columns` will be converted: the CSV parser then does it, faster.
     converts_all_rows: bool = False
+    withheld_columns: Collection[str] = ()  # Null, even in a file that has them.
 
 
 def select_features(

@@ -87,9 +87,11 @@ def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
         elif _NUMBER.fullmatch(key):
             key = spelling = _fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
         groups.setdefault(key, Counter())[spelling] += count
-    # `NA` is a category (North America) only if the column spells a missing value in another way.
-    if len(keys := groups.keys() & {"na", "none", MISSING_CATEGORY}) == 1:
-        groups[MISSING_CATEGORY] = Counter({MISSING_CATEGORY: groups.pop(keys.pop()).total()})
+    # R and Python write a missing value as `NA` and `None`. Either is a category (North America)
+    # only if the column also spells a missing value in another way.
+    keys = groups.keys() & {"na", "none", MISSING_CATEGORY}
+    if len(keys) == 1 and groups[key := keys.pop()].keys() & {"NA", "None"}:
+        groups[MISSING_CATEGORY] = Counter({MISSING_CATEGORY: groups.pop(key).total()})
     return Counter({_select_spelling(group): group.total() for group in groups.values()})
 
 

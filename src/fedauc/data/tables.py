@@ -53,8 +53,10 @@ class Table(ABC):
         """Yield the non-empty batches."""
         if self.row_count == 0:  # An export of no rows often has no columns either.
             return
-        self.require_columns([c for c in selection.columns if c not in selection.optional_columns])
-        names = {column: name for column in selection.columns if (name := self._find_name(column))}
+        allowed_columns = [c for c in selection.columns if c not in selection.withheld_columns]
+        self.require_columns([c for c in allowed_columns if c not in selection.optional_columns])
+        names = {column: name for column in allowed_columns if (name := self._find_name(column))}
+        constants = {c: self._partitions.get(normalize_column_name(c)) for c in allowed_columns}
 
         def list_names(columns: Collection[str]) -> list[str]:
             return list(dict.fromkeys(names[column] for column in columns if column in names))
@@ -68,8 +70,7 @@ class Table(ABC):
 
         def get_cells(batch: Batch, column: str) -> pa.Array:
             if column not in names:
-                value = self._partitions.get(normalize_column_name(column))
-                return pa.repeat(pa.scalar(value, pa.string()), len(batch))
+                return pa.repeat(pa.scalar(constants.get(column), pa.string()), len(batch))
             cells = batch.get_column(names[column])
             return cells if column in selection.copied_columns else convert_to_plain_type(cells)
 
