@@ -1,23 +1,29 @@
 """The public Python API. docs/jobs.md has an example."""
 
 from fedauc.client.cluster import Cluster, JobError
+from fedauc.client.evaluation import Comparison, Evaluation, compare_models, evaluate_model
 from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.onnx_export import export_onnx
-from fedauc.client.prediction import predict_table
+from fedauc.client.prediction import Predictor, predict_table
 from fedauc.errors import FedaucError
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
 
 __all__ = [
     "Cluster",
+    "Comparison",
+    "Evaluation",
     "FedaucError",
     "Job",
     "JobError",
     "JobSpec",
     "JobStatus",
+    "Predictor",
     "Progress",
     "TrainedModel",
     "VersionSummary",
+    "compare_models",
+    "evaluate_model",
     "export_onnx",
     "load_model",
     "predict_table",

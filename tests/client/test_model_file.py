@@ -18,7 +18,7 @@ from fedauc.cli.main import app
 from fedauc.client import model_file
 from fedauc.client.model_file import ModelFileError, TrainedModel, load_model, save_model
 from fedauc.client.onnx_export import export_onnx
-from fedauc.client.prediction import predict_table, write_scores
+from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
@@ -132,9 +132,9 @@ def test_failure_keeps_the_previous_output(tmp_path, model):
     output = tmp_path / "scores.csv"
     output.write_text("previous")
     with pytest.raises(DataError, match="column 'amount' is missing"):
-        write_scores(model, table, output)
+        Predictor(model).write_scores(table, output)
     with pytest.raises(DataError, match="would replace the input"):
-        write_scores(model, table, table)
+        Predictor(model).write_scores(table, table)
     assert output.read_text() == "previous"
     assert sorted(tmp_path.iterdir()) == [table, output]
 
@@ -185,7 +185,7 @@ def test_kept_columns_identify_the_scored_rows(tmp_path, model, monkeypatch, suf
     keys = [f"T,{index}" for index in range(len(TABLE))]
     path = write_parquet(tmp_path / "rows.parquet", TABLE.append_column("Key", pa.array(keys)))
     output = tmp_path / f"scores.{suffix}"
-    write_scores(model, path, output, kept_columns=["key", "weekday"])
+    Predictor(model).write_scores(path, output, kept_columns=["key", "weekday"])
     result = (pq.read_table if suffix == "parquet" else pyarrow.csv.read_csv)(output)
     assert result.column_names == ["key", "weekday", "score"]
     assert result["key"].to_pylist() == keys

@@ -16,7 +16,7 @@ from fedauc.data.loading import (
     load_member_rows,
     read_holdout,
 )
-from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
+from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
 from tests.data.support import create_table, fit_holdout, write_parquet
 
 # Encodes the row index i as i / 16, so a sampled row can be identified.
@@ -60,14 +60,6 @@ def test_csv_gives_the_sample_of_parquet(tmp_path, monkeypatch, row_limits):
     monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", 256)
     pyarrow.csv.write_csv(INDEX_TABLE, tmp_path / "bank.csv")
     assert load_indexes(tmp_path / "bank.csv", row_limits) == expected
-
-
-def test_check_warns_of_a_column_of_unknown_categories(tmp_path):
-    spec = FeatureSpec((CategoricalFeature("x", ("chip", "online")),))
-    path = write_parquet(tmp_path / "bank.parquet", {"x": ["WEB", "chip"] * 10, "label": [0] * 20})
-    row_counts, (warning,) = check_member_rows(path, "label", spec)
-    assert row_counts == (0, 20)
-    assert "column 'x': 50% of the values" in warning
 
 
 @pytest.mark.parametrize(

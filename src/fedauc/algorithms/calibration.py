@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.errors import FedaucError
+
 Vector = NDArray[np.float64]
 
 MIN_SEGMENT_ROW_COUNT = 40  # Of the smaller class.
@@ -37,6 +39,11 @@ class Calibration(msgspec.Struct, frozen=True):
 
     def compute_log_odds(self, fraud_rate: float) -> Vector:
         """Return the log odds of fraud at each of `scores`."""
+        if not 0 < fraud_rate < 1:
+            raise FedaucError(
+                f"fraud rate {fraud_rate:g}: expected a share between 0 and 1, "
+                "such as 0.001 for 0.1%"
+            )
         prior_log_odds = math.log(fraud_rate / (1 - fraud_rate))
         return np.array([ratio + prior_log_odds for ratio in self.log_likelihood_ratios])
 

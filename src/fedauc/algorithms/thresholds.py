@@ -6,8 +6,10 @@ from numpy.typing import NDArray
 
 # 1 in 100,000, 1 in 50,000, 1 in 20,000 and so on, up to 1 in 2.
 RATE_DENOMINATORS = [step * 10**power for power in range(4, -1, -1) for step in (10, 5, 2)]
+MAX_FALSE_POSITIVE_RATE = 1 / RATE_DENOMINATORS[-1]
 # The relative standard error of a threshold's rate is 1 / sqrt(false positives).
 MIN_FALSE_POSITIVE_COUNT = 10
+MAX_MARGIN = 1e-3  # Between a threshold and the highest held-out score that raises no alert.
 
 
 class Threshold(msgspec.Struct, frozen=True):
@@ -29,5 +31,15 @@ def compute_thresholds(
             score = sorted_negative[-1 - false_positive_count]
             detected_count = len(sorted_positive) - sorted_positive.searchsorted(score, "right")
             recall = float(detected_count / len(sorted_positive))
-            thresholds.append(Threshold(1 / denominator, float(score), recall))
+            midpoint = _find_midpoint(score, sorted_positive, sorted_negative)
+            thresholds.append(Threshold(1 / denominator, midpoint, recall))
     return thresholds
+
+
+def _find_midpoint(score: np.float32, *sorted_classes: NDArray[np.float32]) -> float:
+    """Go halfway to the next score, so that rounding does not alert on all rows that tie."""
+    next_score = float(score) + 2 * MAX_MARGIN
+    for scores in sorted_classes:
+        next_score = min([next_score, *scores[scores.searchsorted(score, "right") :][:1].tolist()])
+    midpoint = float(np.float32((float(score) + next_score) / 2))
+    return midpoint if midpoint < next_score else float(score)

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
 from fedauc.cli.options import open_cluster
 from fedauc.errors import FedaucError
 
@@ -32,13 +33,19 @@ def export_model(
             "--format", help="Default: onnx if the output ends in .onnx, else safetensors."
         ),
     ] = None,
-    allow_module: Annotated[
-        list[str] | None, typer.Option(help="A PyTorch module that the model may import.")
-    ] = None,
+    false_positive_rate: FalsePositiveRate = None,
+    fraud_rate: FraudRate = None,
+    allow_module: AllowedModules = None,
 ) -> None:
     """Write a committed version with its preprocessing."""
     from fedauc.client.model_file import load_model, save_model
 
+    is_onnx = (model_format or output.suffix.lower()[1:]) == ModelFormat.ONNX
+    if not is_onnx and (false_positive_rate, fraud_rate) != (None, None):
+        raise FedaucError(
+            "--false-positive-rate and --fraud-rate add outputs to an ONNX model; "
+            "with a safetensors model, pass them to `fedauc predict`"
+        )
     if model_file is not None and version is None:
         model = load_model(model_file)
         if output.exists() and output.samefile(model_file):
@@ -48,10 +55,16 @@ def export_model(
             model = cluster.get_model(version)
     else:
         raise FedaucError("name either a model file, or --operator with an optional --version")
-    if (model_format or output.suffix.lower()[1:]) == ModelFormat.ONNX:
+    if is_onnx:
         from fedauc.client.onnx_export import export_onnx
 
-        export_onnx(model, output, allow_module or ())
+        export_onnx(
+            model,
+            output,
+            allow_module or (),
+            false_positive_rate=false_positive_rate,
+            fraud_rate=fraud_rate,
+        )
     else:
         save_model(model, output, allow_module or ())
     print(f"wrote version {model.version} to {output}")

@@ -8,6 +8,7 @@ import typer
 from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
+from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
 from fedauc.cli.recover import recover_replica
 from fedauc.cli.revoke import revoke_identity
@@ -24,6 +25,8 @@ app.command("demo")(run_demo)
 app.command("synth")(synth.write_synthetic_data)
 app.command("simulate")(simulate_job)
 app.command("predict")(predict.predict_scores)
+app.command("evaluate")(show_evaluation)
+app.command("compare")(show_comparison)
 app.command("init")(init_deployment)
 app.command("enroll")(enroll_identity)
 app.command("revoke")(revoke_identity)

@@ -5,28 +5,38 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
+
 
 def predict_scores(
     model: Annotated[Path, typer.Argument(help="A safetensors model file.")],
-    table: Annotated[Path, typer.Argument(help="A .parquet or .csv file; needs no label column.")],
+    table: Annotated[Path, typer.Argument(help="A file, directory or glob; needs no label.")],
     output: Annotated[Path, typer.Option(help="The .parquet or .csv file to write.")],
     keep_column: Annotated[
         list[str] | None,
         typer.Option(help="Copy this column, such as a transaction ID, to the output. Repeatable."),
     ] = None,
-    allow_module: Annotated[
-        list[str] | None,
-        typer.Option(help="Allow the model to import this PyTorch `module:factory`."),
-    ] = None,
+    false_positive_rate: FalsePositiveRate = None,
+    fraud_rate: FraudRate = None,
+    explain: Annotated[
+        int,
+        typer.Option(min=0, metavar="N", help="Add the N columns that raise each score the most."),
+    ] = 0,
+    allow_module: AllowedModules = None,
 ) -> None:
     """Write the column `score` for the rows of TABLE, in input order."""
     import logging
 
     from fedauc.client.model_file import load_model
-    from fedauc.client.prediction import write_scores
+    from fedauc.client.prediction import Predictor
 
     logging.basicConfig(format="warning: %(message)s")
-    row_count = write_scores(
-        load_model(model), table, output, allow_module or (), keep_column or ()
+    predictor = Predictor(
+        load_model(model),
+        allow_module or (),
+        false_positive_rate=false_positive_rate,
+        fraud_rate=fraud_rate,
+        reason_count=explain,
     )
+    row_count = predictor.write_scores(table, output, keep_column or ())
     print(f"Wrote {row_count:,} scores to {output}")

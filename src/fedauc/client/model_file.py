@@ -14,10 +14,12 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from fedauc.algorithms.calibration import Calibration
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from fedauc.algorithms.network import list_continuous_inputs
+from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
@@ -42,6 +44,34 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_weights(self) -> FloatArray:
         return np.frombuffer(self.weights, np.float32)
+
+    def get_threshold(self, false_positive_rate: float) -> float:
+        """Return the score that this share of the legitimate held-out rows exceeded."""
+        thresholds = self._get_calibrated_metrics()[0].thresholds
+        rates = [threshold.false_positive_rate for threshold in thresholds]
+        if not 0 < false_positive_rate <= MAX_FALSE_POSITIVE_RATE:
+            raise ModelFileError(
+                f"false-positive rate {false_positive_rate:g}: expected a share above 0 and at "
+                f"most {MAX_FALSE_POSITIVE_RATE:g}, such as 0.001 for 0.1%"
+            )
+        if not rates or false_positive_rate < rates[0]:
+            raise ModelFileError(
+                f"false-positive rate {false_positive_rate:g}: the model's held-out table had too "
+                "few legitimate rows" + (f" for a rate below {rates[0]:g}" if rates else "")
+            )
+        scores = [threshold.score for threshold in thresholds]
+        return float(np.float32(np.interp(np.log(false_positive_rate), np.log(rates), scores)))
+
+    def get_calibration(self) -> Calibration:
+        return self._get_calibrated_metrics()[1]
+
+    def _get_calibrated_metrics(self) -> tuple[Metrics, Calibration]:
+        if self.metrics is None or self.metrics.calibration is None:
+            raise ModelFileError(
+                f"version {self.version} was stored without thresholds and a calibration; "
+                "a job that warm-starts from it records them"
+            )
+        return self.metrics, self.metrics.calibration
 
     def create_network(self, allowed_modules: Collection[str] = ()) -> Model:
         module = self.model_settings.module

@@ -3,10 +3,12 @@
 from collections.abc import Collection
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import onnx
 from onnx import TensorProto, helper
 
+from fedauc.algorithms.calibration import Calibration
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.onnx_graph import (
     IR_VERSION,
@@ -21,20 +23,38 @@ from fedauc.files import replace_file
 
 
 def export_onnx(
-    model: TrainedModel, path: str | Path, allowed_modules: Collection[str] = ()
+    model: TrainedModel,
+    path: str | Path,
+    allowed_modules: Collection[str] = (),
+    *,
+    false_positive_rate: float | None = None,
+    fraud_rate: float | None = None,
 ) -> None:
+    """`false_positive_rate` adds the output `alert`, and `fraud_rate` adds `probability`."""
     builder = GraphBuilder()
     inputs = add_encoded_inputs(builder, model.feature_spec)
     scores = add_network(builder, model, inputs, allowed_modules)
+    values = {"score": (scores, TensorProto.FLOAT)}
+    properties: dict[str, object] = {}
+    if model.metrics and model.metrics.calibration:
+        properties.update(thresholds=model.metrics.thresholds, calibration=model.get_calibration())
+    if false_positive_rate is not None:
+        threshold = builder.add_constant(model.get_threshold(false_positive_rate), np.float32)
+        values["alert"] = builder.add_node("Greater", scores, threshold), TensorProto.BOOL
+        properties["false_positive_rate"] = float(false_positive_rate)
+    if fraud_rate is not None:
+        probabilities = _add_probabilities(builder, scores, model.get_calibration(), fraud_rate)
+        values["probability"] = probabilities, TensorProto.FLOAT
+        properties["fraud_rate"] = float(fraud_rate)
 
-    output_name = "score"
-    while output_name in model.feature_spec.column_names:
-        output_name += "_"
-    flat_shape = builder.add_constant([-1], np.int64)
-    builder.nodes.append(helper.make_node("Reshape", [scores, flat_shape], [output_name]))
-    output = helper.make_tensor_value_info(output_name, TensorProto.FLOAT, ["row_count"])
+    outputs, flat_shape = [], builder.add_constant([-1], np.int64)
+    for name, (value, element_type) in values.items():
+        while name in model.feature_spec.column_names:
+            name += "_"
+        builder.nodes.append(helper.make_node("Reshape", [value, flat_shape], [name]))
+        outputs.append(helper.make_tensor_value_info(name, element_type, ["row_count"]))
     exported = helper.make_model(
-        helper.make_graph(builder.nodes, "fedauc", builder.inputs, [output], builder.constants),
+        helper.make_graph(builder.nodes, "fedauc", builder.inputs, outputs, builder.constants),
         opset_imports=[
             helper.make_opsetid("", OPSET_VERSION),
             helper.make_opsetid(ML_DOMAIN, ML_OPSET_VERSION),
@@ -43,7 +63,27 @@ def export_onnx(
         producer_name="fedauc",
         model_version=model.version,
     )
-    helper.set_model_props(exported, {"job_name": model.job_name})
+    texts = {key: msgspec.json.encode(value).decode() for key, value in properties.items()}
+    helper.set_model_props(exported, {"job_name": model.job_name, **texts})
     onnx.checker.check_model(exported)
     with replace_file(Path(path)) as temporary_path:
         temporary_path.write_bytes(exported.SerializeToString())
+
+
+def _add_probabilities(
+    builder: GraphBuilder, scores: str, calibration: Calibration, fraud_rate: float
+) -> str:
+    """The log odds are their first value plus one ramp per segment of the calibration."""
+    add_node, add_constant = builder.add_node, builder.add_constant
+    # A last, flat segment keeps the graph valid for a calibration with one knot.
+    widths = np.append(np.diff(calibration.scores), 1)
+    log_odds = calibration.compute_log_odds(fraud_rate)
+    ramps = add_node("Reshape", scores, add_constant([-1, 1], np.int64))
+    ramps = builder.add_cast(ramps, TensorProto.DOUBLE)
+    ramps = add_node("Sub", ramps, add_constant(calibration.scores))
+    ramps = add_node("Div", ramps, add_constant(widths))
+    ramps = add_node("Clip", ramps, add_constant(0), add_constant(1))
+    rise = add_node("MatMul", ramps, add_constant(np.diff(log_odds, append=log_odds[-1])[:, None]))
+    # ONNX Runtime's Sigmoid has an absolute error that exceeds small probabilities.
+    inverse_odds = add_node("Exp", add_node("Sub", add_constant(-log_odds[0]), rise))
+    return builder.add_cast(add_node("Reciprocal", add_node("Add", inverse_odds, add_constant(1))))

@@ -1,73 +1,120 @@
-"""Scores the rows of a table, in input order. A higher score ranks a row as more likely positive.
+"""Scores the rows of a table, in input order. A higher score means that fraud is more likely."""
 
-A ReLU network runs in float64 here and in the ONNX graph, so the two agree to float32
-rounding whatever order their matrix products sum in.
-"""
-
-import logging
 from collections.abc import Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.algorithms.perceptron import MultilayerPerceptron
+from fedauc.client.explanation import Explainer
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
-from fedauc.data.batch import Batch
-from fedauc.data.coverage import CategoryCoverage
+from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
-from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.sources import list_source_files
 from fedauc.files import replace_file
-
-logger = logging.getLogger(__name__)
-
-SCORE_COLUMN = "score"
 
 
 def predict_table(
     model: TrainedModel, table: str | Path | pa.Table, allowed_modules: Collection[str] = ()
 ) -> FloatArray:
     """Return one score per row. Columns that are not features are ignored."""
-    source = PredictionInput(table, model.feature_spec)
-    parts = [scores for _, scores in _score_batches(model, source, allowed_modules)]
-    return np.concatenate([np.empty(0, np.float32), *parts])
+    scorer = Scorer(model, allowed_modules)
+    parts = scorer.map_batches(PredictionInput(table, scorer.spec), scorer.compute_scores)
+    return np.concatenate([np.empty(0, np.float32), *(scores for _, scores in parts)])
 
 
-def write_scores(
-    model: TrainedModel,
-    table: Path,
-    output: Path,
-    allowed_modules: Collection[str] = (),
-    kept_columns: Sequence[str] = (),
-) -> int:
-    """Stream `kept_columns` and `score` to a Parquet or CSV file. Return the row count."""
-    if output.suffix.lower() not in (".parquet", ".csv"):
-        raise DataError("the output name must end in .parquet or .csv", output)
-    if output.exists() and table.exists() and output.samefile(table):
-        raise DataError("the output would replace the input table", output)
-    if SCORE_COLUMN in kept_columns:
-        reason = "a kept column cannot have the name of the scores"
-        raise DataError(reason, output, column=SCORE_COLUMN)
-    source = PredictionInput(table, model.feature_spec, kept_columns)
-    parts = (
-        pa.table({**{name: batch.get_column(name) for name in kept_columns}, SCORE_COLUMN: scores})
-        for batch, scores in _score_batches(model, source, allowed_modules)
-    )
-    no_rows = {name: pa.array([], pa.string()) for name in kept_columns}
-    first_part = next(parts, pa.table({**no_rows, SCORE_COLUMN: pa.array([], pa.float32())}))
-    row_count = 0
-    with replace_file(output) as path, _open_writer(path, output, first_part.schema) as writer:
-        for part in chain([first_part], parts):
-            writer.write_table(part)
-            row_count += len(part)
-    return row_count
+class Predictor:
+    """Computes the columns of `fedauc predict`: the kept ones, `score`, and those requested.
+
+    `false_positive_rate` adds `alert`, and `fraud_rate` adds `probability`. `reason_count` adds
+    `reason_1`, `reason_1_effect` and so on.
+    """
+
+    def __init__(
+        self,
+        model: TrainedModel,
+        allowed_modules: Collection[str] = (),
+        *,
+        false_positive_rate: float | None = None,
+        fraud_rate: float | None = None,
+        reason_count: int = 0,
+    ) -> None:
+        if reason_count < 0:
+            raise DataError(f"reason_count={reason_count} must not be negative")
+        self._model = model
+        self._scorer = Scorer(model, allowed_modules)
+        self._fraud_rate = fraud_rate
+        self._threshold = (
+            None if false_positive_rate is None else model.get_threshold(false_positive_rate)
+        )
+        self._explainer = Explainer(self._scorer, reason_count) if reason_count else None
+        no_inputs = np.empty((0, model.feature_spec.input_width), np.float32)
+        self._empty_columns = self._compute_columns(no_inputs)
+
+    def score_table(
+        self, table: str | Path | pa.Table, kept_columns: Sequence[str] = ()
+    ) -> pa.Table:
+        return pa.concat_tables(self._score_batches(table, kept_columns))
+
+    def write_scores(
+        self, table: str | Path, output: str | Path, kept_columns: Sequence[str] = ()
+    ) -> int:
+        """Stream the columns to a Parquet or CSV file. Return the row count."""
+        output, suffix = Path(output), Path(output).suffix.lower()
+        if suffix not in (".parquet", ".csv"):
+            raise DataError("the output name must end in .parquet or .csv", output)
+        if output.exists() and any(map(output.samefile, list_source_files(table).paths)):
+            raise DataError("the output would replace the input table", output)
+        parts = self._score_batches(table, kept_columns)
+        if suffix == ".csv":
+            parts = map(self._quote_formulas, parts)
+        first_part, row_count = next(parts), 0
+        with replace_file(output) as path, _open_writer(path, output, first_part.schema) as writer:
+            for part in chain([first_part], parts):
+                writer.write_table(part)
+                row_count += len(part)
+        return row_count
+
+    def _score_batches(
+        self, table: str | Path | pa.Table, kept_columns: Sequence[str]
+    ) -> Iterator[pa.Table]:
+        """Yield at least one table."""
+        for name in self._empty_columns.keys() & kept_columns:
+            raise DataError(f"the kept column {name!r} has the name of an output column")
+        source, is_empty = PredictionInput(table, self._scorer.spec, kept_columns), True
+        for batch, columns in self._scorer.map_batches(source, self._compute_columns):
+            is_empty = False
+            yield pa.table({name: batch.get_column(name) for name in kept_columns} | columns)
+        if is_empty:
+            no_text = pa.array([], pa.string())
+            yield pa.table(dict.fromkeys(kept_columns, no_text) | self._empty_columns)
+
+    def _compute_columns(self, inputs: FloatArray) -> dict[str, pa.Array]:
+        scores = self._scorer.compute_scores(inputs)
+        columns = {"score": pa.array(scores)}
+        if self._threshold is not None:
+            columns["alert"] = pa.array(scores > self._threshold)
+        if self._fraud_rate is not None:
+            calibration = self._model.get_calibration()
+            probabilities = calibration.compute_probabilities(scores, self._fraud_rate)
+            columns["probability"] = pa.array(probabilities)
+        if self._explainer:
+            columns |= self._explainer.compute_reasons(inputs, scores)
+        return columns
+
+    def _quote_formulas(self, part: pa.Table) -> pa.Table:
+        """The model's author chose the names in the reasons, so a spreadsheet must not run them."""
+        for index, field in enumerate(part.schema):
+            if field.name in self._empty_columns and field.type == pa.string():
+                quoted = pc.replace_substring_regex(part[index], r"^(\s*[-+=@])", r"'\1")
+                part = part.set_column(index, field, quoted)
+        return part
 
 
 def _open_writer(
@@ -80,30 +127,3 @@ def _open_writer(
         return pyarrow.csv.CSVWriter(path, schema, write_options=options)
     except pa.ArrowException as error:
         raise DataError("CSV cannot hold a kept column", output, detail=str(error)) from error
-
-
-def _score_batches(
-    model: TrainedModel, source: PredictionInput, allowed_modules: Collection[str]
-) -> Iterator[tuple[Batch, FloatArray]]:
-    """Log a warning for each sign that the scores are not what the caller expects."""
-    network = model.create_network(allowed_modules)
-    coverage = CategoryCoverage(model.feature_spec)
-    # A user's module need not be thread-safe.
-    is_built_in = model.model_settings.module is None
-    weights: Any = model.get_weights().astype(
-        np.float64 if isinstance(network, MultilayerPerceptron) else np.float32
-    )
-    thread_count = source.thread_count if is_built_in else 1
-
-    def score_batch(batch: Batch) -> FloatArray:
-        inputs = source.encode_batch(batch)
-        coverage.add_rows(inputs)
-        inputs = inputs if is_built_in else np.ascontiguousarray(inputs)
-        return network.compute_scores(weights, inputs)
-
-    with ThreadPoolExecutor(thread_count) as executor:
-        batches = source.read_batches()
-        for batch, future in submit_ahead(executor, score_batch, batches, thread_count):
-            yield batch, future.result()
-    for warning in coverage.list_warnings():
-        logger.warning("%s: %s", source.path, warning)

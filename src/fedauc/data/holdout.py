@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -15,6 +16,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.fitting import fit_spec
 from fedauc.data.inference import is_named_as_code
 from fedauc.data.labels import select_labelled_rows
+from fedauc.data.profiling import profile_table
 from fedauc.data.row_hashes import hash_rows
 from fedauc.data.rows import Holdout
 from fedauc.data.selection import Selection, select_features
@@ -81,6 +83,8 @@ def read_holdout(
 
     with ThreadPoolExecutor(pa.cpu_count()) as executor:
         hashes = list(executor.map(convert_batch, batches, np.cumsum(list(map(len, batches)))))
+    if spec.statistics is None:
+        spec = msgspec.structs.replace(spec, statistics=profile_table(batches, spec))
     return Holdout(spec, features, labels, np.concatenate(hashes))
 
 

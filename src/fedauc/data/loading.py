@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
-from fedauc.data.coverage import CategoryCoverage
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.holdout import open_holdout, read_holdout
@@ -81,24 +80,19 @@ def count_member_rows(
     return _count_classes(labels for _, labels in parts)
 
 
-def check_member_rows(
-    source: str | Path, label: str, spec: FeatureSpec | None
-) -> tuple[tuple[int, int], list[str]]:
-    """Validate every label, and every feature cell if `spec` is given.
-
-    Return the (positive, negative) row counts and the warnings.
-    """
+def check_member_rows(source: str | Path, label: str, spec: FeatureSpec | None) -> tuple[int, int]:
+    """Validate every label, and every feature cell if `spec` is given. Return the row counts."""
     if spec is None:
-        return count_member_rows(source, label), []
-    encoder, coverage = Encoder(spec), CategoryCoverage(spec)
+        return count_member_rows(source, label)
+    encoder = Encoder(spec)
 
     def check_batches() -> Iterator[NDArray[np.bool_]]:
         selection = select_features(spec, [label], converts_all_rows=True)
         for batch, labels in _read_source(source, selection, label, spec.labels):
-            coverage.add_rows(encoder.encode_batch(batch))
+            encoder.encode_batch(batch)
             yield labels
 
-    return _count_classes(check_batches()), coverage.list_warnings()
+    return _count_classes(check_batches())
 
 
 def _read_source(

@@ -43,6 +43,19 @@ class RowSampler:
         if self._candidate_count > 2 * sum(self.sample_sizes):
             self._discard_candidates()
 
+    def take_leading_rows(self, class_index: int, row_limit: int) -> list[Batch]:
+        """Return the first rows of one class's sample, in file order."""
+        if not (row_count := min(row_limit, self.sample_sizes[class_index])):
+            return []
+        values = self._concatenate_priorities()
+        rank = int(np.count_nonzero(values < class_index)) + row_count - 1
+        threshold = np.partition(values, rank)[rank]
+        selections = (
+            (batch, np.flatnonzero((priorities >= class_index) & (priorities <= threshold)))
+            for batch, priorities in self._candidates
+        )
+        return [batch.take_rows(rows) for batch, rows in selections if len(rows)]
+
     def drain_sample(self) -> Iterator[tuple[Batch, NDArray[np.intp]]]:
         """Yield batches with each row's index in the sample, which is shuffled within a class."""
         self._discard_candidates()

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.data.column_statistics import TableStatistics
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
 
 MAX_INPUT_WIDTH = 2048
@@ -121,6 +122,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     ignored_columns: dict[str, str] = {}
     optional_columns: tuple[str, ...] = ()  # Features that are missing values if a file lacks them.
     labels: LabelValues = LabelValues()
+    statistics: TableStatistics | None = None  # Of the held-out table, for the data checks.
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:

@@ -42,11 +42,11 @@ async def check_member(
     label = label or schema.label or JobSpec().label
     if not schema.job_id:
         report(f"no replica reported a job, so only the column {label!r} (--label) is checked")
-    row_counts, warnings = check_member_rows(source, label, schema.feature_spec)
+    row_counts = check_member_rows(source, label, schema.feature_spec)
     report(f"{source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
     if schema.job_id:
         report(f"the columns match job {schema.job_id}")
-    for warning in warnings + list_source_warnings(source, row_counts, config.min_class_rows):
+    for warning in list_source_warnings(source, row_counts, config.min_class_rows):
         report(f"warning: {warning}")
     if failure_count:
         raise CheckError(f"no connection to {failure_count} of {len(results)} replicas")

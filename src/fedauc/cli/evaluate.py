@@ -1,0 +1,119 @@
+"""`fedauc evaluate` and `fedauc compare`."""
+
+import logging
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedauc.cli.model_options import AllowedModules
+from fedauc.cli.options import JsonOutput, open_cluster, print_json, print_table
+from fedauc.errors import FedaucError
+
+if TYPE_CHECKING:
+    from fedauc.client.evaluation import Evaluation
+    from fedauc.client.model_file import TrainedModel
+
+ModelArgument = Annotated[
+    str, typer.Argument(metavar="MODEL", help="A safetensors file or a version number.")
+]
+TableArgument = Annotated[Path, typer.Argument(help="Labelled rows: a file, directory or glob.")]
+LabelColumn = Annotated[str | None, typer.Option(help="The label column. Default: the model's.")]
+OptionalOperator = Annotated[
+    Path | None,
+    typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory, for a version number."),
+]
+MAX_PRINTED_RATE = 0.05
+
+
+def show_evaluation(
+    model: ModelArgument,
+    table: TableArgument,
+    label: LabelColumn = None,
+    operator: OptionalOperator = None,
+    allow_module: AllowedModules = None,
+    json_output: JsonOutput = False,
+) -> None:
+    """Measure a model and its alert thresholds on the rows of TABLE."""
+    from fedauc.client.evaluation import evaluate_model
+
+    logging.basicConfig(format="warning: %(message)s")
+    evaluation = evaluate_model(
+        _resolve_model(model, operator), table, allow_module or (), label=label
+    )
+    if json_output:
+        print_json(evaluation)
+        return
+    _print_metrics({"model": evaluation})
+    rows: list[list[object]] = [
+        [
+            f"{100 * outcome.stated_false_positive_rate:g}%",
+            f"{outcome.score:.4f}",
+            "-" if outcome.false_positive_rate is None else f"{outcome.false_positive_rate:.3%}",
+            "-" if outcome.recall is None else f"{outcome.recall:.3f}",
+        ]
+        for outcome in evaluation.thresholds
+        if outcome.stated_false_positive_rate <= MAX_PRINTED_RATE
+    ]
+    if rows:
+        print()
+        print_table(["threshold for", "score above", "false positives here", "recall here"], rows)
+
+
+def show_comparison(
+    first: ModelArgument,
+    second: ModelArgument,
+    table: TableArgument,
+    label: LabelColumn = None,
+    operator: OptionalOperator = None,
+    allow_module: AllowedModules = None,
+    json_output: JsonOutput = False,
+) -> None:
+    """Compare two models on the same rows, with a paired confidence interval."""
+    from fedauc.client.evaluation import compare_models
+
+    logging.basicConfig(format="warning: %(message)s")
+    models = _resolve_model(first, operator), _resolve_model(second, operator)
+    comparison = compare_models(*models, table, allow_module or (), label=label)
+    if json_output:
+        print_json(comparison)
+        return
+    _print_metrics({"first": comparison.first, "second": comparison.second})
+    difference, better = comparison.auc_difference, comparison.better_model
+    print(
+        f"\nAUC of the second minus the first: {difference.value:+.4f} "
+        f"(95% interval {difference.low:+.4f} to {difference.high:+.4f})"
+    )
+    print(f"The {better} model is better." if better else "The table shows no clear difference.")
+
+
+def _resolve_model(name: str, operator: Path | None) -> "TrainedModel":
+    from fedauc.client.model_file import load_model
+
+    if not name.isdecimal():
+        return load_model(name)
+    if operator is None:
+        raise FedaucError(f"version {name} requires --operator; for a file, write ./{name}")
+    with open_cluster(operator) as cluster:
+        return cluster.get_model(int(name))
+
+
+def _print_metrics(evaluations: dict[str, "Evaluation"]) -> None:
+    counts = next(iter(evaluations.values()))
+    print(f"{counts.fraud_row_count:,} fraud and {counts.legitimate_row_count:,} legitimate rows")
+    rows: list[list[object]] = [
+        [
+            name,
+            evaluation.version,
+            f"{auc.value:.4f}",
+            f"{auc.low:.4f}-{auc.high:.4f}",
+            f"{metrics.recall_at_0_1_percent:.3f}",
+            f"{metrics.recall_at_1_percent:.3f}",
+        ]
+        for name, evaluation in evaluations.items()
+        if (auc := evaluation.auc) and (metrics := evaluation.metrics)
+    ]
+    if rows:
+        print_table(["", "version", "AUC", "95% interval", "recall at 0.1%", "at 1%"], rows)
+    else:
+        print("AUC is not defined without rows of both classes")

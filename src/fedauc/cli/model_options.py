@@ -1,0 +1,17 @@
+"""Options of the commands that use a trained model."""
+
+from typing import Annotated
+
+import typer
+
+AllowedModules = Annotated[
+    list[str] | None, typer.Option(help="Allow the model to import this PyTorch `module:factory`.")
+]
+FalsePositiveRate = Annotated[
+    float | None,
+    typer.Option(help="Add `alert`, which is true for this share of legitimate rows, as in 0.001."),
+]
+FraudRate = Annotated[
+    float | None,
+    typer.Option(help="Add `probability`, calibrated for traffic with this share of fraud."),
+]

@@ -1,0 +1,52 @@
+"""Names the columns that raise each row's score the most.
+
+A column's effect is the fall of the score when that column alone takes its typical held-out value:
+the median, or the most frequent category. Effects do not add up, because columns interact.
+"""
+
+from itertools import accumulate, pairwise
+
+import numpy as np
+import pyarrow as pa
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.client.prediction_input import PredictionInput
+from fedauc.client.scorer import Scorer
+from fedauc.data.spec import FeatureSpec, normalize_column_name
+
+
+class Explainer:
+    def __init__(self, scorer: Scorer, reason_count: int) -> None:
+        features = scorer.spec.features
+        self._scorer = scorer
+        self._reason_count = min(reason_count, len(features))
+        self._column_names = pa.array(scorer.spec.column_names)
+        self._input_ranges = list(pairwise(accumulate((f.width for f in features), initial=0)))
+        self._typical_inputs = _encode_typical_row(scorer.spec)
+
+    def compute_reasons(self, inputs: FloatArray, scores: FloatArray) -> dict[str, pa.Array]:
+        """Return `reason_<n>` and `reason_<n>_effect`, which are null unless the effect is > 0."""
+        effects = np.zeros((len(inputs), len(self._input_ranges)), np.float32)
+        changed_inputs = inputs.copy(order="F")
+        for index, (start, end) in enumerate(self._input_ranges):
+            changed_inputs[:, start:end] = typical_inputs = self._typical_inputs[start:end]
+            is_changed = (inputs[:, start:end] != typical_inputs).any(axis=1)
+            effects[:, index] = (scores - self._scorer.compute_scores(changed_inputs)) * is_changed
+            changed_inputs[:, start:end] = inputs[:, start:end]
+        columns = {}
+        ranking = np.argsort(-effects, axis=1, kind="stable")[:, : self._reason_count]
+        for rank, indexes in enumerate(ranking.T, start=1):
+            effect = effects[np.arange(len(effects)), indexes]
+            columns[f"reason_{rank}"] = self._column_names.take(pa.array(indexes, mask=effect <= 0))
+            columns[f"reason_{rank}_effect"] = pa.array(effect, mask=effect <= 0)
+        return columns
+
+
+def _encode_typical_row(spec: FeatureSpec) -> FloatArray:
+    if spec.statistics is None:  # Model format 1. Zeros encode a central number, or no category.
+        return np.zeros(spec.input_width, np.float32)
+    columns = spec.statistics.columns
+    row = {name: [columns[normalize_column_name(name)].typical_value] for name in spec.column_names}
+    source = PredictionInput(pa.table(row), spec)
+    (inputs,) = map(source.encode_batch, source.read_batches())
+    return inputs.ravel()

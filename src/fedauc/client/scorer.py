@@ -1,0 +1,62 @@
+"""Runs a model's network on the batches of a table.
+
+A ReLU network runs in float64 here and in the ONNX graph, so the two agree to float32 rounding
+whatever order their matrix products sum in. The larger default network runs in float32.
+"""
+
+import logging
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.perceptron import MultilayerPerceptron
+from fedauc.client.model_file import TrainedModel
+from fedauc.client.prediction_input import PredictionInput
+from fedauc.data.batch import Batch
+from fedauc.data.column_statistics import find_shifts
+from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
+from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.sampling import RowSampler
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+
+class Scorer:
+    def __init__(self, model: TrainedModel, allowed_modules: Collection[str]) -> None:
+        self.spec = model.feature_spec
+        self._network = model.create_network(allowed_modules)
+        self._is_built_in = model.model_settings.module is None
+        is_perceptron = isinstance(self._network, MultilayerPerceptron)
+        self._weights: Any = model.get_weights().astype(np.float64 if is_perceptron else np.float32)
+
+    def compute_scores(self, inputs: FloatArray) -> FloatArray:
+        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
+        return self._network.compute_scores(self._weights, inputs)
+
+    def map_batches(
+        self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
+    ) -> Iterator[tuple[Batch, Result]]:
+        """Yield in input order, then log a warning for each shift from the held-out table."""
+        # A user's module need not be thread-safe.
+        thread_count = source.thread_count if self._is_built_in else 1
+        sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
+
+        def process_batch(batch: Batch) -> Result:
+            return process_inputs(source.encode_batch(batch))
+
+        with ThreadPoolExecutor(thread_count) as executor:
+            batches = source.read_batches()
+            for batch, future in submit_ahead(executor, process_batch, batches, thread_count):
+                sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
+                yield batch, future.result()
+        shifts = find_shifts(profile_sample(sampler, self.spec), self.spec.statistics)
+        for (_, column), shift in shifts.items():
+            logger.warning(
+                "%s: column %r: %s the model's held-out table",
+                *(source.path, column, shift.description),
+            )
