@@ -35,3 +35,13 @@ def write_parquet(path, table):
 def fit_holdout(directory, table, **settings):
     path = write_parquet(directory / "holdout.parquet", table)
     return read_holdout(path, "label", FeatureSettings(**settings))
+
+
+def replace_column(table, name, values):
+    return table.select([column for column in table.column_names if column != name]).append_column(
+        name, [values] if isinstance(values, list | np.ndarray) else values
+    )
+
+
+def get_feature(spec, column):
+    return spec.features[spec.column_names.index(column)]

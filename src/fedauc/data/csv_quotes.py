@@ -12,15 +12,15 @@ _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
 
 def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:
     """Return the index of the first row with a stray quote. `data` holds whole rows."""
-    boundaries = re.escape(delimiter) + rb"\r\n"
+    data = data.replace(b"\r\n", b"\n").replace(b"\r", b"\n")
+    boundaries = re.escape(delimiter) + b"\n"
     quoted_cell = rb'"(?<![^%b]")[^"]*(?:""[^"]*)*"([^%b]*)' % (boundaries, boundaries)
     joined_line_count = 0
     for match in re.finditer(quoted_cell, data):
         if (line_count := len(match[0].splitlines())) == 1:
             continue
         start = data.rfind(b"\n", 0, match.start()) + 1
-        end = data.find(b"\n", match.end())
-        lines = data[start:end].splitlines() if end >= 0 else []
+        lines = data[start : data.find(b"\n", match.end())].splitlines()
         rows = [line.split(delimiter) for line in lines if line.strip()]
         # A writer that escapes quotes never puts text after a closing quote.
         if match[1].strip() or _are_data_rows(rows, column_count):

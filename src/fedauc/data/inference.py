@@ -116,7 +116,7 @@ def infer_column(column: Column) -> ColumnValues:
     is_discrete = is_integer or text_count > len(present)
     if _IDENTIFIER_NAME.search(name) and is_discrete:
         return _infer_identifier_column(column)
-    if _is_code_name(name) and is_discrete and (text_count or len(np.unique(present)) > 2):
+    if _is_code_name(name) and is_discrete and (text_count or not np.isin(present, (0, 1)).all()):
         return _require_concentration(column.count_categories(), is_exempt=name.endswith("mcc"))
     if text_count:
         # A few bad cells in a numeric column are an error, not a reason to make it categorical.
@@ -167,8 +167,9 @@ def _is_spelled_as_code(column: Column, present: NDArray[np.floating]) -> bool:
         return False
     value_count = len(np.unique(present))
     values = {value.strip().lower() for value in column.spelling_counts} - set(MISSING_SPELLINGS)
-    if letters := {value[0] for value in values if value.isalpha()}:
-        return len(letters) > value_count  # `F` and `N` in one column are not both false.
+    if words := [value for value in values if value.isalpha()]:
+        # `F` and `N` in one column are not both false, but `false` and `no` are.
+        return sum(len(word) == 1 for word in words) > value_count
     is_declared = any(column.name not in batch.untyped_columns for batch in text_batches)
     is_padded = any(re.fullmatch(r"0\d+", value) for value in values)
     is_code = (is_declared or is_padded) and value_count > 2

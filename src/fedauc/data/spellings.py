@@ -148,6 +148,9 @@ def _build_number_pattern(key: str) -> str:
         f"(?:{zero}*{build(integer)}|{grouped}){build_fraction(fraction)}",
         f"{zero}*{build(integer)}{comma}{build(fraction)}(?:{'|'.join(paddings)})",
     ]
+    if padding >= 0:  # Digit groups cannot start with a zero or with four digits.
+        zeros = zero + ("+" if len(groups) == 1 and integer != "0" else "*")
+        forms.append(zeros + build(f"{integer},{fraction:0<3}"))
     digits, exponent = (integer + fraction).strip("0"), Decimal(key).adjusted()
     sign = _build_character_class("+" * (exponent >= 0) + "-" * (exponent <= 0))
     if not digits:

@@ -1,0 +1,34 @@
+"""A model with random weights, to compare the scores of two inputs."""
+
+import numpy as np
+import onnxruntime
+import pyarrow as pa
+
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
+from fedauc.client.model_file import TrainedModel
+from fedauc.data.spec import NumericFeature
+
+
+def create_trained_model(spec, module=None):
+    settings = ModelSettings(hidden_sizes=(64, 64), module=module)
+    parameter_count = create_model(settings, spec.input_width).parameter_count
+    weights = np.random.default_rng(0).normal(0, 0.4, parameter_count).astype(np.float32)
+    return TrainedModel(
+        version=7,
+        job_name="retrain",
+        feature_spec=spec,
+        model_settings=settings,
+        weights=weights.tobytes(),
+        label="label",
+    )
+
+
+def run_onnx(path, model, table):
+    inputs = {
+        feature.column: table[feature.column].cast(pa.float32()).to_numpy()
+        if isinstance(feature, NumericFeature)
+        else table[feature.column].fill_null("").to_numpy()
+        for feature in model.feature_spec.features
+    }
+    return onnxruntime.InferenceSession(path).run(None, inputs)[0]

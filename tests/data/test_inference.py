@@ -1,0 +1,87 @@
+"""Which columns become features, and with which categories."""
+
+import numpy as np
+import pytest
+
+from fedauc.data.spec import MAX_INPUT_WIDTH, NumericFeature
+from tests.data.support import fit_holdout, get_feature
+
+ROW_COUNT = 3000
+INDEXES = np.random.default_rng(0).permutation(ROW_COUNT)
+
+
+def fit_columns(directory, **columns):
+    return fit_holdout(directory, {**columns, "label": INDEXES % 7 == 0})
+
+
+@pytest.mark.parametrize(
+    "groups",
+    [
+        [["742", "742.0", "00742", "742.00", "7.42E+2"], ["5411", "5,411", "0000005411"]],
+        [["online", "ONLINE", " Online."], ["chip", "\uff23hip"], ["", "NULL", None], ["NA"]],
+        [["Straße", "STRASSE", "strasse"], ["Zürich", "Zu\u0308rich"], ["NA"], ["*"]],
+        [["1.10"], ["1.1"], ["1E3"], ["1000"], ["A+"], ["A-"], ["beta"], ["rc"], ["dev"]],
+    ],
+)
+def test_spellings_in_the_holdout_are_one_category(tmp_path, groups):
+    pairs = [(index, spelling) for index, group in enumerate(groups) for spelling in group]
+    group_indexes, values = zip(*(pairs[index % len(pairs)] for index in INDEXES), strict=True)
+    features = fit_columns(tmp_path, mcc=list(values)).features
+    assert features.shape[1] == len(groups)
+    assert (features.sum(axis=1) == 1).all()
+    assert len(set(zip(group_indexes, features.argmax(axis=1), strict=True))) == len(groups)
+
+
+@pytest.mark.parametrize(
+    ("name", "template"), [("mcc", None), ("reason_code", None), ("zone", "{:05}"), ("zone", "z{}")]
+)
+def test_many_equally_frequent_codes_are_told_apart(tmp_path, name, template):
+    codes = 1000 + INDEXES % 300
+    holdout = fit_columns(
+        tmp_path, **{name: list(map(template.format, codes)) if template else codes}
+    )
+    assert not isinstance(holdout.spec.features[0], NumericFeature)
+    assert len(np.unique(holdout.features, axis=0)) == 300
+
+
+def test_no_column_is_dropped_for_the_categories_of_others(tmp_path):
+    columns = {f"flag_{index}": np.array(["on", "off"])[INDEXES % 2] for index in range(192)}
+    channels = np.array(["atm", "chip", "online", "swipe"])[INDEXES % 4]
+    spec = fit_columns(tmp_path, **columns, channel=channels).spec
+    assert not spec.ignored_columns
+    assert get_feature(spec, "channel").categories == ("atm", "chip", "online", "swipe")
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("sort_code", ["09-01-28", "20-11-05"]),
+        ("branch", ["20-45-77", "09-01-28", "20-11-05"]),
+        ("app_version", ["1.2.10", "1.3.11"]),
+        ("gateway", ["10.1.22.3", "10.1.22.4"]),
+        ("plate", ["12-ABC-34", "13-XYZ-35"]),
+    ],
+)
+def test_code_that_resembles_a_date_is_a_category(tmp_path, name, values):
+    spec = fit_columns(tmp_path, **{name: np.array(values)[INDEXES % len(values)]}).spec
+    assert set(spec.features[0].categories) == set(values)
+
+
+@pytest.mark.parametrize(
+    "template",
+    ["2024-01-0{}T10:00Z", "1/{}/24", "1{}/12/2024 9:30", "0{}-MAR-24", "May {}, 2024", "{}:30pm"],
+)
+def test_date_text_is_ignored(tmp_path, template):
+    spec = fit_columns(
+        tmp_path, x=INDEXES % 2, booked=list(map(template.format, 1 + INDEXES % 9))
+    ).spec
+    assert spec.ignored_columns == {"booked": "timestamp"}
+
+
+@pytest.mark.parametrize("column_count", [389, 1200])
+def test_indicators_of_a_wide_table_are_limited(tmp_path, column_count):
+    counts = np.where(INDEXES[:200] % 9, INDEXES[:200] % 7, np.nan)
+    table = {f"count_{index}": counts for index in range(column_count)}
+    spec = fit_holdout(tmp_path, table | {"label": INDEXES[:200] % 2}).spec
+    assert len(spec.features) == column_count
+    assert spec.input_width <= MAX_INPUT_WIDTH

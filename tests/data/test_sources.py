@@ -1,0 +1,95 @@
+"""Every row of a directory or glob is read once, or its file is named."""
+
+import gzip
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.data.errors import DataError
+from fedauc.data.loading import (
+    count_member_rows,
+    find_holdout,
+    list_member_files,
+    load_member_rows,
+    read_holdout,
+)
+from fedauc.data.spec import FeatureSettings
+from tests.data.support import create_table, fit_holdout, write_parquet
+
+TABLE = create_table()
+TWO_ROWS = {"x": [1, 2], "label": [0, 1]}
+
+
+def write_files(directory, *names):
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        write_parquet(directory / name, TWO_ROWS)
+
+
+def test_member_may_be_a_compressed_file_or_a_directory(tmp_path):
+    write_files(tmp_path / "members", "a.parquet", "c/day=1/0.parquet", "bank=d/0.parquet")
+    write_files(tmp_path, "holdout/0.parquet")
+    (tmp_path / "members/b.csv.gz").write_bytes(gzip.compress(b"x,label\n1,0\n2,1\n"))
+    sources = list_member_files(tmp_path)
+    assert list(sources) == ["a", "b", "c", "d"]
+    assert {count_member_rows(source, "label") for source in sources.values()} == {(1, 1)}
+    assert find_holdout(tmp_path) == tmp_path / "holdout"
+
+
+def test_member_file_of_another_format_is_refused(tmp_path):
+    write_files(tmp_path / "members", "a.parquet", "b.xlsx")
+    with pytest.raises(DataError, match=r"b\.xlsx: expected one"):
+        list_member_files(tmp_path)
+
+
+def test_partition_columns_are_features(tmp_path):
+    expected = fit_holdout(tmp_path, TABLE)
+    pq.write_to_dataset(TABLE, tmp_path / "rows", partition_cols=["city", "weekday"])
+    actual = read_holdout(tmp_path / "rows", "label", FeatureSettings())
+    assert actual.spec.features == expected.spec.features
+    np.testing.assert_array_equal(*(np.unique(h.features, axis=0) for h in (actual, expected)))
+    # The directory of one partition still has that partition's column.
+    rows = load_member_rows(tmp_path / "rows/city=Oslo", expected.spec, "label", (999, 999), 0)
+    is_selected = expected.labels & (TABLE["city"].to_numpy() == "Oslo")
+    assert sorted(rows.positive.tolist()) == sorted(expected.features[is_selected].tolist())
+
+
+@pytest.mark.parametrize("pattern", ["", "*", "**", "**/*.parquet", "*/*"])
+def test_temporary_files_and_links_do_not_repeat_rows(tmp_path, pattern):
+    directory = tmp_path / "_exports"
+    write_files(directory, "day=1/0.parquet", "_day=2/0.parquet", ".staging/0.parquet")
+    write_files(directory, "_temporary/0.parquet", "day=1/_temporary/0/0.parquet", "_metadata")
+    (directory / "latest").symlink_to("day=1")
+    assert count_member_rows(directory / pattern, "label") == (2, 2)
+
+
+def test_parquet_files_are_found_under_each_writers_name(tmp_path):
+    write_files(tmp_path, "000000_0", "a.0.parq", "b.snappy.parquet", "c.parquet.gzip")
+    assert count_member_rows(tmp_path, "label") == (4, 4)
+
+
+@pytest.mark.parametrize("name", ["_delta_log/0.json", "metadata/v1.metadata.json", ".hoodie/a"])
+def test_table_format_that_keeps_deleted_rows_is_refused(tmp_path, name):
+    write_files(tmp_path, "0.parquet", name)
+    with pytest.raises(DataError, match="keeps the files of deleted rows"):
+        count_member_rows(tmp_path, "label")
+
+
+def test_skipped_file_of_the_holdout_is_named(tmp_path, caplog):
+    write_files(tmp_path, "0.parquet", "1.orc")
+    read_holdout(tmp_path, "label", FeatureSettings())
+    assert "1.orc" in caplog.text
+
+
+@pytest.mark.parametrize("codec", ["gz", "bz2", "zst", "lz4"])
+def test_truncated_compressed_file_is_refused(tmp_path, codec):
+    path = tmp_path / f"rows.csv.{codec}"
+    with pa.output_stream(path) as stream:
+        pyarrow.csv.write_csv(TABLE, stream)
+    assert sum(count_member_rows(path, "label")) == len(TABLE)
+    path.write_bytes(path.read_bytes()[:-3])
+    with pytest.raises(DataError, match="cannot be read"):
+        count_member_rows(path, "label")
