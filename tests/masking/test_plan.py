@@ -31,7 +31,7 @@ def draw_batch_sizes(seed):
 
 
 def compute_full_levels(plan):
-    return plan.compute_levels(np.ones(plan.batch_sizes.shape), MIN_SUM_ROWS)
+    return plan.compute_levels(np.ones(len(plan.member_indexes)), MIN_SUM_ROWS)
 
 
 @pytest.mark.parametrize("has_screener", [True, False])
@@ -60,10 +60,10 @@ def test_helper_accepts_the_levels_of_any_multipliers_and_class_weights():
     for seed in range(100):
         generator, sizes = np.random.default_rng(seed), draw_batch_sizes(seed)
         plan = create_test_plan(sizes, sizes * generator.lognormal(0, 2, sizes.shape), seed % 2)
-        multipliers = generator.choice([0, 0.1, 1, 1, 1], sizes.shape)
+        multipliers = generator.choice([0, 0.1, 1, 1, 1], len(sizes))
         levels = plan.compute_levels(multipliers, MIN_SUM_ROWS)
         assert plan.find_disclosure(levels, MIN_SUM_ROWS) is None
-        assert (plan.get_term_levels(levels) <= np.rint(FULL_LEVEL * multipliers)).all()
+        assert (plan.get_term_levels(levels) <= np.rint(FULL_LEVEL * multipliers)[:, None]).all()
 
 
 @pytest.mark.parametrize("other_level", [0, 1, 7])
@@ -91,6 +91,13 @@ def test_false_batch_sizes_do_not_lower_honest_levels():
     sizes = [(25, 0)] * 10 + [(4096, 0), (1, 0)]
     plan = create_test_plan(sizes, [(25, 0)] * 10 + [(40, 0), (0, 0)])
     assert (plan.get_term_levels(compute_full_levels(plan))[:10, 0] == FULL_LEVEL).all()
+
+
+def test_lowered_group_also_lowers_its_members_other_class():
+    plan = create_test_plan([(8, 40)] * 40)
+    levels = plan.get_term_levels(plan.compute_levels(np.arange(40) > 0, MIN_SUM_ROWS))
+    assert (levels[:, 0] == levels[:, 1]).all()
+    assert np.count_nonzero(levels[:, 0] == 0) == 4
 
 
 def test_distrusted_members_share_groups():

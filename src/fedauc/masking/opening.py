@@ -13,6 +13,8 @@ from fedauc.masking.streams import MAX_NOISE
 
 MAX_NOISY_PRODUCT = 2 * MAX_NOISE  # A gradient of `MAX_NORM` has products near `MAX_NOISE` / 16.
 CHECKSUM_UNIT = 2**29  # Checksums are rounded, because exact ones would undo the helper's noise.
+MIN_GRADIENT_NORM = 1e-12
+WRAPPED_NORM_FACTOR = 8
 _GRID_CODES = (np.arange(len(GRID)) * CODES_PER_POINT - MAX_SCORE_CODE).astype(np.int16)
 
 
@@ -56,6 +58,7 @@ class RangeCheck:
 class Aggregate(NamedTuple):
     gradients: NDArray[np.float32]  # [2, parameter_count]: each class's weighted mean gradient.
     coefficients: NDArray[np.float32]  # [update_count, 2]. A class's sum is 1, or 0 if it is empty.
+    gradient_norms: tuple[float, float]  # The scale of the next round's updates.
 
 
 def compute_product_units(
@@ -104,7 +107,18 @@ def compute_aggregate(
     totals = coefficients.sum(axis=0)
     factors = np.divide(1, totals, out=np.zeros(2), where=totals > 0)
     gradients = sums * (factors * gradient_norms / TYPICAL_NORM)[:, None]
-    return Aggregate(gradients.astype(np.float32), (coefficients * factors).astype(np.float32))
+    norms = np.where(totals > 0, np.linalg.norm(gradients, axis=1), gradient_norms)
+    return Aggregate(
+        gradients.astype(np.float32),
+        (coefficients * factors).astype(np.float32),
+        tuple(norms.clip(MIN_GRADIENT_NORM).tolist()),
+    )
+
+
+def create_empty_aggregate(aggregate: Aggregate, gradient_norms: tuple[float, float]) -> Aggregate:
+    """Return the replacement for a sum that wrapped around at the scale of `gradient_norms`."""
+    positive, negative = (WRAPPED_NORM_FACTOR * norm for norm in gradient_norms)
+    return Aggregate(0 * aggregate.gradients, 0 * aggregate.coefficients, (positive, negative))
 
 
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:

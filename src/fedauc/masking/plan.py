@@ -69,9 +69,14 @@ class SumPlan:
     def compute_levels(
         self, multipliers: NDArray[np.floating], min_sum_rows: int
     ) -> NDArray[np.uint8]:
-        """Return the highest levels that the terms' `multipliers` and the helper allow."""
+        """Return the highest levels that the updates' `multipliers` and the helper allow."""
         limits = np.full(self.group_count + 1, float(FULL_LEVEL))
-        np.minimum.at(limits, self.group_indexes, np.rint(FULL_LEVEL * multipliers))
+        np.minimum.at(limits, self.group_indexes, np.rint(FULL_LEVEL * multipliers)[:, None])
+        # If a member's classes have different levels, its features predict the label.
+        is_alone = self.compute_group_totals(np.ones(self.group_indexes.shape)) == 1
+        limits[-1] = FULL_LEVEL
+        update_limits = limits[self.group_indexes].min(axis=1)
+        limits[self.group_indexes[is_alone]] = update_limits[np.nonzero(is_alone)[0]]
         while True:
             levels = limits[:-1].astype(np.uint8)
             ratios = self._compute_allowed_ratios(levels, min_sum_rows)

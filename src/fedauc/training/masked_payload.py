@@ -17,6 +17,7 @@ from fedauc.masking.quantization import quantize_gradient
 from fedauc.masking.streams import KEY_BYTES, KeyPair, MaskStream, Ring
 from fedauc.training.interface import MalformedUpdateError
 from fedauc.training.payload import HEADER, admit_header, admit_payload, admit_score_codes
+from fedauc.training.summaries import Summary
 
 FORMAT_VERSION = 2
 
@@ -73,13 +74,9 @@ class Masker:
 class MaskedUpdate:
     """Views into an admitted payload. The dictionaries are by class index."""
 
-    row_counts: tuple[int, int]
-    batch_sizes: tuple[int, int]
-    score_counts: tuple[int, int]
-    public_key: bytes
+    summary: Summary
     gradients: dict[int, Ring]
     histograms: dict[int, NDArray[np.uint8]]
-    unmasked_codes: bytes  # The int16 score codes of the classes without a histogram.
 
 
 def admit_masked_payload(payload: bytes, parameter_count: int) -> MaskedUpdate:
@@ -96,16 +93,17 @@ def admit_masked_payload(payload: bytes, parameter_count: int) -> MaskedUpdate:
         raise MalformedUpdateError(f"the payload has {len(payload)} bytes, not {expected_bytes}")
 
     public_key = payload[HEADER.size : offset]
-    update = MaskedUpdate(row_counts, batch_sizes, score_counts, public_key, {}, {}, b"")
+    gradients, histograms, codes = {}, {}, b""
     for class_index in score_bytes:
-        update.gradients[class_index] = np.frombuffer(payload, np.uint32, parameter_count, offset)
+        gradients[class_index] = np.frombuffer(payload, np.uint32, parameter_count, offset)
         offset += 4 * parameter_count
     for class_index, size_bytes in score_bytes.items():
         field = payload[offset : offset + size_bytes]
         offset += size_bytes
         if batch_sizes[class_index] < MIN_GROUP_ROWS:
-            update.histograms[class_index] = np.frombuffer(field, np.uint8)
+            histograms[class_index] = np.frombuffer(field, np.uint8)
         else:
             admit_score_codes(np.frombuffer(field, np.int16))
-            update.unmasked_codes += field
-    return update
+            codes += field
+    summary = Summary(row_counts, batch_sizes, score_counts, public_key, codes)
+    return MaskedUpdate(summary, gradients, histograms)
