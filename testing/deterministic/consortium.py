@@ -49,7 +49,6 @@ class Consortium:
         random = self._random
         spec = JobSpec(
             rounds=random.randint(2, 16),
-            max_update_age=random.choice((0, 1, 3, 8)),
             max_score_age=random.choice((2, 32)),
             model=ModelSettings(hidden_sizes=(4,)),
             quorum_fraction=random.choice((0.5, 2 / 3, 2 / 3, 1.0)),

@@ -11,7 +11,7 @@ ALL_MEMBERS = list(range(6))
 @pytest.fixture
 def system():
     system = System()
-    system.start_job(rounds=10, max_update_age=2)
+    system.start_job(rounds=10)
     return system
 
 
@@ -113,8 +113,8 @@ def test_cancellation_records_the_outcome_of_each_receipt(system):
     assert all(member.session.assignment is None for member in system.members)
 
 
-@pytest.mark.parametrize(("age", "status"), [(2, "accepted"), (3, "expired")])
-def test_late_update_counts_up_to_max_update_age(system, age, status):
+@pytest.mark.parametrize(("age", "status"), [(0, "accepted"), (1, "expired")])
+def test_update_counts_only_in_the_round_of_its_base_version(system, age, status):
     for _ in range(age):
         system.send_updates(ALL_MEMBERS[1:])
         system.run_until_idle(60)

@@ -1,7 +1,6 @@
 """Members that bend the protocol, and messages that outlive their worker."""
 
 import gc
-import random
 
 import pytest
 
@@ -13,7 +12,7 @@ OTHERS = [1, 2, 3, 4, 5]
 
 
 def start_with_slow_member():
-    """Member 0 has taken 5 s for an update, so later rounds are paced for it."""
+    """Member 0 has taken 5 s for an update."""
     system = System()
     system.start_job(rounds=100)
     system.send_updates()
@@ -102,21 +101,3 @@ def test_member_that_declined_and_then_joined_is_awaited_after_a_worker_restart(
     for member in system.members[1::2]:
         member.connect()
     assert system.get_status().declined_members == {}
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_members_that_delay_and_reconnect_at_random_stay_within_the_pacing_bound(seed):
-    generator, round_count, step_seconds = random.Random(seed), 30, 0.05
-    system = System([(50, 200)] * 12)
-    system.start_job(rounds=round_count + 1, max_update_age=3, slow_member_timeout_seconds=2)
-    system.send_updates()
-    bound_seconds = round_count * (2 / (3 + 1) + step_seconds)
-    while system.get_status().job.state == "running" and system.now <= bound_seconds:
-        for member in system.members[:4]:
-            if generator.random() < 0.3 * member.index:
-                member.connect()
-            if member.session.get_task() and generator.random() < 0.04:
-                member.send_update()
-        system.send_updates([m.index for m in system.members[4:] if m.session.get_task()])
-        system.run_until_idle(step_seconds)
-    assert system.get_status().job.state == "finished"

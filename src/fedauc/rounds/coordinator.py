@@ -292,7 +292,9 @@ class Coordinator:
             model = Model(
                 state.jobs[-1].job_id, state.version, state.digest, state.parent_digest, broadcast
             )
-        return Publish(model, accepted, {update.member_index for update in state.list_receipts()})
+        receipted_members = {update.member_index for update in state.list_receipts()}
+        deferred_members = self._leader.list_deferred_members() if self._leader else set()
+        return Publish(model, accepted, receipted_members, deferred_members)
 
     def _lead_job(self) -> None:
         record, self._committed_version = self._committed_version, None

@@ -32,6 +32,7 @@ from fedauc.rounds.shard import HeldUpdate, Shard
 from fedauc.rounds.worker_messages import (
     ConfirmRead,
     CoordinatorMessage,
+    InviteMembers,
     LoadJob,
     OpenRound,
     Presence,
@@ -86,6 +87,7 @@ class Ingest:
         self._model: Model | None = None
         self._accepted: dict[int, UpdateRecord] = {}
         self._receipted_members: set[int] = set()
+        self._deferred_members: set[int] = set()
         self._member_indexes: dict[str, int] = {}
         self._requested_read_id = self._confirmed_read_id = 0
         self.shard: Shard | None = None
@@ -130,6 +132,9 @@ class Ingest:
         match message:
             case Publish():
                 self._handle_publication(message)
+            case InviteMembers():
+                self._deferred_members = set()
+                self._serve_subscribers()
             case SetTerm():
                 self._set_term(message.term)
             case SetRoster():
@@ -199,6 +204,7 @@ class Ingest:
         self._model = message.model
         self._accepted.update({update.member_index: update for update in message.accepted})
         self._receipted_members = message.receipted_members
+        self._deferred_members = message.deferred_members
         self._serve_subscribers()
 
     def _handle_subscription(self, link: MemberLink, message: Subscribe) -> None:
@@ -255,7 +261,7 @@ class Ingest:
                 return _create_receipt(update, "conflict", accepted.digest.hex())
         if update.job_id < model.job_id or model.broadcast is None:
             return _create_receipt(update, "expired", f"job {update.job_id} has ended")
-        if self.shard and update.base_version < self.shard.get_oldest_base_version(model.version):
+        if update.base_version < model.version:
             return _create_receipt(update, "expired", f"the newest version is {model.version}")
         return None
 
@@ -293,7 +299,7 @@ class Ingest:
             link.send(Notice(f"job {model.job_id} started before {link.name!r} was enrolled"))
         if member_index is None or member_index in self._receipted_members:
             return None
-        return model
+        return None if member_index in self._deferred_members else model
 
     def _create_assignment(self, name: str) -> Assignment:
         assert self.shard is not None

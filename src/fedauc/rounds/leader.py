@@ -21,15 +21,16 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.pacing import Pacer
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.records import Record, UpdateRecord, UpdatesAccepted, VersionCommitted
 from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.timing import RoundTimer
 from fedauc.rounds.worker_messages import (
     Arrivals,
     Evaluate,
     ExportedUpdates,
     ExportUpdates,
+    InviteMembers,
     OpenRound,
     PartialSum,
     Refusal,
@@ -89,7 +90,8 @@ class JobLeader:
         member_count = len(job.plan.row_ceilings)
         now = environment.get_monotonic_time()
         self._quorum = Quorum(job.spec, job.plan.row_ceilings)
-        self._pacer = Pacer(job.spec, self._quorum, job.plan.start_version, state.version, now)
+        is_job_start = state.version == job.plan.start_version
+        self._timer = RoundTimer(job.spec, self._quorum, is_job_start, now)
         self._row_counts: dict[int, tuple[int, int]] = {}
         self._is_connected = np.zeros(member_count, np.bool_)
         self._is_excluded = np.zeros(member_count, np.bool_)
@@ -101,10 +103,15 @@ class JobLeader:
             if update.job_id == job.job_id:
                 self._declare_row_counts(update)
 
+        environment.broadcast_message(InviteMembers())  # A previous leader may have deferred some.
         self._round = self._open_round(snapshot, now)
         self._round.restoring_members = {update.member_index for update in state.list_receipts()}
         for position, updates in enumerate(stored_updates):
             environment.send([position % environment.worker_count], RestoreUpdates(updates))
+
+    def list_deferred_members(self) -> set[int]:
+        """Return the slow members that must not receive the newest model."""
+        return set(np.flatnonzero(self._timer.is_deferred).tolist())
 
     def update_members(self) -> None:
         active_members = self._state.list_active_members()
@@ -116,7 +123,7 @@ class JobLeader:
         if member_index is None:
             return
         if is_connected and not self._is_connected[member_index]:
-            self._pacer.record_model_sent(member_index, self._environment.get_monotonic_time())
+            self._timer.record_model_request(member_index, self._environment.get_monotonic_time())
         self._is_connected[member_index] = is_connected
         if decline and decline.job_id == self._job.job_id:
             self._declines[member_index] = decline.reason
@@ -125,17 +132,18 @@ class JobLeader:
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         current = self._round
+        if isinstance(message, Refusal):  # An update expires after its round has ended.
+            now = self._environment.get_monotonic_time()
+            self._timer.record_answers([message.member_index], now)
+            if message.reason is None:
+                self._timer.record_model_request(message.member_index, now)
         if message.round_id != current.round_id:
             return
         match message, current.phase:
             case Arrivals(), "collect":
                 self._add_updates(worker_index, message)
-            case Refusal(), _:
-                now = self._environment.get_monotonic_time()
-                self._pacer.record_answers([message.member_index], now)
-                self._pacer.record_model_sent(message.member_index, now)
-                if message.reason is not None:
-                    current.refusals[message.member_index] = message.reason
+            case Refusal(reason=str(reason)), _:
+                current.refusals[message.member_index] = reason
             case ExportedUpdates(), "collect":
                 current.exporting_count -= len(message.updates)
                 record = UpdatesAccepted([update.record for update in message.updates])
@@ -150,7 +158,6 @@ class JobLeader:
         self._is_excluded[:] = False
         for finding in record.snapshot.findings + record.refusals:
             self._is_excluded[finding.member_index] |= finding.action == "excluded"
-        self._pacer.open_next_round(self._round.has_reported, now)
         self._round = self._open_round(record.snapshot, now)
 
     def advance_state(self) -> None:
@@ -168,7 +175,7 @@ class JobLeader:
     def get_status(self, job: Job) -> JobStatus:
         roster = self._state.roster
         declines = {roster[index].name: reason for index, reason in self._declines.items()}
-        open_seconds = self._environment.get_monotonic_time() - self._pacer.open_time
+        open_seconds = self._environment.get_monotonic_time() - self._timer.open_time
         missing_indexes = np.flatnonzero(self._quorum.is_member & ~self._round.has_reported)
         is_overdue = self._round.phase == "collect" and open_seconds >= OVERDUE_SECONDS
         if not (is_overdue and missing_indexes.size):
@@ -179,6 +186,7 @@ class JobLeader:
 
     def _open_round(self, snapshot: Snapshot, now: float) -> _Round:
         round_id = next(self._round_ids)
+        self._timer.open_round(snapshot.is_waiting_round, now)
         self._environment.broadcast_message(OpenRound(round_id, snapshot.context))
         return _Round(round_id, np.zeros_like(self._is_connected), now)
 
@@ -202,13 +210,13 @@ class JobLeader:
                 current.unreceipted_members.append(member_index)
         if member_indexes:
             current.has_reported[member_indexes] = True
-            self._pacer.record_answers(member_indexes, self._environment.get_monotonic_time())
+            self._timer.record_answers(member_indexes, self._environment.get_monotonic_time())
 
     def _collect_updates(self) -> None:
         current, now = self._round, self._environment.get_monotonic_time()
         delay = self._job.spec.receipt_delay_seconds
         receipt_time = max(
-            self._pacer.open_time + delay, current.export_time + min(delay, EXPORT_INTERVAL_SECONDS)
+            self._timer.open_time + delay, current.export_time + min(delay, EXPORT_INTERVAL_SECONDS)
         )
         if current.exporting_count or current.restoring_members:
             return
@@ -218,8 +226,13 @@ class JobLeader:
         close_time = self._compute_close_time(now)
         if close_time <= now:
             self._close_round()
-        else:
-            self.deadline = min(close_time, receipt_time if now < receipt_time else math.inf)
+            return
+        self.deadline = min(close_time, receipt_time if now < receipt_time else math.inf)
+        if close_time == math.inf:  # The quorum may need the slow members.
+            if self._timer.get_invitation_time() <= now:
+                self._timer.invite_deferred_members(now)
+                self._environment.broadcast_message(InviteMembers())
+            self.deadline = min(self.deadline, self._timer.get_invitation_time())
 
     def _compute_close_time(self, now: float) -> float:
         current, quorum = self._round, self._quorum
@@ -237,7 +250,7 @@ class JobLeader:
             return math.inf
         is_awaited &= ~self._is_excluded
         is_awaited[list(current.refusals)] = False
-        return self._pacer.compute_close_time(is_awaited, self._is_connected, now)
+        return self._timer.compute_close_time(is_awaited, self._is_connected, now)
 
     def _explain_failure(self) -> str:
         shortfall = self._quorum.find_shortfall(self._round.has_reported)
@@ -308,6 +321,9 @@ class JobLeader:
         metrics = environment.engine.compute_metrics(shard_scores)
         self._record_phase("metrics")
         current.phase = "commit"
+        self._timer.select_deferred_members(
+            current.snapshot.is_waiting_round, self._is_connected, environment.get_monotonic_time()
+        )
         record = VersionCommitted(
             version=self._state.version + 1,
             job_id=self._job.job_id,

@@ -52,10 +52,6 @@ class Shard:
         self._offers: dict[int, _Offer] = {}
         self._unreported: list[_Offer] = []
 
-    def get_oldest_base_version(self, version: int) -> int:
-        plan = self.job.plan
-        return max(plan.start_version, version - plan.settings.max_update_age)
-
     def handle_message(self, message: CoordinatorMessage) -> None:
         match message:
             case OpenRound():

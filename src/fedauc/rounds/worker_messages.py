@@ -43,6 +43,11 @@ class Publish(Message, frozen=True):
     model: Model | None  # None before the cluster's first job.
     accepted: list[UpdateRecord]  # Since the previous `Publish` of this term, or all of them.
     receipted_members: set[int]  # Members with an accepted update that is not yet applied.
+    deferred_members: set[int]  # Slow members, which receive `model` only after `InviteMembers`.
+
+
+class InviteMembers(Message, frozen=True):
+    """Sends the published model to the deferred members too."""
 
 
 class ConfirmRead(Message, frozen=True):
@@ -122,6 +127,7 @@ CoordinatorMessage = (
     | LoadJob
     | SetTerm
     | Publish
+    | InviteMembers
     | ConfirmRead
     | OpenRound
     | RestoreUpdates

@@ -35,6 +35,7 @@ from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.sizing import compute_worker_count
 from fedauc.simulation.watchdog import SimulationError, Watchdog
 
+RECENT_VERSION_COUNT = 10  # A slow member is screened only in some versions.
 REQUEST_TIMEOUT_SECONDS = 1e6  # The watchdog bounds every wait.
 
 
@@ -230,8 +231,7 @@ class _Simulation:
             for statuses in (self._initial_statuses, self._final_statuses)
         )
         exclusions = report.collect_exclusions(observer.versions)
-        # A late member is screened only in some versions.
-        recent_version = observer.status.job.last_version - self._spec.max_update_age
+        recent_version = observer.status.job.last_version - RECENT_VERSION_COUNT + 1
         member_rounds = len(behaviors) * max(1, len(observer.versions))
         return report.Report(
             state=observer.status.job.state,

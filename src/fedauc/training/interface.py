@@ -71,6 +71,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     aggregate: bytes  # float32 [2, parameter_count]: the weighted sum of the class gradients.
     findings: list[Finding]
     is_final: bool  # True for the last version of the job.
+    is_waiting_round: bool = False  # Whether the next round waits for slow members.
 
 
 class LocalTrainer(Protocol):

@@ -25,6 +25,7 @@ from fedauc.training.interface import Snapshot, TrainingError, TrainingPlan
 from fedauc.training.score_tables import ScoreTables
 
 FORMAT_VERSION = 2
+WAITING_ROUND_INTERVAL = 8
 
 
 class TrainerState(msgspec.Struct):
@@ -225,4 +226,5 @@ class RoundTrainer:
             aggregate=self._aggregate.tobytes(),
             findings=findings,
             is_final=self._round_index >= self._settings.rounds,
+            is_waiting_round=self._round_index % WAITING_ROUND_INTERVAL == 0,
         )

@@ -95,7 +95,7 @@ def record_history():
     members = system.members
     for member in members:
         start_member(member)
-    system.start_job(rounds=10, max_update_age=2, max_score_age=3, pool_capacity=4000)
+    system.start_job(rounds=10, max_score_age=3, pool_capacity=4000)
     system.send_updates()
 
     # Version 2: member 0 has a mid-round receipt across a failover, and member 5 is absent.
@@ -111,9 +111,9 @@ def record_history():
     # Version 3: member 1 restarts, and member 2 first sends a malformed payload.
     start_member(members[1])
     send_payload(members[2], 2, b"malformed")
-    system.send_updates([0, 1, 2, 3, 4])
-    system.run_until_idle(1)
-    system.send_updates()  # Version 4 applies member 5's late update.
+    system.send_updates([5])  # Expires.
+    system.send_updates()
+    system.send_updates()
 
     state = system.coordinator.state
     auc = system.list_records()[-1].metrics.auc

@@ -148,10 +148,16 @@ def test_recorded_row_counts_differ_from_the_payload(history):
     assert history.find_violated_rules() == {"update-origin"}
 
 
+def test_update_on_an_older_version_is_applied(history):
+    record = history.find_record(version=4)
+    updates = [*record.updates[:-1], replace(record.updates[-1], base_version=2)]
+    history.replace_record(record, updates=updates)
+    assert "update-age" in history.find_violated_rules()
+
+
 @pytest.mark.parametrize(
     ("changes", "rule"),
     [
-        ({"max_update_age": 0}, "update-age"),
         ({"quorum_fraction": 0.9}, "member-quorum"),
         ({"quorum_weight_fraction": 0.95}, "member-quorum"),
         ({"pool_capacity": 3999}, "score-pool"),

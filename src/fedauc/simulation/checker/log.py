@@ -128,7 +128,6 @@ class LogChecker:
 
     def _match_updates(self, job: _Job, updates: list[Update]) -> list[SentUpdate]:
         """Return what was sent for each of `updates`, leaving out those that nobody sent."""
-        oldest_base_version = max(job.start_version, self._version - job.spec.max_update_age)
         sent_updates = []
         for update in updates:
             name = job.member_names.get(update.member_index)
@@ -141,9 +140,7 @@ class LogChecker:
                 self._violations.add_violation(
                     "update-origin", f"entry {self._index}: nobody sent {update}"
                 )
-            if update.job_id != self._job_id or not (
-                oldest_base_version <= update.base_version <= self._version
-            ):
+            if (update.job_id, update.base_version) != (self._job_id, self._version):
                 detail = f"{update} in job {self._job_id} after version {self._version}"
                 self._violations.add_violation("update-age", f"entry {self._index}: {detail}")
         return sent_updates

@@ -41,7 +41,6 @@ class Snapshot(msgspec.Struct):
 class JobSpec(msgspec.Struct):
     quorum_fraction: float
     quorum_weight_fraction: float
-    max_update_age: int
     max_score_age: int
     pool_capacity: int
 

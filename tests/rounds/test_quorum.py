@@ -100,47 +100,6 @@ def test_only_a_negligible_straggler_is_left_for_the_next_round(straggler_fraud_
     assert len(system.list_records()) == (1 if is_awaited else 2)
 
 
-def run_with_slow_member(system, delay_seconds):
-    model_time = system.now
-    while system.get_status().job.state == "running":
-        slow_member = system.members[0]
-        if slow_member.session.get_task() is None:
-            model_time = system.now
-        elif system.now >= model_time + delay_seconds:
-            slow_member.send_update()
-            model_time = system.now
-        system.send_updates([m.index for m in system.members[1:] if m.session.get_task()])
-        system.run_until_idle(0.02)
-
-
-def test_pacing_keeps_a_slow_member_within_max_update_age():
-    system = start_second_round(rounds=41, max_update_age=4, final_update_age=4)
-    run_with_slow_member(system, delay_seconds=3)
-    statuses = [receipt.status for receipt in system.members[0].receipts]
-    assert statuses.count("accepted") >= 8
-    assert "expired" not in statuses
-    assert system.now < 40 / 5 * 3 * 1.2
-
-
-def test_last_rounds_keep_a_slow_member_within_final_update_age():
-    system = start_second_round(rounds=60, max_update_age=8, final_update_age=1)
-    run_with_slow_member(system, delay_seconds=1)
-    ages = [
-        record.version - 1 - update.base_version
-        for record in system.list_records()
-        for update in record.updates
-        if update.member_index == 0
-    ]
-    assert max(ages) >= 7
-    assert max(ages[-3:]) <= 1
-
-
-def test_silent_member_delays_a_job_by_one_slow_member_timeout():
-    system = start_second_round(rounds=41, max_update_age=4, final_update_age=4)
-    run_with_slow_member(system, delay_seconds=1e9)
-    assert 6 <= system.now < 6 + 40 * 0.02 + 0.5
-
-
 def test_status_names_no_wait_while_the_last_update_is_fetched_for_its_receipt():
     system = start_second_round()
     system.send_updates(ALL_MEMBERS[1:3])

@@ -1,0 +1,107 @@
+"""Prompt rounds close without slow members, and waiting rounds include them."""
+
+import random
+
+import msgspec
+import pytest
+
+from fedauc.training.trainer import RoundTrainer
+from tests.rounds.harness import System
+
+WAITING_INTERVAL = 10
+STEP_SECONDS = 0.05
+
+
+@pytest.fixture(autouse=True)
+def schedule_waiting_rounds(monkeypatch):
+    """Make the rounds that commit versions 11, 21 and so on waiting rounds, and no later others."""
+    create_snapshot, snapshots = RoundTrainer.create_snapshot, []
+
+    def create_scheduled_snapshot(*arguments):
+        snapshots.append(create_snapshot(*arguments))
+        is_waiting_round = len(snapshots) % WAITING_INTERVAL == 0
+        return msgspec.structs.replace(snapshots[-1], is_waiting_round=is_waiting_round)
+
+    monkeypatch.setattr(RoundTrainer, "create_snapshot", create_scheduled_snapshot)
+
+
+def start_second_round(member_count=6, **settings):
+    system = System([(50, 200)] * member_count)
+    system.start_job(rounds=31, **settings)
+    system.send_updates()
+    return system
+
+
+def run_with_delays(system, delays, last_version=31):
+    """A member in `delays` is busy for that many seconds with each model. None never answers."""
+    due_times = {}
+    while system.get_status().job.last_version < last_version:
+        assert system.now < 100
+        for member in system.members:
+            delay = delays.get(member.index, 0)
+            if member.session.get_task() and delay is not None:
+                due_times.setdefault(member.index, system.now + delay)
+        due_indexes = [index for index, due_time in due_times.items() if due_time <= system.now]
+        system.send_updates(due_indexes)
+        due_times = {index: due_times[index] for index in due_times.keys() - due_indexes}
+        system.run_until_idle(STEP_SECONDS)
+
+
+def list_versions_with(system, member_index):
+    participants = enumerate(system.list_participants(), 1)
+    return [version for version, indexes in participants if member_index in indexes]
+
+
+def test_slow_member_takes_part_in_exactly_the_waiting_rounds():
+    system = start_second_round()
+    run_with_delays(system, {0: 5})
+    assert list_versions_with(system, 0) == [1, 11, 21, 31]
+    statuses = [receipt.status for receipt in system.members[0].receipts]
+    assert statuses == ["accepted", "expired", "accepted", "accepted", "accepted"]
+    assert system.now < 4 * 5 + 30 * STEP_SECONDS
+
+
+def test_slow_member_that_answers_promptly_again_rejoins_every_round():
+    system = start_second_round()
+    run_with_delays(system, {0: 2}, last_version=11)
+    run_with_delays(system, {})
+    assert list_versions_with(system, 0) == [1, 11, *range(21, 32)]
+
+
+def test_one_late_answer_does_not_make_a_member_slow():
+    system = start_second_round()
+    run_with_delays(system, {}, last_version=2)
+    run_with_delays(system, {0: None}, last_version=6)
+    run_with_delays(system, {}, last_version=10)
+    assert list_versions_with(system, 0) == [1, 2, 7, 8, 9, 10]
+
+
+def test_slow_member_joins_a_prompt_round_that_has_no_quorum_without_it():
+    system = start_second_round()
+    run_with_delays(system, {0: 2}, last_version=12)
+    run_with_delays(system, {0: 2, 1: None, 2: None}, last_version=13)
+    assert system.list_participants()[-1] == [0, 3, 4, 5]
+
+
+def test_silent_member_delays_a_job_by_one_slow_member_timeout():
+    system = start_second_round()
+    run_with_delays(system, {0: None})
+    assert 6 <= system.now < 6 + 30 * STEP_SECONDS
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_members_that_delay_and_reconnect_at_random_stay_within_the_waiting_bound(seed):
+    generator, timeout = random.Random(seed), 1
+    system = start_second_round(12, slow_member_timeout_seconds=timeout)
+    for version in range(1, 31):
+        bound_seconds = 2 * timeout if version % WAITING_INTERVAL == 0 else 0.25
+        deadline = system.now + bound_seconds + 2 * STEP_SECONDS
+        while system.get_status().job.last_version == version:
+            assert system.now <= deadline
+            for member in system.members[:4]:
+                if generator.random() < 0.3 * member.index:
+                    member.connect()
+                if member.session.get_task() and generator.random() < 0.02:
+                    member.send_update()
+            system.send_updates([m.index for m in system.members[4:] if m.session.get_task()])
+            system.run_until_idle(STEP_SECONDS)
