@@ -103,7 +103,7 @@ def record_history():
     system.run_until_idle(3)
     send_payload(members[0], 1, members[1].compute_payload())
     system.restart()
-    for member in members:
+    for member in members[:5]:
         member.connect()
     system.send_updates([1, 2, 3, 4])
     system.run_until_idle(1)
@@ -111,7 +111,8 @@ def record_history():
     # Version 3: member 1 restarts, and member 2 first sends a malformed payload.
     start_member(members[1])
     send_payload(members[2], 2, b"malformed")
-    system.send_updates([5])  # Expires.
+    members[5].send_update()  # Expires.
+    members[5].connect()
     system.send_updates()
     system.send_updates()
 
