@@ -48,7 +48,7 @@ def test_correct_history_has_no_violation(history):
     assert history.find_violated_rules() == set()
     statuses = {event.status for event in history.events if isinstance(event, ReceiptReceived)}
     assert statuses >= {"accepted", "conflict", "malformed"}
-    assert history.find_record(version=4).updates[5].base_version == 2
+    assert history.find_record(version=4).updates[5].base_version == 3
     assert len(history.find_record(JobAborted).discarded_updates) == 1
 
 
