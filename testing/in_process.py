@@ -3,9 +3,9 @@
 It measures learning and screening, not time or fault tolerance. A run is deterministic.
 """
 
-import math
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,11 +13,12 @@ import numpy as np
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSettings
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
 from fedauc.training.interface import (
     LocalTrainer,
     MalformedUpdateError,
@@ -39,6 +40,27 @@ class Consortium:
     members: list[MemberRows]  # By member index.
     holdout_features: FloatArray
     holdout_labels: np.typing.NDArray[np.bool_]
+    holdout_hashes: np.typing.NDArray[np.uint64] | None = None  # None for fixed random hashes.
+    continuous_inputs: tuple[int, ...] = ()
+    reference: LabelledRows | None = None  # The job's separate `reference` table.
+
+    def split_holdout(self, settings: TrainingSettings) -> tuple[LabelledRows, LabelledRows]:
+        """Return the report rows and the reference rows."""
+        hashes = self.holdout_hashes
+        if hashes is None:
+            hashes = np.random.PCG64(0).random_raw(len(self.holdout_labels))
+        holdout = LabelledRows(self.holdout_features, self.holdout_labels, hashes)
+        return split_holdout(holdout, settings.reference_fraction, self.reference)
+
+    def create_job(self, settings: TrainingSettings) -> tuple[TrainingPlan, list[bytes]]:
+        """Return the plan and the held-out chunks."""
+        chunks, probe_rows = encode_holdout(*self.split_holdout(settings))
+        row_ceilings = [compute_row_ceilings(rows.row_counts) for rows in self.members]
+        input_width = self.holdout_features.shape[1]
+        plan = TrainingPlan(
+            settings, input_width, 0, [*row_ceilings], probe_rows, self.continuous_inputs
+        )
+        return plan, chunks
 
 
 class RoundResult(NamedTuple):
@@ -56,85 +78,67 @@ def load_consortium(
 
     holdout = loading.read_holdout(loading.find_holdout(data_directory), label, FeatureSettings())
     paths = list(loading.list_member_files(data_directory).values())
-    row_counts = [loading.count_member_rows(path, label) for path in paths]
-    plan, engine = _create_plan(settings, holdout.features, row_counts), TrainingEngine()
+    ceilings = [compute_row_ceilings(loading.count_member_rows(path, label)) for path in paths]
+    plan = TrainingPlan(settings, holdout.spec.input_width, 0, [*ceilings], b"")
+    engine = TrainingEngine()
     members = [
         loading.load_member_rows(
             path, holdout.spec, label, engine.create_member_plan(plan, index).row_limits, index
         )
         for index, path in enumerate(paths)
     ]
-    return Consortium(members, holdout.features, holdout.labels)
-
-
-def compute_paced_lateness(delays: Mapping[int, float], max_update_age: int) -> dict[int, int]:
-    """Convert delays in seconds to rounds, when pacing gives the slowest `max_update_age`."""
-    slowest = max(delays.values())
-    return {
-        index: math.ceil(delay / slowest * (max_update_age + 1)) - 1
-        for index, delay in delays.items()
-    }
+    return Consortium(
+        members,
+        holdout.features,
+        holdout.labels,
+        holdout.row_hashes,
+        list_continuous_inputs(holdout.spec),
+    )
 
 
 def run_rounds(
     consortium: Consortium,
     settings: TrainingSettings,
     *,
-    create_trainer: TrainerFactory = create_local_trainer,
-    lateness: Mapping[int, int] | None = None,
-    delays: Mapping[int, float] | None = None,
+    create_trainer: TrainerFactory | None = None,
+    slow_members: Container[int] = (),
     outages: Mapping[int, Container[int]] | None = None,
     initial_weights: bytes | None = None,
     evaluation_interval: int = 1,
 ) -> Iterator[RoundResult]:
     """Yield each version of a job. Members compute the next round only when it is requested.
 
-    `lateness` gives the age at which a member's updates arrive. `delays` gives seconds instead, for
-    rounds that are paced by the slowest member. A late member has one update in flight, and
-    receives a new version only after that update arrives. An update that is malformed or older
-    than `settings.max_update_age` is dropped. `outages` gives the base versions during which a
-    member neither computes nor reports. The final version is always evaluated.
+    `slow_members` report only in waiting rounds. `outages` gives the base versions during which a
+    member does not report. A malformed update is dropped. The final version is always evaluated.
     """
-    engine, lateness, outages = TrainingEngine(), lateness or {}, outages or {}
-    row_counts = [rows.row_counts for rows in consortium.members]
-    plan = _create_plan(settings, consortium.holdout_features, row_counts)
+    engine, outages = TrainingEngine(), outages or {}
+    plan, chunks = consortium.create_job(settings)
+    create_trainer = create_trainer or partial(create_local_trainer, noise_seed=settings.seed)
     local_trainers = {
         index: local_trainer
         for index, rows in enumerate(consortium.members)
         if (local_trainer := create_trainer(engine.create_member_plan(plan, index), rows))
     }
-    snapshot = engine.create_initial_snapshot(plan, initial_weights)
-    trainer = engine.create_trainer(plan, 0, snapshot, {})
+    snapshot = engine.create_initial_snapshot(plan, initial_weights, chunks)
+    trainer = engine.create_trainer(plan, 0, snapshot, {}, chunks)
     aggregator = engine.create_aggregator(plan)
-    chunks = encode_holdout_chunks(consortium.holdout_features, consortium.holdout_labels)
     evaluator = engine.create_evaluator(plan, chunks)
-    in_flight: dict[int, tuple[int, bytes]] = {}  # By member index: base version and payload.
 
-    for version in range(settings.rounds):
-        if delays:
-            lateness = compute_paced_lateness(delays, settings.get_paced_age(version))
+    for version in range(settings.get_round_limit()):
         aggregator.load_context(snapshot.context)
-        member_indexes, base_versions = [], []
+        member_indexes = []
         updates: list[Any] = []
         for index, local_trainer in local_trainers.items():
             if version in outages.get(index, ()):
                 continue
-            if index not in in_flight:
-                in_flight[index] = (
-                    version,
-                    local_trainer.compute_update(snapshot.broadcast, version),
-                )
-            if version - in_flight[index][0] < lateness.get(index, 0):
+            if index in slow_members and not snapshot.is_waiting_round:
                 continue
-            base_version, payload = in_flight.pop(index)
-            if version - base_version > settings.max_update_age:
-                continue
+            payload = local_trainer.compute_update(snapshot.broadcast, version)
             try:
-                updates.append(aggregator.decode_update(index, base_version, payload))
+                updates.append(aggregator.decode_update(index, version, payload))
             except MalformedUpdateError:
                 continue
             member_indexes.append(index)
-            base_versions.append(base_version)
         summaries = [
             summary
             for start in range(0, len(updates), _SUMMARY_BATCH_SIZE)
@@ -143,7 +147,7 @@ def run_rounds(
             )
         ]
         coefficients = trainer.compute_coefficients(
-            np.array(member_indexes, np.int64), np.array(base_versions, np.int64), summaries
+            np.array(member_indexes, np.int64), np.full(len(updates), version), summaries
         )
         weights = trainer.apply_step([aggregator.sum_updates(updates, coefficients)])
         snapshot = trainer.create_snapshot()
@@ -153,15 +157,3 @@ def run_rounds(
         yield RoundResult(version + 1, snapshot, metrics, member_indexes)
         if snapshot.is_final:
             return
-
-
-def _create_plan(
-    settings: TrainingSettings, holdout_features: FloatArray, row_counts: list[tuple[int, int]]
-) -> TrainingPlan:
-    return TrainingPlan(
-        settings=settings,
-        input_width=holdout_features.shape[1],
-        start_version=0,
-        row_ceilings=[compute_row_ceilings(counts) for counts in row_counts],
-        probe_rows=select_probe_rows(holdout_features),
-    )

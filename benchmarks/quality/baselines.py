@@ -63,7 +63,7 @@ def evaluate_weights(consortium: Consortium, model: Model, weights: FloatArray) 
 
 
 def train_federated(consortium: Consortium, baseline: Baseline, seed: int) -> Metrics:
-    model = create_model(ModelSettings(), consortium.holdout_features.shape[1])
+    model = create_model(ModelSettings(hidden_sizes=(64, 64)), consortium.holdout_features.shape[1])
     weights, generator = model.initialize_weights(seed), np.random.default_rng(seed)
     members = [rows for rows in consortium.members if any(rows.row_counts)]
     shares = np.array([rows.row_counts for rows in members], float)
@@ -111,7 +111,7 @@ def train_federated(consortium: Consortium, baseline: Baseline, seed: int) -> Me
 
 def train_alone(consortium: Consortium, baseline: Baseline, seed: int) -> list[Metrics]:
     """Return the metrics of each member that holds both classes, trained on its own rows."""
-    model = create_model(ModelSettings(), consortium.holdout_features.shape[1])
+    model = create_model(ModelSettings(hidden_sizes=(64, 64)), consortium.holdout_features.shape[1])
     generator, results = np.random.default_rng(seed), []
     for rows in consortium.members:
         if not all(rows.row_counts):

@@ -34,27 +34,18 @@ EVALUATION_INTERVAL = 5
 Case = Callable[[Consortium, int], list[Metrics]]
 
 
-def select_slow_members(consortium: Consortium, settings: TrainingSettings) -> dict[int, float]:
-    """10% of members take 1-5 s, among them the largest, third and fifth largest fraud holders."""
+def select_slow_members(consortium: Consortium, settings: TrainingSettings) -> list[int]:
+    """10% of members are slow, among them the largest, third and fifth largest fraud holders."""
     generator, member_count = np.random.default_rng(settings.seed), len(consortium.members)
     largest = np.argsort([-rows.row_counts[0] for rows in consortium.members])[[0, 2, 4]].tolist()
     candidates = dict.fromkeys(largest + generator.permutation(member_count).tolist())
-    indexes = list(candidates)[: max(round(0.1 * member_count), len(largest))]
-    return {index: generator.uniform(1, 5) for index in indexes}
-
-
-def select_late_members(consortium: Consortium, settings: TrainingSettings) -> dict[int, int]:
-    """30% of members are late by 2-6 rounds."""
-    generator, member_count = np.random.default_rng(settings.seed), len(consortium.members)
-    indexes = generator.permutation(member_count)[: round(0.3 * member_count)].tolist()
-    return {index: int(generator.integers(2, 7)) for index in indexes}
+    return list(candidates)[: max(round(0.1 * member_count), len(largest))]
 
 
 def train_fedauc(
     consortium: Consortium,
     seed: int,
     has_slow_members: bool = False,
-    has_late_members: bool = False,
     min_class_rows: int = DEFAULT_MIN_CLASS_ROWS,
     **overrides: Any,
 ) -> list[Metrics]:
@@ -63,8 +54,7 @@ def train_fedauc(
         consortium,
         settings,
         create_trainer=partial(create_local_trainer, min_class_rows=min_class_rows),
-        lateness=select_late_members(consortium, settings) if has_late_members else None,
-        delays=select_slow_members(consortium, settings) if has_slow_members else None,
+        slow_members=select_slow_members(consortium, settings) if has_slow_members else (),
         evaluation_interval=EVALUATION_INTERVAL,
     )
     return [result.metrics for result in results if result.metrics]
@@ -92,10 +82,6 @@ SUITES: dict[str, dict[str, Case]] = {
     },
     "staleness": {
         "10% slow": partial(train_fedauc, has_slow_members=True),
-        "10% slow, ages 8 and 1": partial(
-            train_fedauc, has_slow_members=True, max_update_age=8, final_update_age=1
-        ),
-        "30% late": partial(train_fedauc, has_late_members=True),
     },
     "methods": {
         **{

@@ -1,6 +1,6 @@
 """Measure the error of tables from the stale pool, with and without each correction.
 
-    OPENBLAS_NUM_THREADS=1 python -m benchmarks.quality.stale_tables DATA_DIR [--late] [--seed S]
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.quality.stale_tables DATA_DIR [--slow] [--seed S]
 
 One job runs with the defaults. At every fifth version with a full pool, each variant builds tables
 from that same pool. The error is E|phi - phi_fresh| / E phi_fresh, averaged over both classes.
@@ -15,13 +15,12 @@ from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.quality.final_auc import select_late_members
+from benchmarks.quality.final_auc import select_slow_members
 from fedauc.algorithms import pool as pool_module
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.objectives import compute_coefficients
 from fedauc.algorithms.scores import SCORE_LIMIT, compute_histograms, dequantize_scores
 from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.holdout import select_probe_rows
 from fedauc.training.interface import LocalTrainer, MemberPlan
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import decode_update
@@ -42,21 +41,27 @@ def compute_fresh_histograms(members: list[LocalTrainer], broadcast: bytes) -> n
 
 
 def measure_errors(
-    consortium: Consortium, settings: TrainingSettings, is_late: bool
+    consortium: Consortium, settings: TrainingSettings, has_slow_members: bool
 ) -> dict[tuple[bool, bool, bool], float]:
     """Return the median error by (age weighting, drift mapping, class rescaling)."""
     width, member_count = consortium.holdout_features.shape[1], len(consortium.members)
-    model = create_model(settings.model, width)
-    probe_rows = np.frombuffer(select_probe_rows(consortium.holdout_features), np.float32)
+    model = create_model(settings.model, width, consortium.continuous_inputs)
+    probe_rows = np.frombuffer(consortium.create_job(settings)[0].probe_rows, np.float32)
     members = [
-        create_local_trainer(MemberPlan(settings, width, index, member_count, (0, 0)), rows)
+        create_local_trainer(
+            MemberPlan(settings, width, index, member_count, (0, 0), consortium.continuous_inputs),
+            rows,
+        )
         for index, rows in enumerate(consortium.members)
     ]
     pool = pool_module.ScorePool(settings.pool_capacity, settings.max_score_age, {})
     frames, errors = np.empty(0, pool_module.FRAME_DTYPE), defaultdict(list)
-    lateness = select_late_members(consortium, settings) if is_late else None
+    slow_members = select_slow_members(consortium, settings) if has_slow_members else ()
     for version, snapshot, *_ in run_rounds(
-        consortium, settings, lateness=lateness, evaluation_interval=settings.rounds
+        consortium,
+        settings,
+        slow_members=slow_members,
+        evaluation_interval=settings.get_round_limit(),
     ):
         pool.add_segment(version, pool_module.decode_segment(snapshot.pool_entries))
         scores = model.compute_scores(
@@ -89,12 +94,12 @@ def measure_errors(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--late", action="store_true", help="30%% of members are 2-6 rounds late")
+    parser.add_argument("--slow", action="store_true", help="10%% of members are slow")
     parser.add_argument("--seed", type=int, default=101)
     arguments = parser.parse_args()
     settings = TrainingSettings(seed=arguments.seed)
     errors = measure_errors(
-        load_consortium(arguments.data_directory, settings), settings, arguments.late
+        load_consortium(arguments.data_directory, settings), settings, arguments.slow
     )
     print("| Age weighting | Drift mapping | Class rescaling | Error |\n" + "|---" * 4 + "|")
     for variant, error in errors.items():

@@ -6,7 +6,7 @@ twice or not at all shows exactly.
 
 import hashlib
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,6 +71,9 @@ class _Trainer:
         self._aggregate = b""
         self._update_count = 0
 
+    def prepare_round(self) -> None:
+        pass
+
     def compute_coefficients(
         self,
         member_indexes: NDArray[np.int64],
@@ -104,16 +107,23 @@ class _Trainer:
             coefficients=np.ones((self._update_count, 2), np.float32).tobytes(),
             aggregate=self._aggregate,
             findings=[],
-            is_final=self._version == start_version + self._plan.settings.rounds,
+            is_final=self._version == start_version + self._plan.settings.get_round_limit(),
         )
 
 
 class TracingEngine:
-    def create_initial_snapshot(self, plan: TrainingPlan, weights: bytes | None) -> Snapshot:
+    def create_initial_snapshot(
+        self, plan: TrainingPlan, weights: bytes | None, chunks: Iterable[bytes] = ()
+    ) -> Snapshot:
         return _Trainer(plan, plan.start_version, weights or bytes(32)).create_snapshot()
 
     def create_trainer(
-        self, plan: TrainingPlan, version: int, snapshot: Snapshot, pool: Mapping[int, bytes]
+        self,
+        plan: TrainingPlan,
+        version: int,
+        snapshot: Snapshot,
+        pool: Mapping[int, bytes],
+        chunks: Iterable[bytes] = (),
     ) -> _Trainer:
         expected_pool = {key: b"%d" % key for key in snapshot.pool_versions}
         if pool != expected_pool or snapshot.state != b"%d" % version:

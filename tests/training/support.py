@@ -1,11 +1,10 @@
 """A small seeded consortium, and a job that a test advances one round at a time."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedauc.data.rows import MemberRows
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.interface import TrainingPlan
 from fedauc.training.local import create_local_trainer
 from testing.in_process import Consortium
 
@@ -34,42 +33,47 @@ def create_consortium(row_counts=ROW_COUNTS):
         for positive, negative in row_counts
     ]
     features = np.concatenate([draw_rows(generator, 300, True), draw_rows(generator, 2000, False)])
-    return Consortium(members, features, np.arange(len(features)) < 300)
+    return Consortium(
+        members,
+        features,
+        np.arange(len(features)) < 300,
+        continuous_inputs=tuple(range(INPUT_WIDTH)),
+    )
 
 
 class Job:
     def __init__(self, consortium, settings, start_version=0, min_class_rows=8, weights=None):
         self.engine = TrainingEngine()
-        self.plan = TrainingPlan(
-            settings=settings,
-            input_width=INPUT_WIDTH,
-            start_version=start_version,
-            row_ceilings=[rows.row_counts for rows in consortium.members],
-            probe_rows=select_probe_rows(consortium.holdout_features),
-        )
+        plan, self.chunks = consortium.create_job(settings)
+        row_ceilings = [rows.row_counts for rows in consortium.members]
+        self.plan = replace(plan, start_version=start_version, row_ceilings=row_ceilings)
         self.members = [
             create_local_trainer(
-                self.engine.create_member_plan(self.plan, index), rows, min_class_rows
+                self.engine.create_member_plan(self.plan, index), rows, min_class_rows, noise_seed=0
             )
             for index, rows in enumerate(consortium.members)
         ]
         self.version = start_version
-        self.snapshots = {start_version: self.engine.create_initial_snapshot(self.plan, weights)}
+        self.snapshots = {
+            start_version: self.engine.create_initial_snapshot(self.plan, weights, self.chunks)
+        }
         self.restore_trainer()
 
     def restore_trainer(self):
         pool = {version: snapshot.pool_entries for version, snapshot in self.snapshots.items()}
         snapshot = self.snapshots[self.version]
-        self.trainer = self.engine.create_trainer(self.plan, self.version, snapshot, pool)
+        self.trainer = self.engine.create_trainer(
+            self.plan, self.version, snapshot, pool, self.chunks
+        )
         self.aggregator = self.engine.create_aggregator(self.plan)
 
-    def compute_payloads(self, ages=None):
-        """Return (base_version, payload) by member index. `ages` is by member index too."""
-        payloads = {}
-        for index, member in enumerate(self.members):
-            base = max(self.version - (ages or {}).get(index, 0), self.plan.start_version)
-            payloads[index] = base, member.compute_update(self.snapshots[base].broadcast, base)
-        return payloads
+    def compute_payloads(self):
+        """Return (base_version, payload) by member index."""
+        broadcast = self.snapshots[self.version].broadcast
+        return {
+            index: (self.version, member.compute_update(broadcast, self.version))
+            for index, member in enumerate(self.members)
+        }
 
     def apply_payloads(self, payloads):
         self.aggregator.load_context(self.snapshots[self.version].context)
@@ -89,5 +93,5 @@ class Job:
         self.snapshots[self.version] = self.trainer.create_snapshot()
         return self.snapshots[self.version]
 
-    def run_round(self, ages=None):
-        return self.apply_payloads(self.compute_payloads(ages))
+    def run_round(self):
+        return self.apply_payloads(self.compute_payloads())

@@ -11,7 +11,7 @@ from fedauc.training.engine import (
     UNENROLLED_ROW_LIMIT,
     TrainingEngine,
 )
-from fedauc.training.holdout import encode_holdout_chunks
+from fedauc.training.holdout import collect_report_scores, encode_holdout_chunks
 from fedauc.training.interface import TrainingError, TrainingPlan
 from fedauc.training.settings import TrainingSettings
 
@@ -34,6 +34,8 @@ def test_sharded_evaluation_equals_scoring_the_whole_table():
     ]
     expected = roc_auc_score(labels, model.compute_scores(weights, features))
     assert engine.compute_metrics(shards).auc == pytest.approx(expected, abs=1e-6)
+    expected_scores = model.compute_scores(weights, features[labels])
+    assert np.allclose(collect_report_scores(shards[::-1])[0], expected_scores, atol=1e-3)
 
 
 def test_held_out_table_with_one_class_is_refused():
@@ -61,7 +63,7 @@ def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():
         {"rounds": 0},
         {"objective": "hinge"},
         {"learning_rate": float("nan")},
-        {"round": 3},
+        {"reference_fraction": 1},
         {"model": {"hidden_sizes": [0]}},
         {"model": {"module": "no_factory"}},
     ],

@@ -5,11 +5,11 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.training.broadcast import decode_broadcast, encode_broadcast
+from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import TrainingError
+from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import MAX_BATCH_ROWS, decode_update
 from fedauc.training.settings import TrainingSettings
-from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(8, 8))
@@ -36,33 +36,24 @@ def test_min_class_rows_above_the_largest_batch_is_refused():
         Job(create_consortium(), TrainingSettings(), min_class_rows=MAX_BATCH_ROWS + 1)
 
 
-def test_batch_follows_the_share_and_covers_the_rounds_that_a_member_missed():
+def test_batch_follows_the_share():
     settings = TrainingSettings(model=MODEL, positive_batch_rows=200)
     job = Job(create_consortium([(3000, 50), (1000, 50)]), settings)
     assert [update.batch_sizes[0] for update in compute_updates(job)] == [150, 50]
-    broadcast = encode_broadcast(
-        decode_broadcast(job.snapshots[0].broadcast)._replace(round_index=3)
-    )
-    assert (
-        decode_update(job.members[1].compute_update(broadcast, 3), PARAMETER_COUNT).batch_sizes[0]
-        == 150
-    )
 
 
-def test_local_steps_change_the_gradients_and_still_learn_with_one_class_members():
-    consortium = create_consortium([(300, 0), (200, 0), (0, 900), (0, 500)])
-    one_step, four_steps = (
-        list(run_rounds(consortium, TrainingSettings(rounds=40, model=MODEL, local_steps=count)))
-        for count in (1, 4)
-    )
-    assert one_step[0].snapshot.aggregate == four_steps[0].snapshot.aggregate
-    assert one_step[1].snapshot.aggregate != four_steps[1].snapshot.aggregate
-    assert four_steps[-1].metrics.auc > 0.95
+def test_noise_cannot_be_derived_from_the_plan_and_the_broadcast():
+    consortium = create_consortium()
+    job = Job(consortium, TrainingSettings(model=MODEL))
+    plan, broadcast = job.engine.create_member_plan(job.plan, 3), job.snapshots[0].broadcast
+    first, second = (create_local_trainer(plan, consortium.members[3]) for _ in range(2))
+    assert first.compute_update(broadcast, 0) != second.compute_update(broadcast, 0)
 
 
 def test_shared_scores_are_those_of_the_gradient():
     # The gradient of the output bias is the mean coefficient of the batch's noisy scores.
-    job = Job(create_consortium(), TrainingSettings(model=MODEL))
+    settings = TrainingSettings(model=MODEL, positive_batch_rows=500, negative_batch_rows=2000)
+    job = Job(create_consortium(), settings)
     tables = decode_broadcast(job.run_round().broadcast).tables
     update = compute_updates(job)[3]
     grid = np.linspace(-32, 32, tables.shape[1])

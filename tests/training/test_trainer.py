@@ -1,4 +1,3 @@
-import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -12,7 +11,6 @@ from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import TrainingError
 from fedauc.training.payload import MAX_GRADIENT_VALUE, decode_update, encode_update
 from fedauc.training.settings import TrainingSettings
-from fedauc.training.trainer import TrainerState
 from tests.training.support import Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(8, 8))
@@ -32,21 +30,10 @@ def test_restored_trainer_continues_bit_identically(objective):
     )
     running, restored = (Job(create_consortium(), job_settings, start_version=70) for _ in range(2))
     for index in range(14):
-        ages = {0: index % 4, 3: 6}
-        restored.restore_trainer()
-        snapshot = running.run_round(ages)
-        assert restored.run_round(ages) == snapshot
-        assert snapshot.is_final == (index == 13)
-
-
-def test_restored_trainer_keeps_the_l1_gain():
-    job_settings = TrainingSettings(rounds=40, model=MODEL)
-    running, restored = (Job(create_consortium(), job_settings) for _ in range(2))
-    for _ in range(40):
         restored.restore_trainer()
         snapshot = running.run_round()
         assert restored.run_round() == snapshot
-    assert msgspec.msgpack.decode(snapshot.state, type=TrainerState).descent.l1_gain < 1
+        assert snapshot.is_final == (index == 13)
 
 
 @pytest.mark.parametrize(("capacity", "max_score_age"), [(7000, 30), (10**6, 3)])
@@ -57,7 +44,7 @@ def test_aggregate_and_pool_follow_the_documented_rules(capacity, max_score_age)
     job = Job(create_consortium(), job_settings)
     pool = []  # (adding version, scoring version), newest first.
     for version in range(1, 9):
-        payloads = job.compute_payloads({1: 1, 4: 3})
+        payloads = job.compute_payloads()
         snapshot = job.apply_payloads(payloads)
         coefficients = get_coefficients(snapshot)
         updates = [decode_update(payload, PARAMETER_COUNT) for _, payload in payloads.values()]
@@ -81,15 +68,6 @@ def test_aggregate_and_pool_follow_the_documented_rules(capacity, max_score_age)
         assert snapshot.pool_versions == sorted({added for added, _ in live})
         assert snapshot.pool_mean_age == pytest.approx(version - np.mean(live, axis=0)[1])
         pool = [entry for entry in pool if entry[0] in snapshot.pool_versions]
-
-
-def test_missed_rounds_raise_the_weight_by_their_root_but_an_old_base_version_alone_does_not():
-    consortium = create_consortium([(100, 100)] * 4)
-    job = Job(consortium, TrainingSettings(model=MODEL, screening=UNSCREENED))
-    for _ in range(3):
-        job.apply_payloads({i: entry for i, entry in job.compute_payloads().items() if i != 0})
-    coefficients = get_coefficients(job.run_round({0: 3, 1: 3}))
-    np.testing.assert_allclose(coefficients[:, 0] / coefficients[3, 0], [2, 1, 1, 1], rtol=1e-6)
 
 
 @settings(derandomize=True, deadline=None, max_examples=24)

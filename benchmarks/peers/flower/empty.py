@@ -15,8 +15,10 @@ from fedauc.training.settings import TrainingSettings
 class EmptyRound:
     def __init__(self, federation: Federation, overrides: dict[str, Any]) -> None:
         settings = msgspec.convert({"rounds": 40, **overrides}, TrainingSettings)
-        model = create_model(settings.model, federation.input_width)
-        self.round_count = self._remaining_round_count = settings.rounds
+        self.model = model = create_model(
+            settings.model, federation.input_width, federation.continuous_inputs
+        )
+        self.round_count = self._remaining_round_count = settings.get_round_limit()
         self.weights = self.broadcast = model.initialize_weights(settings.seed).tobytes()
         self.is_final = False
 

@@ -18,15 +18,15 @@ from ml_dtypes import bfloat16
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
-from fedauc.algorithms.model import FloatArray, Model
-from fedauc.algorithms.regularization import get_noise
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from fedauc.data.rows import MemberRows
-from fedauc.training.settings import TrainingSettings
 
 WARMUP_ROUNDS = 5
 MIN_BATCH_ROWS = 16
 MIN_ROW_LIMIT = 1024
 MAX_SAMPLE_ROWS = 4_000_000  # Per class, over all members.
+# Drawing new normal values would cost more than the gradient.
+_NOISE_TABLE = np.random.default_rng(0).standard_normal(2**19, np.float32)
 
 
 class FedAdamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,7 +50,9 @@ class FedAdamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class FedAdam:
     def __init__(self, federation: Federation, overrides: dict[str, Any]) -> None:
         self._settings = msgspec.convert(overrides, FedAdamSettings)
-        self._model = create_model(TrainingSettings().model, federation.input_width)
+        self.model = self._model = create_model(
+            ModelSettings(hidden_sizes=(64, 64)), federation.input_width
+        )
         self._shares = federation.row_counts / federation.row_counts.sum(axis=0)
         self._rates = federation.selection_rates
         self._weights = self._model.initialize_weights(self._settings.seed)
@@ -132,7 +134,10 @@ class LocalSgd:
         )
 
     def _draw_noise(self, row_count: int, column_count: int) -> FloatArray:
-        return get_noise(row_count, column_count, self._generator.getrandbits(32))
+        size = row_count * column_count
+        table = _NOISE_TABLE if size < len(_NOISE_TABLE) else np.resize(_NOISE_TABLE, 2 * size)
+        start = self._generator.randrange(len(table) - size)
+        return table[start : start + size].reshape(row_count, column_count)
 
     def _draw_dropout(self, row_count: int, column_count: int) -> FloatArray:
         return 1 + self._settings.dropout * self._draw_noise(row_count, column_count)

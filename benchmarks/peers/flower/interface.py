@@ -9,7 +9,9 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.model import Model
 from fedauc.data.rows import MemberRows
+from fedauc.training.holdout import EncodedHoldout
 from fedauc.training.interface import LocalTrainer
 
 
@@ -17,7 +19,8 @@ class Federation(NamedTuple):
     """What the server knows before the job starts."""
 
     input_width: int
-    probe_rows: bytes
+    continuous_inputs: tuple[int, ...]
+    holdout: EncodedHoldout
     row_counts: NDArray[np.int64]  # [member_count, 2], fraud first.
     selection_rates: NDArray[np.float64]  # By member index: the fraction of rounds that select it.
 
@@ -30,7 +33,8 @@ class MemberTask(NamedTuple):
 
 
 class Algorithm(Protocol):
-    round_count: int
+    model: Model
+    round_count: int  # An upper bound.
     weights: bytes  # float32
     broadcast: bytes
     is_final: bool

@@ -113,7 +113,7 @@ def run_job(
         os.sched_setaffinity(0, client_cores)
         while not (records and records[-1].is_final):
             records.append(processes.receive_item(queue, children, arguments.timeout_seconds))
-            aucs.append(workload.compute_auc(records[-1].weights))
+            aucs.append(workload.compute_auc(algorithm.model, records[-1].weights))
             if records[-1].is_final or time.monotonic() > next_sample_time:
                 peak_bytes = max(peak_bytes, processes.measure_memory_bytes(children))
                 next_sample_time = time.monotonic() + MEMORY_INTERVAL_SECONDS

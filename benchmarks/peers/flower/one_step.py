@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
+from fedauc.algorithms.factory import create_model
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import TrainingPlan
@@ -32,14 +33,20 @@ class OneStep:
             input_width=federation.input_width,
             start_version=0,
             row_ceilings=[(positive, negative) for positive, negative in ceilings],
-            probe_rows=federation.probe_rows,
+            probe_rows=federation.holdout.probe_rows,
+            continuous_inputs=federation.continuous_inputs,
         )
-        snapshot = self._engine.create_initial_snapshot(self._plan, None)
-        self._trainer = self._engine.create_trainer(self._plan, 0, snapshot, {})
+        snapshot = self._engine.create_initial_snapshot(self._plan, None, federation.holdout.chunks)
+        self._trainer = self._engine.create_trainer(
+            self._plan, 0, snapshot, {}, federation.holdout.chunks
+        )
         self._aggregator = self._engine.create_aggregator(self._plan)
         self._aggregator.load_context(snapshot.context)
         self._version = 0
-        self.round_count = self._plan.settings.rounds
+        self.round_count = self._plan.settings.get_round_limit()
+        self.model = create_model(
+            self._plan.settings.model, federation.input_width, federation.continuous_inputs
+        )
         self.weights, self.broadcast, self.is_final = snapshot.weights, snapshot.broadcast, False
 
     def create_member_task(self, member_index: int) -> MemberTask:

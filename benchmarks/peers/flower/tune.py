@@ -60,7 +60,9 @@ def run_trial(arguments: tuple[str, dict[str, Any]]) -> dict[str, Any]:
         algorithm.apply_updates(indexes, payloads)
         interval = max(algorithm.round_count // CHECKPOINT_COUNT, 1)
         if algorithm.is_final or (round_index + 1) % interval == 0:
-            aucs[round_index + 1] = round(workload.compute_auc(algorithm.weights), 5)
+            aucs[round_index + 1] = round(
+                workload.compute_auc(algorithm.model, algorithm.weights), 5
+            )
         if algorithm.is_final:
             break
     return {

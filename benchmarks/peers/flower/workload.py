@@ -13,12 +13,12 @@ from benchmarks.peers.flower.interface import Algorithm, Federation
 from benchmarks.peers.flower.one_step import OneStep
 from benchmarks.peers.flower.selection import ClientSelector
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.algorithms.model import create_model
+from fedauc.algorithms.model import Model
+from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.data import loading
 from fedauc.data.spec import FeatureSettings
 from fedauc.simulation.scenario import assign_behaviors, load_scenario
-from fedauc.training.holdout import select_probe_rows
-from fedauc.training.settings import TrainingSettings
+from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
 
 LABEL = "label"
 ALGORITHMS: dict[str, Callable[[Federation, dict[str, Any]], Algorithm]] = {
@@ -33,7 +33,7 @@ class Workload:
         """The scenario's delays apply; its hostile members and faults are left out."""
         scenario = load_scenario(scenario_path)
         holdout_path = loading.find_holdout(data_directory)
-        self.spec, features, labels, _ = loading.read_holdout(
+        self.spec, features, labels, row_hashes = loading.read_holdout(
             holdout_path, LABEL, FeatureSettings()
         )
         self.member_files = loading.list_member_files(data_directory)
@@ -45,19 +45,23 @@ class Workload:
                 lambda path: loading.count_member_rows(path, LABEL), self.member_files.values()
             )
             self.row_counts = np.array(list(counts), np.int64)
-        self._probe_rows = select_probe_rows(features)
-        self._holdout_classes = features[labels], features[~labels]
-        self._model = create_model(TrainingSettings().model, self.spec.input_width)
+        report, reference = split_holdout(LabelledRows(features, labels, row_hashes), None)
+        self._holdout = encode_holdout(report, reference)
+        self._holdout_classes = report.features[report.labels], report.features[~report.labels]
 
     def create_selector(self, clients_per_round: int | None, slow_interval: int) -> ClientSelector:
         return ClientSelector(self.row_counts, clients_per_round, self.slow_indexes, slow_interval)
 
     def create_federation(self, selector: ClientSelector) -> Federation:
-        return Federation(self.spec.input_width, self._probe_rows, self.row_counts, selector.rates)
-
-    def compute_auc(self, weights: bytes) -> float:
-        vector = np.frombuffer(weights, np.float32)
-        positive, negative = (
-            self._model.compute_scores(vector, rows) for rows in self._holdout_classes
+        return Federation(
+            self.spec.input_width,
+            list_continuous_inputs(self.spec),
+            self._holdout,
+            self.row_counts,
+            selector.rates,
         )
+
+    def compute_auc(self, model: Model, weights: bytes) -> float:
+        vector = np.frombuffer(weights, np.float32)
+        positive, negative = (model.compute_scores(vector, rows) for rows in self._holdout_classes)
         return compute_metrics(positive, negative).auc

@@ -3,9 +3,12 @@
 import importlib.util
 from collections.abc import Sequence
 
+import numpy as np
+
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, Model, ModelError, ModelSettings
-from fedauc.algorithms.network import BasisNetwork
+from fedauc.algorithms.network import BasisNetwork, list_continuous_inputs
 from fedauc.algorithms.perceptron import MultilayerPerceptron
+from fedauc.data.spec import FeatureSpec, map_input_indexes
 
 
 def create_model(
@@ -32,3 +35,27 @@ def create_model(
             f"the limit is {MAX_PARAMETER_COUNT:,}"
         )
     return model
+
+
+def transfer_weights(
+    settings: ModelSettings, old_spec: FeatureSpec, new_spec: FeatureSpec, weights: bytes
+) -> bytes:
+    """Return `weights` for the inputs of `new_spec`. A new input has weights of 0."""
+    if old_spec == new_spec:
+        return weights
+    if settings.module is not None:
+        raise ModelError("a warm start of model.module needs the parent version's feature spec")
+    old, new = (
+        create_model(settings, spec.input_width, list_continuous_inputs(spec))
+        for spec in (old_spec, new_spec)
+    )
+    index_map = map_input_indexes(old_spec, new_spec)
+    if isinstance(old, BasisNetwork) and isinstance(new, BasisNetwork):
+        index_map += old.map_basis_indexes(new, index_map)
+    source, target = np.frombuffer(weights, np.float32), np.zeros(new.parameter_count, np.float32)
+    # -1 marks a weight that multiplies no input, and -2 that of a dropped input.
+    keys = np.array([index if index >= 0 else -2 for index in index_map] + [-1])[old.input_indexes]
+    old_order, new_order = (np.argsort(k, kind="stable") for k in (keys, new.input_indexes))
+    is_inherited = np.isin(new.input_indexes[new_order], keys)
+    target[new_order[is_inherited]] = source[old_order[keys[old_order] > -2]]
+    return target.tobytes()

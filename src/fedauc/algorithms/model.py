@@ -29,11 +29,11 @@ class ModelError(FedaucError):
 
 class ModelSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # The sizes of the default model, `BasisNetwork`.
-    unit_count: _LayerSize = 96
+    unit_count: _LayerSize = 40
     head_count: Annotated[int, Meta(ge=1, le=16)] = 2
-    head_size: Annotated[int, Meta(ge=1, le=64)] = 12
+    head_size: Annotated[int, Meta(ge=1, le=64)] = 20
     # Selects a ReLU network with these layers.
-    hidden_sizes: Annotated[tuple[_LayerSize, ...], Meta(max_length=8)] | None = (64, 64)
+    hidden_sizes: Annotated[tuple[_LayerSize, ...], Meta(max_length=8)] | None = None
     # "package.module:factory", where factory(input_width) returns a torch.nn.Module.
     module: Annotated[str, Meta(pattern=r"^[\w.]+:\w+$", max_length=200)] | None = None
 

@@ -10,6 +10,7 @@ weights, so a Gauss-Newton step predicts it well. See journal/gauss-newton.md.
 
 import math
 from collections.abc import Sequence
+from itertools import product
 
 import numpy as np
 
@@ -86,6 +87,13 @@ class BasisNetwork(Model):
         linear = output[: self._unit_count + input_width]
         linear[:] = generator.normal(0, _INITIAL_OUTPUT_SCALE / len(output) ** 0.5, linear.shape)
         return weights
+
+    def map_basis_indexes(self, target: "BasisNetwork", input_map: Sequence[int]) -> list[int]:
+        """Return each basis function's index in the embedding of `target`, or -1 if it has none."""
+        keys = product(range(target.basis_count), target.continuous_inputs.tolist())
+        indexes = {key: index for index, key in enumerate(keys, len(target.input_scales))}
+        inputs = [input_map[index] for index in self.continuous_inputs]
+        return [indexes.get(key, -1) for key in product(range(self.basis_count), inputs)]
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         scores = np.empty(len(rows), np.float32)

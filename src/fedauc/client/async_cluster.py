@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from types import NoneType
 
@@ -111,14 +112,27 @@ def _prepare_submission(
 ) -> tuple[api.SubmitJob, dict[bytes, bytes]]:
     # Imported here because PyArrow would slow the start of every other command.
     from fedauc.data.loading import read_holdout
-    from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+    from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
 
     assert spec.holdout is not None
-    inherited_spec = parent.feature_spec if parent else None
-    holdout = read_holdout(Path(spec.holdout), spec.label, spec.features, inherited_spec)
-    chunks = encode_holdout_chunks(holdout.features, holdout.labels)
-    digests = [compute_digest(chunk) for chunk in chunks]
-    request = api.SubmitJob(
-        request_id, spec, holdout.spec, select_probe_rows(holdout.features), digests
+    read_table = partial(
+        read_holdout,
+        label=spec.label,
+        feature_settings=spec.features,
+        split_column=spec.split_column,
     )
+    if parent and parent.model_settings.module:  # A module's weights cannot take new inputs.
+        holdout = read_table(Path(spec.holdout), spec=parent.feature_spec)
+    else:
+        holdout = read_table(
+            Path(spec.holdout), parent_spec=parent.feature_spec if parent else None
+        )
+    reference = None
+    if spec.reference:
+        table = read_table(Path(spec.reference), spec=holdout.spec)
+        reference = LabelledRows(table.features, table.labels, table.row_hashes)
+    rows = LabelledRows(holdout.features, holdout.labels, holdout.row_hashes)
+    chunks, probe_rows = encode_holdout(*split_holdout(rows, spec.reference_fraction, reference))
+    digests = [compute_digest(chunk) for chunk in chunks]
+    request = api.SubmitJob(request_id, spec, holdout.spec, probe_rows, digests)
     return request, dict(zip(digests, chunks, strict=True))

@@ -36,6 +36,8 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     name: Name = "retrain"
     label: Name = "label"
     holdout: str | None = None
+    reference: str | None = None  # A table of trusted rows, in place of a share of `holdout`.
+    split_column: Name | None = None  # Rows with the same value are in the same held-out part.
     warm_start_version: Annotated[int, msgspec.Meta(ge=1)] | None = None
     features: FeatureSettings = msgspec.field(default_factory=FeatureSettings)
 
@@ -53,7 +55,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
 
 
 def load_job_spec(path: Path) -> JobSpec:
-    """Read a job file. A relative `holdout` is resolved against the file's directory."""
+    """Read a job file. A relative path is resolved against the file's directory."""
     try:
         fields = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"))
         spec = msgspec.convert(fields, JobSpec)
@@ -66,9 +68,10 @@ def load_job_spec(path: Path) -> JobSpec:
         for key in _find_unknown_keys(fields, spec)
     ]:
         raise JobFileError(f"{path}: {'; '.join(problems)}")
-    if spec.holdout is None:
-        return spec
-    return msgspec.structs.replace(spec, holdout=str(path.parent / spec.holdout))
+    holdout, reference = (
+        name and str(path.parent / name) for name in (spec.holdout, spec.reference)
+    )
+    return msgspec.structs.replace(spec, holdout=holdout, reference=reference)
 
 
 def _find_unknown_keys(fields: Any, decoded: object, prefix: str = "") -> Iterator[str]:

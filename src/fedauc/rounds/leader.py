@@ -85,7 +85,10 @@ class JobLeader:
             for version, index in state.pool_indexes.items()
         }
         stored_updates = [archive.read_stored_updates(index) for index in state.receipts]
-        self._trainer = environment.engine.create_trainer(job.plan, state.version, snapshot, pool)
+        chunks = (archive.read_chunk(job.chunk_indexes[digest]) for digest in job.chunk_digests)
+        self._trainer = environment.engine.create_trainer(
+            job.plan, state.version, snapshot, pool, chunks
+        )
 
         member_count = len(job.plan.row_ceilings)
         now = environment.get_monotonic_time()

@@ -85,7 +85,7 @@ class ReplicatedState(msgspec.Struct):
             request_id=record.request_id,
             name=record.spec.name,
             objective=record.spec.objective,
-            round_count=record.spec.rounds,
+            round_count=record.spec.get_round_limit(),
             member_count=len(record.members),
             start_index=self.applied_index,
             start_version=self.version,

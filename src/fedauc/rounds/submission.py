@@ -1,5 +1,7 @@
 """Turns a job submission into the record that starts the job."""
 
+from fedauc.algorithms.factory import transfer_weights
+from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import SubmitJob
 from fedauc.rounds.archive import Archive
@@ -22,11 +24,11 @@ def create_job_record(
     spec, weights = request.spec, None
     if spec.warm_start_version is not None:
         parent = archive.read_model(spec.warm_start_version)
-        if (parent.feature_spec, parent.model_settings) != (request.feature_spec, spec.model):
-            raise SubmissionError(
-                f"warm_start_version={parent.version} has other features or another [model] table"
-            )
-        weights = parent.weights
+        if parent.model_settings != spec.model:
+            raise SubmissionError(f"warm_start_version={parent.version} has another [model] table")
+        weights = transfer_weights(
+            spec.model, parent.feature_spec, request.feature_spec, parent.weights
+        )
     plan = TrainingPlan(
         settings=spec.get_training_settings(),
         input_width=request.feature_spec.input_width,
@@ -35,7 +37,9 @@ def create_job_record(
             member.row_ceilings if member.name in members else (0, 0) for member in state.roster
         ],
         probe_rows=request.probe_rows,
+        continuous_inputs=list_continuous_inputs(request.feature_spec),
     )
+    chunks = (archive.read_chunk(state.chunk_indexes[digest]) for digest in request.chunk_digests)
     return JobStarted(
         job_id=len(state.jobs) + 1,
         request_id=request.request_id,
@@ -46,5 +50,5 @@ def create_job_record(
         members=members,
         chunk_indexes={digest: state.chunk_indexes[digest] for digest in request.chunk_digests},
         chunk_digests=request.chunk_digests,
-        snapshot=engine.create_initial_snapshot(plan, weights),
+        snapshot=engine.create_initial_snapshot(plan, weights, chunks),
     )

@@ -49,7 +49,7 @@ def run_simulation(
         return simulation.write_outputs()
 
 
-def _create_job_spec(settings: SimulationSettings) -> JobSpec:
+def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
     spec = load_job_spec(settings.job_path) if settings.job_path else JobSpec()
     if spec.warm_start_version:
         raise SimulationError("warm_start_version needs an earlier job; a simulation has none")
@@ -59,6 +59,7 @@ def _create_job_spec(settings: SimulationSettings) -> JobSpec:
         spec,
         holdout=holdout,
         rounds=settings.round_count or spec.rounds,
+        min_rounds=max(spec.min_rounds, min_rounds),
         seed=spec.seed if settings.seed is None else settings.seed,
     )
 
@@ -91,9 +92,9 @@ class _Simulation:
         """Validate the input and create the deployment. `stack` ends every process."""
         self._settings, self._on_progress = settings, on_progress
         files = list_member_files(settings.data_directory)
-        self._spec = spec = _create_job_spec(settings)
-        self._modules = [spec.model.module] if spec.model.module else []
         self._scenario = scenario = load_scenario(settings.scenario_path)
+        self._spec = spec = _create_job_spec(settings, scenario.count_required_rounds())
+        self._modules = [spec.model.module] if spec.model.module else []
         validate_replica_count(scenario, settings.replica_count)
         self._behaviors = assign_behaviors(scenario, list(files), spec.seed)
         self._is_audited = bool(scenario.faults) if settings.audit is None else settings.audit
@@ -165,7 +166,9 @@ class _Simulation:
     async def _run_job(self) -> None:
         observer, supervise_task = self._observer, self._watchdog.supervise_task
         await supervise_task(observer.submit_job(self._spec), lambda: "the job was not accepted")
-        injection = asyncio.create_task(self._injector.run(observer.start_time, self._spec.rounds))
+        injection = asyncio.create_task(
+            self._injector.run(observer.start_time, self._spec.get_round_limit())
+        )
         try:
             await supervise_task(
                 observer.follow_job(self._handle_progress),

@@ -104,6 +104,12 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """Return the faults of replicas and workers, each with its index in `faults`."""
         return [item for item in enumerate(self.faults) if item[1].target != "members"]
 
+    def count_required_rounds(self) -> int:
+        """Return the fewest rounds in which every fault and attack starts."""
+        versions = [fault.at_version for fault in self.faults]
+        versions += [group.start_version for group in self.hostile]
+        return max(versions, default=0) + 2  # A fault can land one version after its own.
+
     def compute_max_member_delay(self) -> float:
         """Return the longest time, in seconds, for which one entry keeps a member silent."""
         delays = [fault.duration_seconds for fault in self.faults if fault.target == "members"]

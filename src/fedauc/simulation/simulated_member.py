@@ -231,7 +231,9 @@ class SimulatedMember(Member):
         if self.session.assignment is None:
             return update
         plan = self.session.assignment.plan
-        parameter_count = create_model(plan.settings.model, plan.input_width).parameter_count
+        parameter_count = create_model(
+            plan.settings.model, plan.input_width, plan.continuous_inputs
+        ).parameter_count
         try:
             decoded = decode_update(update.payload, parameter_count)
         except MalformedUpdateError:

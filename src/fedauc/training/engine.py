@@ -1,14 +1,16 @@
 """The implementation of `Engine`: it creates each role of a round from a job's plan."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
+import numpy as np
 
-from fedauc.algorithms.descent import WARM_START_RATE_FACTOR, DescentState
 from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.gauss_newton import GaussNewton
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import Model
+from fedauc.algorithms.optimizer import Optimizer
 from fedauc.training.aggregator import UpdateAggregator
 from fedauc.training.holdout import HoldoutEvaluator, compute_holdout_metrics
 from fedauc.training.interface import (
@@ -21,11 +23,13 @@ from fedauc.training.interface import (
     TrainingPlan,
 )
 from fedauc.training.payload import MAX_BATCH_ROWS
+from fedauc.training.reference import decode_coordinator_rows
 from fedauc.training.trainer import FORMAT_VERSION, RoundTrainer, TrainerState
 
 MAX_SAMPLE_BYTES = 2**30  # Per class, over all members with ceilings.
 MIN_ROW_LIMIT = 1024
-UNENROLLED_ROW_LIMIT = 100_000
+SAMPLED_ROUND_COUNT = 16  # Members load new rows for this many rounds, and then reuse them.
+UNENROLLED_ROW_LIMIT = 2**16
 
 
 class TrainingEngine:
@@ -33,34 +37,45 @@ class TrainingEngine:
         self._totals_plan: TrainingPlan | None = None
         self._ceiling_totals = [0, 0]
 
-    def create_initial_snapshot(self, plan: TrainingPlan, weights: bytes | None) -> Snapshot:
+    def create_initial_snapshot(
+        self, plan: TrainingPlan, weights: bytes | None, chunks: Iterable[bytes] = ()
+    ) -> Snapshot:
         model = _create_plan_model(plan)
-        peak_rate = plan.settings.learning_rate
         if weights is None:
-            weights = model.initialize_weights(plan.settings.seed).tobytes()
+            vector = model.initialize_weights(plan.settings.seed)
         elif len(weights) == 4 * model.parameter_count:
-            peak_rate *= WARM_START_RATE_FACTOR
+            vector = np.frombuffer(weights, np.float32)
         else:
             raise TrainingError(
                 f"the warm-start version has {len(weights) // 4} parameters, but the job's model "
                 f"has {model.parameter_count}; use that version's [model] settings"
             )
-        state = TrainerState(FORMAT_VERSION, DescentState(peak_rate, weights))
-        trainer = RoundTrainer(plan, model, plan.start_version, weights, state, {})
+        optimizer, rows = _create_optimizer(plan, model), decode_coordinator_rows(plan, chunks)
+        memory = optimizer.create_state(vector, is_warm_start=weights is not None).memory
+        state = TrainerState(FORMAT_VERSION, vector.tobytes(), memory)
+        trainer = RoundTrainer(
+            plan, model, optimizer, rows, plan.start_version, state.iterate, state, {}
+        )
         return trainer.create_initial_snapshot()
 
     def create_trainer(
-        self, plan: TrainingPlan, version: int, snapshot: Snapshot, pool: Mapping[int, bytes]
+        self,
+        plan: TrainingPlan,
+        version: int,
+        snapshot: Snapshot,
+        pool: Mapping[int, bytes],
+        chunks: Iterable[bytes] = (),
     ) -> Trainer:
-        segments = {key: pool[key] for key in snapshot.pool_versions}
-        state = msgspec.msgpack.decode(snapshot.state, type=TrainerState)
+        model = _create_plan_model(plan)
         return RoundTrainer(
             plan,
-            _create_plan_model(plan),
+            model,
+            _create_optimizer(plan, model),
+            decode_coordinator_rows(plan, chunks),
             version,
             snapshot.weights,
-            state,
-            segments,
+            msgspec.msgpack.decode(snapshot.state, type=TrainerState),
+            {key: pool[key] for key in snapshot.pool_versions},
             snapshot.context,
         )
 
@@ -79,16 +94,15 @@ class TrainingEngine:
             self._ceiling_totals = [sum(column) for column in zip(*enrolled, strict=True)]
             self._totals_plan = plan
         settings, ceilings = plan.settings, plan.row_ceilings[member_index]
+        round_count = min(settings.get_round_limit(), SAMPLED_ROUND_COUNT)
 
         def compute_row_limit(class_index: int, batch_rows: int) -> int:
             limit = UNENROLLED_ROW_LIMIT
             if ceilings is not None:
-                job_rows = min(
-                    settings.rounds * batch_rows, MAX_SAMPLE_BYTES // (4 * plan.input_width)
-                )
+                job_rows = min(round_count * batch_rows, MAX_SAMPLE_BYTES // (4 * plan.input_width))
                 share = ceilings[class_index] / max(self._ceiling_totals[class_index], 1)
                 limit = max(math.ceil(share * job_rows), MIN_ROW_LIMIT)
-            return min(limit, settings.rounds * MAX_BATCH_ROWS)
+            return min(limit, round_count * MAX_BATCH_ROWS)
 
         return MemberPlan(
             settings=settings,
@@ -99,8 +113,13 @@ class TrainingEngine:
                 compute_row_limit(0, settings.positive_batch_rows),
                 compute_row_limit(1, settings.negative_batch_rows),
             ),
+            continuous_inputs=plan.continuous_inputs,
         )
 
 
 def _create_plan_model(plan: TrainingPlan) -> Model:
-    return create_model(plan.settings.model, plan.input_width)
+    return create_model(plan.settings.model, plan.input_width, plan.continuous_inputs)
+
+
+def _create_optimizer(plan: TrainingPlan, model: Model) -> Optimizer:
+    return GaussNewton(model, plan.settings.learning_rate, plan.settings.regularization)

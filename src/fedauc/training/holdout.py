@@ -1,11 +1,15 @@
-"""The held-out table: its stored chunks, its unlabelled probe rows and its evaluation.
+"""The held-out table: its split into parts, their stored chunks, and the report's evaluation.
 
-This is the only training module that reads held-out labels. `select_probe_rows` does not take them.
+A row's hash alone selects its part, so a copy of the row is in the same part in every job. Only
+the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
 """
 
+import enum
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
@@ -14,27 +18,135 @@ from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.training.interface import TrainingError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 CHUNK_ROW_COUNT = 4096
 MAX_CHUNK_BYTES = 4_000_000
 PROBE_ROW_COUNT = 512
-_CHUNK_HEADER = struct.Struct("<III")  # Format version, positive row count, input width.
-_SHARD_HEADER = struct.Struct("<I")  # Positive score count.
+DEFAULT_REFERENCE_FRACTION = 0.5
+VALIDATION_MODULUS = 4  # One in this many reference rows is a validation row.
+# Format version, part, index within the part, positive row count, input width.
+_CHUNK_HEADER = struct.Struct("<HHIII")
+
+ClassRows = tuple[FloatArray, FloatArray]
 
 
-def encode_holdout_chunks(features: FloatArray, labels: NDArray[np.generic]) -> list[bytes]:
+class Part(enum.IntEnum):
+    REPORT = 0
+    STEP = 1  # Reference rows for screening, the gradient and the curvature.
+    VALIDATION = 2  # Reference rows that validate steps, stop the job and select its weights.
+    UNLABELLED = 3  # Rows for the curvature of a job that has no reference rows.
+
+
+# The most positive and negative rows that are stored. More would only cost the leader time.
+_ROW_LIMITS = {
+    Part.STEP: (8192, 24_576),
+    Part.VALIDATION: (4096, 8192),
+    Part.UNLABELLED: (0, 24_576),
+}
+
+
+class LabelledRows(NamedTuple):
+    features: FloatArray
+    labels: NDArray[np.bool_]
+    row_hashes: NDArray[np.uint64]
+
+    def select_rows(self, mask: NDArray[np.bool_]) -> "LabelledRows":
+        return LabelledRows(self.features[mask], self.labels[mask], self.row_hashes[mask])
+
+
+class EncodedHoldout(NamedTuple):
+    chunks: list[bytes]  # Those of `Part.REPORT` come last.
+    probe_rows: bytes
+
+
+def compute_report_mask(
+    holdout: LabelledRows, reference_fraction: float | None, has_reference_table: bool
+) -> NDArray[np.bool_]:
+    if reference_fraction is None:
+        reference_fraction = 0 if has_reference_table else DEFAULT_REFERENCE_FRACTION
+    is_report = (holdout.row_hashes >> 32) >= reference_fraction * 2**32
+    if len(np.unique(holdout.labels[is_report])) < 2:  # The report's AUC needs both classes.
+        is_report[:] = True
+    return is_report
+
+
+def split_holdout(
+    holdout: LabelledRows, reference_fraction: float | None, separate: LabelledRows | None = None
+) -> tuple[LabelledRows, LabelledRows]:
+    """Return the report rows and the reference rows. `separate` is the job's `reference` table."""
+    is_reference = ~compute_report_mask(holdout, reference_fraction, separate is not None)
+    report, reference = holdout.select_rows(~is_reference), holdout.select_rows(is_reference)
+    if separate:
+        separate = separate.select_rows(~np.isin(separate.row_hashes, report.row_hashes))
+        if not len(separate.labels):
+            raise TrainingError(
+                "every row of `reference` is also a report row of `holdout`, or shares its "
+                "`split_column` value with one; name a different table"
+            )
+        reference = LabelledRows(*(np.r_[pair] for pair in zip(reference, separate, strict=True)))
+    return report, reference
+
+
+def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHoldout:
+    is_validation = reference.row_hashes % VALIDATION_MODULUS == 0
+    sources = {
+        Part.STEP: reference.select_rows(~is_validation),
+        Part.VALIDATION: reference.select_rows(is_validation),
+    }
+    if not len(reference.labels):
+        reference = report._replace(labels=np.zeros_like(report.labels))
+        sources = {Part.UNLABELLED: reference}
+    chunks = []
+    for part, (features, labels, _) in sources.items():
+        order = np.random.default_rng(0).permutation(len(labels))
+        positive_limit, negative_limit = _ROW_LIMITS[part]
+        kept = np.r_[order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]]
+        chunks += encode_holdout_chunks(features[kept], labels[kept], part)
+    chunks += encode_holdout_chunks(report.features, report.labels)
+    return EncodedHoldout(chunks, select_probe_rows(reference.features))
+
+
+def encode_holdout_chunks(
+    features: FloatArray, labels: NDArray[np.generic], part: Part = Part.REPORT
+) -> list[bytes]:
     """Return chunks that decode independently. A chunk stores its positive rows first."""
     input_width = features.shape[1]
     chunk_row_count = max(1, min(CHUNK_ROW_COUNT, MAX_CHUNK_BYTES // (4 * input_width)))
     compressor = zstandard.ZstdCompressor(level=1)
-    chunks = []
+    chunks: list[bytes] = []
     for start in range(0, len(features), chunk_row_count):
         rows = features[start : start + chunk_row_count]
         is_positive = labels[start : start + chunk_row_count].astype(bool)
         ordered = np.concatenate([rows[is_positive], rows[~is_positive]], dtype=np.float32)
-        header = _CHUNK_HEADER.pack(FORMAT_VERSION, is_positive.sum(), input_width)
+        header = _CHUNK_HEADER.pack(
+            FORMAT_VERSION, part, len(chunks), is_positive.sum(), input_width
+        )
         chunks.append(header + compressor.compress(ordered.tobytes()))
     return chunks
+
+
+def get_chunk_part(chunk: bytes) -> int:
+    return int(_CHUNK_HEADER.unpack_from(chunk)[1])
+
+
+def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassRows:
+    """Return the positive and the negative rows of those `chunks` that belong to `part`."""
+    positive, negative = ([np.empty((0, input_width), np.float32)] for _ in range(2))
+    for chunk in chunks:
+        format_version, chunk_part, _, positive_count, chunk_width = _CHUNK_HEADER.unpack_from(
+            chunk
+        )
+        if (format_version, chunk_width) != (FORMAT_VERSION, input_width):
+            raise TrainingError(
+                f"a held-out chunk has format {format_version} and {chunk_width} columns; "
+                f"expected format {FORMAT_VERSION} and {input_width} columns"
+            )
+        if chunk_part == part:
+            data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
+            rows = np.frombuffer(data, np.float32).reshape(-1, input_width)
+            positive.append(rows[:positive_count])
+            negative.append(rows[positive_count:])
+    return np.concatenate(positive), np.concatenate(negative)
 
 
 def select_probe_rows(features: FloatArray) -> bytes:
@@ -47,37 +159,35 @@ def select_probe_rows(features: FloatArray) -> bytes:
 class HoldoutEvaluator:
     def __init__(self, model: Model, input_width: int, chunks: Sequence[bytes]) -> None:
         self._model = model
-        positive: list[FloatArray] = []
-        negative: list[FloatArray] = []
-        for chunk in chunks:
-            format_version, positive_count, chunk_width = _CHUNK_HEADER.unpack_from(chunk)
-            if (format_version, chunk_width) != (FORMAT_VERSION, input_width):
-                raise TrainingError(
-                    f"a held-out chunk has format {format_version} and {chunk_width} columns; "
-                    f"expected format {FORMAT_VERSION} and {input_width} columns"
-                )
-            data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
-            rows = np.frombuffer(data, np.float32).reshape(-1, input_width)
-            positive.append(rows[:positive_count])
-            negative.append(rows[positive_count:])
-        self._positive_count = sum(map(len, positive))
-        self._rows = np.concatenate([np.empty((0, input_width), np.float32), *positive, *negative])
+        self._chunks = {
+            _CHUNK_HEADER.unpack_from(chunk)[2]: decode_part([chunk], Part.REPORT, input_width)
+            for chunk in chunks
+            if get_chunk_part(chunk) == Part.REPORT
+        }
 
     def score_holdout(self, weights: bytes) -> bytes:
-        scores = self._model.compute_scores(np.frombuffer(weights, np.float32), self._rows)
-        return _SHARD_HEADER.pack(self._positive_count) + scores.tobytes()
+        vector = np.frombuffer(weights, np.float32)
+        return msgspec.msgpack.encode(
+            [
+                [index, *(self._model.compute_scores(vector, rows).tobytes() for rows in classes)]
+                for index, classes in self._chunks.items()
+            ]
+        )
+
+
+def collect_report_scores(shard_scores: Sequence[bytes]) -> tuple[FloatArray, FloatArray]:
+    """Return the scores of the positive and of the negative report rows, in table order."""
+    chunks = sorted(chunk for shard in shard_scores for chunk in msgspec.msgpack.decode(shard))
+    positive, negative = (
+        np.frombuffer(b"".join([chunk[field] for chunk in chunks]), np.float32) for field in (1, 2)
+    )
+    return positive, negative
 
 
 def compute_holdout_metrics(shard_scores: Sequence[bytes]) -> Metrics:
-    positive_parts, negative_parts = [], []
-    for shard in shard_scores:
-        (positive_count,) = _SHARD_HEADER.unpack_from(shard)
-        scores = np.frombuffer(shard, np.float32, offset=_SHARD_HEADER.size)
-        if not np.isfinite(scores).all():
-            raise TrainingError("the model gives a held-out row a score that is not finite")
-        positive_parts.append(scores[:positive_count])
-        negative_parts.append(scores[positive_count:])
-    positive, negative = np.concatenate(positive_parts), np.concatenate(negative_parts)
+    positive, negative = collect_report_scores(shard_scores)
+    if not (np.isfinite(positive).all() and np.isfinite(negative).all()):
+        raise TrainingError("the model gives a held-out row a score that is not finite")
     if not len(positive) or not len(negative):
         raise TrainingError(
             f"the held-out table has {len(positive)} rows with label 1 and {len(negative)} with "

@@ -2,6 +2,7 @@
 
 One round passes through four roles, each of which can run in a different process:
 
+    Trainer.prepare_round          leader   curvature and reference gradients, while members compute
     LocalTrainer.compute_update    member   broadcast -> payload
     Aggregator.decode_update       worker   payload -> decoded update
     Aggregator.summarize_updates   worker   decoded updates -> summaries
@@ -11,11 +12,11 @@ One round passes through four roles, each of which can run in a different proces
     Evaluator.score_holdout        worker   weights -> held-out scores
     Trainer.create_snapshot        leader   the learning state of the new version
 
-Only the `Evaluator` and `Engine.compute_metrics` see held-out labels. A member is identified by
+Only the `Evaluator` and `Engine.compute_metrics` see report labels. A member is identified by
 its roster index. Wherever a value is given per class, fraud (positive) comes first.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 import msgspec
@@ -43,7 +44,8 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     input_width: int
     start_version: int  # The newest committed version at job start; the first updates' base.
     row_ceilings: list[tuple[int, int] | None]  # By member index; None if none were enrolled.
-    probe_rows: bytes  # float32 [row_count, input_width]: unlabelled held-out rows.
+    probe_rows: bytes  # float32 [row_count, input_width]: unlabelled reference rows.
+    continuous_inputs: tuple[int, ...] = ()  # See `list_continuous_inputs`.
 
 
 class MemberPlan(msgspec.Struct, frozen=True):
@@ -54,6 +56,17 @@ class MemberPlan(msgspec.Struct, frozen=True):
     member_index: int
     member_count: int
     row_limits: tuple[int, int]  # The most rows of each class that the job can use.
+    continuous_inputs: tuple[int, ...] = ()
+
+
+class Validation(msgspec.Struct, frozen=True, kw_only=True):
+    """What the validation rows say about one version."""
+
+    auc: float  # After this round's step.
+    # The version whose weights the job would end with; 0 for those that it started from.
+    selected_version: int
+    is_step_rejected: bool  # If True, the version keeps its parent's weights.
+    reference_positive_count: int
 
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +85,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     findings: list[Finding]
     is_final: bool  # True for the last version of the job.
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
+    validation: Validation | None = None  # None if the job has too few validation rows.
 
 
 class LocalTrainer(Protocol):
@@ -100,7 +114,10 @@ class Aggregator(Protocol):
 
 
 class Trainer(Protocol):
-    """Computes one version per sequence of the three methods below."""
+    """Computes one version per sequence of the methods below."""
+
+    def prepare_round(self) -> object:
+        """Do the work that needs no update. If it is not called, the next method does that work."""
 
     def compute_coefficients(
         self,
@@ -125,13 +142,23 @@ class Evaluator(Protocol):
 class Engine(Protocol):
     """Creates the roles above. `fedauc.training.engine.TrainingEngine` is the implementation."""
 
-    def create_initial_snapshot(self, plan: TrainingPlan, weights: bytes | None) -> Snapshot:
+    def create_initial_snapshot(
+        self, plan: TrainingPlan, weights: bytes | None, chunks: Iterable[bytes] = ()
+    ) -> Snapshot:
         """Return the state before the first round; `weights` is given for a warm start."""
 
     def create_trainer(
-        self, plan: TrainingPlan, version: int, snapshot: Snapshot, pool: Mapping[int, bytes]
+        self,
+        plan: TrainingPlan,
+        version: int,
+        snapshot: Snapshot,
+        pool: Mapping[int, bytes],
+        chunks: Iterable[bytes] = (),
     ) -> Trainer:
-        """Resume exactly at `version`. `pool` maps `pool_versions` to their `pool_entries`."""
+        """Resume exactly at `version`. `pool` maps `pool_versions` to their `pool_entries`.
+
+        `chunks` are the job's held-out chunks in order. Those of the report are not consumed.
+        """
 
     def create_aggregator(self, plan: TrainingPlan) -> Aggregator: ...
 

@@ -1,7 +1,7 @@
 """The leader's side of a round: weight the updates, take the step, and build the next tables.
 
 Everything that a later round depends on is in the snapshot, so a restored trainer continues
-bit-identically. Nothing here sees a held-out label.
+bit-identically. Nothing here sees a report row.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,33 +10,39 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.descent import Descent, DescentState
-from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
 from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.noise import Noise, compute_correlations
 from fedauc.algorithms.objectives import compute_class_scales
+from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
-from fedauc.algorithms.regularization import Strengths, compute_strengths, compute_width_ratio
-from fedauc.screening.admission import compute_class_weights
-from fedauc.screening.interface import Finding, Step
+from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
+from fedauc.screening.interface import Step
 from fedauc.screening.screen import Screen
+from fedauc.training import schedule
 from fedauc.training.aggregator import Summaries, combine_partial_sums, decode_summaries
-from fedauc.training.broadcast import Broadcast, encode_broadcast
-from fedauc.training.interface import Snapshot, TrainingError, TrainingPlan
+from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
+from fedauc.training.interface import Snapshot, TrainingError, TrainingPlan, Validation
+from fedauc.training.open_round import OpenRound, WeightedUpdates, create_open_round
+from fedauc.training.participation import Participation
+from fedauc.training.reference import CoordinatorRows
 from fedauc.training.score_tables import ScoreTables
+from fedauc.training.validation import Validator, ValidatorState
 
-FORMAT_VERSION = 2
-WAITING_ROUND_INTERVAL = 8
+FORMAT_VERSION = 3
+# Two rounds have the same members, and a round has all members, if they differ by less than this.
+NEGLIGIBLE_SHARE = 0.02
 
 
 class TrainerState(msgspec.Struct):
     """The content of `Snapshot.state`. An empty field has its value at the start of a job."""
 
     format_version: int
-    descent: DescentState
-    row_counts: bytes = b""  # uint32 [member_count, 2], as last declared.
-    last_rounds: bytes = b""  # uint32 [member_count]: the job's round count at each last update.
+    iterate: bytes
+    optimizer_memory: bytes
+    participation: bytes = b""
     score_tables: bytes = b""  # Includes the dual variables.
     screen: bytes = b""
+    validator: ValidatorState = msgspec.field(default_factory=ValidatorState)
 
 
 class RoundTrainer:
@@ -44,6 +50,8 @@ class RoundTrainer:
         self,
         plan: TrainingPlan,
         model: Model,
+        optimizer: Optimizer,
+        rows: CoordinatorRows,
         version: int,
         weights: bytes,
         state: TrainerState,
@@ -52,35 +60,44 @@ class RoundTrainer:
     ) -> None:
         if state.format_version != FORMAT_VERSION:
             raise TrainingError(f"the state format is {state.format_version}, not {FORMAT_VERSION}")
-        self._settings, self._model, self._version = plan.settings, model, version
-        self._round_index = version - plan.start_version
-        member_count = len(plan.row_ceilings)
-        self._row_ceilings = np.array(
-            [ceilings or (np.nan, np.nan) for ceilings in plan.row_ceilings], np.float64
-        ).reshape(-1, 2)
-        self._probe_rows = np.frombuffer(plan.probe_rows, np.float32).reshape(-1, plan.input_width)
-        self._noise_basis = compute_noise_basis(self._probe_rows)
+        self._settings, self._model, self._optimizer = plan.settings, model, optimizer
+        self._rows, self._version, self._round_index = rows, version, version - plan.start_version
+        self._correlations = compute_correlations(rows.probe)
+        self._is_continuous = np.isin(np.arange(plan.input_width), plan.continuous_inputs)
 
-        row_counts = bytearray(state.row_counts or 8 * member_count)
-        self._row_counts = np.frombuffer(row_counts, np.uint32).reshape(-1, 2)
-        self._last_rounds = np.frombuffer(
-            bytearray(state.last_rounds or 4 * member_count), np.uint32
-        )
-        self._descent = Descent(model, self._settings.rounds, weights, state.descent)
+        iterate, average = (np.frombuffer(data, np.float32) for data in (state.iterate, weights))
+        self._state = OptimizerState(iterate, average, state.optimizer_memory)
+        self._participation = Participation(plan.row_ceilings, state.participation)
         self._tables = ScoreTables(self._settings, state.score_tables, pool)
         self._screen = Screen(
-            self._settings.screening, model, self._probe_rows, member_count, state.screen, context
+            self._settings.screening,
+            model,
+            rows.probe,
+            len(plan.row_ceilings),
+            state.screen,
+            context,
         )
-
-        # The open round. These values are those of the initial snapshot.
-        self._class_totals = np.nansum(self._row_ceilings, axis=0)
-        self._coefficients = np.empty((0, 2), np.float32)
-        self._aggregate = np.zeros((2, model.parameter_count), np.float32)
-        self._gradient = np.zeros(model.parameter_count, np.float32)
+        self._validator = rows.validation and Validator(
+            model, rows.validation, average, state.validator
+        )
+        self._round: OpenRound | None = None
 
     def create_initial_snapshot(self) -> Snapshot:
         self._advance_tables(np.empty(0, np.int64))
-        return self._encode_snapshot(b"", [])
+        return self._encode_snapshot()
+
+    def prepare_round(self) -> OpenRound:
+        self._round = self._round or create_open_round(
+            self._settings,
+            self._model,
+            self._optimizer,
+            self._state,
+            self._rows,
+            decode_broadcast(self._encode_broadcast()),
+            self._tables.histograms,
+            self._count_rare_rows(),
+        )
+        return self._round
 
     def compute_coefficients(
         self,
@@ -88,143 +105,209 @@ class RoundTrainer:
         base_versions: NDArray[np.int64],
         summaries: Sequence[bytes],
     ) -> FloatArray:
-        decoded = decode_summaries(summaries)
-        ages = self._version - base_versions
-        self._row_counts[member_indexes] = decoded.row_counts
-        all_weights = compute_class_weights(self._row_counts.astype(float), self._row_ceilings)
-        self._class_totals = all_weights.sum(axis=0)
+        current, decoded = self.prepare_round(), decode_summaries(summaries)
+        changed_share = self._participation.record_updates(member_indexes, decoded.row_counts)
         self._require_both_classes()
-        class_weights = all_weights[member_indexes]
-        self._decision = self._screen.screen_updates(
-            member_indexes, ages, class_weights, decoded.statistics
+        class_weights = self._participation.class_weights[member_indexes]
+        decision = self._screen.screen_updates(
+            member_indexes, self._version - base_versions, class_weights, decoded.statistics
         )
-
-        # A late update makes up for part of the rounds that its member missed while computing it.
-        # With their full weight, one stale gradient dominates its round (journal/staleness.md). A
-        # member that reports every round gains nothing by naming an old base version.
-        missed_rounds = np.minimum(ages, self._round_index - self._last_rounds[member_indexes])
-        self._last_rounds[member_indexes] = self._round_index + 1
-        class_weights *= (self._decision.multipliers * np.sqrt(1 + missed_rounds))[:, None]
+        class_weights *= decision.multipliers[:, None]
         totals = class_weights.sum(axis=0)
-        self._coefficients = (class_weights / np.where(totals > 0, totals, 1)).astype(np.float32)
-        means = self._tables.compute_mean_coefficients(decoded, ages, self._decision.score_range)
-        self._class_scales = compute_class_scales(
-            self._settings.objective,
-            np.vecdot(means.T, self._coefficients.T),
-            self._tables.get_mean_score(),
+        coefficients = (class_weights / np.where(totals > 0, totals, 1)).astype(np.float32)
+        means = self._tables.compute_mean_coefficients(decoded, decision.score_range)
+        current.updates = WeightedUpdates(
+            decision,
+            coefficients,
+            np.vecdot(means.T, coefficients.T),
+            _create_segment(decoded, member_indexes, base_versions, coefficients),
+            has_same_members=changed_share < NEGLIGIBLE_SHARE,
         )
-        self._open_scores = decoded, member_indexes, base_versions
-        return self._coefficients
+        return current.updates.coefficients
 
     def apply_step(self, partial_sums: Sequence[bytes]) -> bytes:
-        self._aggregate, self._moments = combine_partial_sums(partial_sums, len(self._gradient))
-        self._previous_iterate = self._descent.iterate
-        self._gradient = np.zeros_like(self._gradient)
-        if self._coefficients.any(axis=0).all():  # One class alone gives no gradient of a ranking.
-            self._gradient = self._class_scales @ self._aggregate
-            self._descent.apply_gradient(
-                self._gradient, self._round_index, self._compute_strengths()
-            )
-        if not np.isfinite(self._descent.average).all():
-            raise TrainingError(f"the weights after version {self._version} are not finite")
-        return self._descent.average.tobytes()
+        current = self.prepare_round()
+        assert current.updates
+        current.aggregate, self._moments = combine_partial_sums(
+            partial_sums, self._model.parameter_count
+        )
+        self._previous_iterate = self._state.iterate
+        has_all_members = (
+            self._is_waiting_round() or self._participation.compute_absent_share() == 0
+        )
+        # One class alone gives no gradient of a ranking.
+        if current.updates.coefficients.any(axis=0).all():
+            gradient = self._compute_gradient(current, current.updates, current.aggregate)
+            state = current.apply_gradient(Gradient(gradient, current.updates.has_same_members))
+            if not np.isfinite(state.average).all():
+                raise TrainingError(f"the weights after version {self._version} are not finite")
+            if self._validator and not self._validator.validate_step(
+                self._version + 1, state.average
+            ):
+                state, current.is_step_rejected = self._optimizer.reject_step(self._state), True
+            self._state = state
+        current.is_final = schedule.is_final_round(
+            self._settings, self._round_index + 1, has_all_members and self._has_converged()
+        )
+        return self._get_published_weights()
 
     def create_snapshot(self) -> Snapshot:
+        current = self.prepare_round()
+        assert current.updates and current.aggregate is not None
         self._version += 1
         self._round_index += 1
-        segment = self._create_segment(*self._open_scores)
-        self._tables.add_scores(self._version, segment, self._decision.score_range)
-        self._advance_tables(self._decision.excluded_members)
+        decision, segment = current.updates.decision, current.updates.segment
+        self._tables.add_scores(self._version, segment, decision.score_range)
+        self._advance_tables(decision.excluded_members)
         self._screen.record_step(
             Step(
                 self._previous_iterate,
-                self._descent.iterate,
-                self._aggregate,
+                self._state.iterate,
+                current.aggregate,
                 self._moments,
-                self._tables.get_tables(),
+                self._tables.tables,
             )
         )
-        return self._encode_snapshot(segment.encode_entries(), self._decision.findings)
+        snapshot = msgspec.structs.replace(
+            self._encode_snapshot(),
+            pool_entries=segment.encode_entries(),
+            coefficients=current.updates.coefficients.tobytes(),
+            aggregate=current.aggregate.tobytes(),
+            findings=decision.findings,
+            is_final=current.is_final,
+            validation=self._validator
+            and Validation(
+                auc=self._validator.get_auc(),
+                selected_version=self._validator.state.selected_version,
+                is_step_rejected=current.is_step_rejected,
+                reference_positive_count=sum(
+                    len(rows[0]) for rows in (self._rows.step, self._rows.validation) if rows
+                ),
+            ),
+        )
+        self._round = None
+        return snapshot
+
+    def _compute_gradient(
+        self, current: OpenRound, updates: WeightedUpdates, aggregate: FloatArray
+    ) -> FloatArray:
+        """Return the objective's gradient. The step rows count as one more member's rows."""
+        mean_coefficients = updates.mean_coefficients
+        if reference := current.reference:
+            row_count = reference.row_counts[0]
+            present_share = 1 - self._participation.compute_absent_share()
+            member_rows = present_share * float(self._participation.compute_class_totals()[0])
+            share = row_count / (row_count + member_rows)
+            aggregate = aggregate + share * (reference.shard_gradients.mean(axis=0) - aggregate)
+            mean_coefficients = mean_coefficients + share * (
+                reference.shard_coefficients.mean(axis=0) - mean_coefficients
+            )
+        class_scales = compute_class_scales(
+            self._settings.objective, mean_coefficients, self._tables.get_mean_score()
+        )
+        return class_scales @ aggregate
 
     def _require_both_classes(self) -> None:
-        for total, name in zip(self._class_totals, ("fraud", "legitimate"), strict=True):
+        totals = self._participation.compute_class_totals()
+        for total, name in zip(totals, ("fraud", "legitimate"), strict=True):
             if total == 0 and self._round_index == 0:
                 raise TrainingError(
                     f"no member reported {name} rows, and AUC training requires both classes; "
                     "check the label column, the row ceilings and each member's min_class_rows"
                 )
 
-    def _compute_strengths(self) -> Strengths:
-        return compute_strengths(
-            float(self._class_totals.min()),
-            self._tables.pair_error,
-            self._probe_rows.shape[1],
-            compute_width_ratio(self._model.matrix_shapes),
-            self._settings.regularization,
+    def _has_converged(self) -> bool:
+        if self._validator:
+            return self._validator.has_converged()
+        return self._round_index + 1 >= schedule.UNVALIDATED_ROUND_COUNT
+
+    def _is_waiting_round(self) -> bool:
+        return schedule.is_waiting_round(
+            self._settings, self._round_index + 1, self._has_converged()
         )
 
-    def _create_segment(
-        self,
-        summaries: Summaries,
-        member_indexes: NDArray[np.int64],
-        base_versions: NDArray[np.int64],
-    ) -> Segment:
-        is_kept = self._coefficients > 0
-        update_indexes, class_indexes = np.nonzero(is_kept)
-        groups = np.empty(len(update_indexes), GROUP_DTYPE)
-        groups["scoring_version"] = base_versions[update_indexes]
-        groups["member_index"] = member_indexes[update_indexes]
-        groups["weight"] = self._coefficients[is_kept]
-        groups["score_count"] = summaries.score_counts[is_kept]
-        groups["class_index"] = class_indexes
-        return Segment(
-            groups, summaries.score_codes[is_kept.repeat(summaries.score_counts.ravel())]
-        )
+    def _get_published_weights(self) -> bytes:
+        if self._validator and self._round and self._round.is_final:
+            return self._validator.get_selected_weights()
+        return self._state.average.tobytes()
+
+    def _count_rare_rows(self) -> float:
+        return float(self._participation.compute_class_totals().min()) or NOMINAL_ROW_COUNT
 
     def _advance_tables(self, excluded_members: NDArray[np.int64]) -> None:
-        probe_scores = self._model.compute_scores(self._descent.iterate, self._probe_rows)
+        rows, iterate = self._rows, self._state.iterate
+        probe_scores = self._model.compute_scores(iterate, rows.probe)
         if not np.isfinite(probe_scores).all():
             raise TrainingError(f"version {self._version} gives scores that are not finite")
-        is_excluded = np.zeros(len(self._row_counts), bool)
-        is_excluded[excluded_members] = True
-        # Old tables are kept back to the oldest version that a member may still be working on.
-        ages = self._round_index - self._last_rounds
-        max_age = int(ages[ages <= self._settings.max_update_age].max(initial=0))
-        self._tables.advance_tables(self._version, probe_scores, is_excluded, max_age)
 
-    def _encode_snapshot(self, pool_entries: bytes, findings: list[Finding]) -> Snapshot:
-        strengths, pool = self._compute_strengths(), self._tables.pool
+        def compute_substitute_scores(class_index: int) -> FloatArray:
+            if rows.step is None:
+                return probe_scores
+            return self._model.compute_scores(iterate, rows.step[class_index][: len(rows.probe)])
+
+        is_excluded = np.zeros(len(self._participation.class_weights), bool)
+        is_excluded[excluded_members] = True
+        self._tables.advance_tables(
+            self._version, probe_scores, is_excluded, compute_substitute_scores
+        )
+
+    def _encode_broadcast(self) -> bytes:
+        deviations = compute_noise_deviations(
+            self._count_rare_rows(), self._tables.compute_pair_error(), len(self._is_continuous)
+        )
+        continuous, indicator, dropout = self._settings.regularization * np.array(deviations)
+        input_deviations = np.where(self._is_continuous, continuous, indicator).astype(np.float32)
+        positive_total, negative_total = self._participation.compute_class_totals()
         broadcast = Broadcast(
             round_index=self._round_index,
-            class_totals=(float(self._class_totals[0]), float(self._class_totals[1])),
-            input_noise=InputNoise(
-                self._noise_basis, strengths.continuous_noise, strengths.indicator_noise
-            ),
-            dropout=strengths.dropout,
-            tables=self._tables.get_tables(),
-            weights=self._descent.iterate,
-            control_variate=self._gradient[: None if self._settings.local_steps > 1 else 0],
+            class_totals=(positive_total, negative_total),
+            noise=Noise(self._correlations, input_deviations, dropout),
+            tables=self._tables.tables,
+            weights=self._state.iterate,
         )
+        return encode_broadcast(broadcast)
+
+    def _encode_snapshot(self) -> Snapshot:
+        """The fields that describe a round's outcome have the values of the initial snapshot."""
+        pool = self._tables.pool
         state = TrainerState(
             FORMAT_VERSION,
-            self._descent.finish_round(),
-            self._row_counts.tobytes(),
-            self._last_rounds.tobytes(),
+            self._state.iterate.tobytes(),
+            self._state.memory,
+            self._participation.encode_state(),
             self._tables.encode_state(),
             self._screen.encode_state(),
+            self._validator.state if self._validator else ValidatorState(),
         )
         return Snapshot(
-            weights=self._descent.average.tobytes(),
-            broadcast=encode_broadcast(broadcast),
+            weights=self._get_published_weights(),
+            broadcast=self._encode_broadcast(),
             context=self._screen.encode_context(),
             state=msgspec.msgpack.encode(state),
-            pool_entries=pool_entries,
+            pool_entries=b"",
             pool_versions=pool.get_versions(),
             pool_size=pool.size,
             pool_mean_age=pool.mean_age,
-            coefficients=self._coefficients.tobytes(),
-            aggregate=self._aggregate.tobytes(),
-            findings=findings,
-            is_final=self._round_index >= self._settings.rounds,
-            is_waiting_round=self._round_index % WAITING_ROUND_INTERVAL == 0,
+            coefficients=b"",
+            aggregate=b"",
+            findings=[],
+            is_final=False,
+            is_waiting_round=self._is_waiting_round(),
         )
+
+
+def _create_segment(
+    summaries: Summaries,
+    member_indexes: NDArray[np.int64],
+    base_versions: NDArray[np.int64],
+    coefficients: FloatArray,
+) -> Segment:
+    is_kept = (coefficients > 0) & (summaries.score_counts > 0)
+    update_indexes, class_indexes = np.nonzero(is_kept)
+    groups = np.empty(len(update_indexes), GROUP_DTYPE)
+    groups["scoring_version"] = base_versions[update_indexes]
+    groups["member_index"] = member_indexes[update_indexes]
+    groups["weight"] = coefficients[is_kept]
+    groups["score_count"] = summaries.score_counts[is_kept]
+    groups["class_index"] = class_indexes
+    return Segment(groups, summaries.score_codes[is_kept.repeat(summaries.score_counts.ravel())])

@@ -133,7 +133,9 @@ class Coalition:
                 honest = {name: path for name, path in files.items() if name not in self._specs}
                 self._sample = HonestSample(honest or files, spec, label, self._seed)
                 self._plan = plan
-                self._model = create_model(plan.settings.model, plan.input_width)
+                self._model = create_model(
+                    plan.settings.model, plan.input_width, plan.continuous_inputs
+                )
             attacks, changed_rows = [], rows
             for factory, strength in map(_resolve_attack, hostile_spec.attacks):
                 attack = factory(

@@ -1,0 +1,157 @@
+"""Gauss-Newton curvature from the coordinator's own rows, weighted by the members' scores.
+
+    G = sum_i c_i J_i J_i^T
+
+J_i is the score gradient of row i. The members' histograms and the tables give the loss's second
+derivative in each score bin, and the weights c divide it among the coordinator's rows in that bin,
+so the rows need no labels. K approximates G by one Kronecker product per weight matrix (K-FAC;
+Martens and Grosse, 2015).
+"""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray, Jacobian, split_blocks, split_matrices
+from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
+
+CURVATURE_ROW_COUNT = 3072
+BINS_PER_UNIT = 4
+BIN_PRIOR_COUNT = 2  # Keeps the only row of a bin from taking all of its curvature.
+SAMPLING_EXPONENT = 0.7
+MAX_BLOCK_SIZE = 384  # A larger factor is block-diagonal, so its cost is linear in its size.
+
+LinearMap = Callable[[FloatArray], FloatArray]
+_Blocks = list[FloatArray]  # The square blocks of a block-diagonal matrix.
+
+
+def sample_curvature_rows(
+    scores: FloatArray,
+    histograms: NDArray[np.float64],
+    tables: FloatArray,
+    generator: np.random.Generator,
+) -> tuple[NDArray[np.intp], FloatArray]:
+    """Return indexes into `scores`, and their weights c."""
+    curvatures = (histograms * abs(np.gradient(tables, axis=1))).sum(axis=0) * GRID_POINTS_PER_UNIT
+    grid_bins, bins = (
+        ((values.clip(-SCORE_LIMIT, SCORE_LIMIT) + SCORE_LIMIT) * BINS_PER_UNIT).astype(np.intp)
+        for values in (GRID, scores)
+    )
+    row_counts = np.bincount(bins)[bins] + BIN_PRIOR_COUNT
+    weights = np.bincount(grid_bins, curvatures)[bins] / row_counts + 1e-20
+    weights *= max(curvatures.sum(), 1e-6) / weights.sum()
+    probabilities = weights**SAMPLING_EXPONENT
+    for _ in range(4):
+        probabilities = np.minimum(probabilities * (CURVATURE_ROW_COUNT / probabilities.sum()), 1)
+    positions = np.floor(probabilities.cumsum() + generator.random())
+    indexes = np.flatnonzero(np.diff(positions, prepend=0))
+    return indexes, (weights / probabilities)[indexes].astype(np.float32)
+
+
+class Curvature:
+    """`jacobians` has one element for each of `split_blocks(row_weights)`."""
+
+    def __init__(
+        self,
+        matrix_shapes: Sequence[tuple[int, int]],
+        jacobians: Sequence[Jacobian],
+        row_weights: FloatArray,
+    ) -> None:
+        self._blocks = list(zip(jacobians, split_blocks(row_weights), strict=True))
+        self.kronecker = KroneckerFactors(matrix_shapes, self._blocks)
+
+    def multiply_vector(self, vector: FloatArray) -> FloatArray:
+        product = np.zeros_like(vector)
+        for jacobian, row_weights in self._blocks:
+            product += jacobian.sum_gradients(row_weights * jacobian.multiply_vector(vector))
+        return product
+
+
+class KroneckerFactors:
+    def __init__(
+        self,
+        matrix_shapes: Sequence[tuple[int, int]],
+        row_blocks: Sequence[tuple[Jacobian, FloatArray]],
+    ) -> None:
+        self._shapes = matrix_shapes
+        self._factors = [[_create_blocks(size) for size in shape] for shape in matrix_shapes]
+        for jacobian, row_weights in row_blocks:
+            layer_roots = jacobian.iterate_factor_roots(row_weights)
+            for factors, roots in zip(self._factors, layer_roots, strict=True):
+                for blocks, root in zip(factors, roots, strict=True):
+                    for block, part in zip(blocks, np.array_split(root, len(blocks)), strict=True):
+                        block += part @ part.T
+        for left, _ in self._factors:
+            trace = sum(np.trace(block) for block in left) + 1e-30
+            for block in left:
+                block /= trace
+
+    def multiply_vector(self, vector: FloatArray) -> FloatArray:
+        layers = zip(split_matrices(vector, self._shapes), self._factors, strict=True)
+        products = [_multiply_sides(matrix, *factors) for matrix, factors in layers]
+        return np.concatenate(products, axis=None)
+
+    def create_preconditioner(self, scale: float, diagonal: FloatArray) -> LinearMap:
+        """Return (scale K + D)^-1, where D has rank 1 per matrix and approximates `diagonal`."""
+        side_scales = []
+        for matrix in split_matrices(diagonal, self._shapes):
+            row_means = matrix.mean(axis=1)
+            side_scales.append((row_means**-0.5, (matrix.T / row_means).mean(axis=1) ** -0.5))
+        return self._create_spectral_map(
+            side_scales, lambda values: np.reciprocal(scale * values + 1)
+        )
+
+    def create_whitening(self, damping: float = 1.0) -> LinearMap:
+        """Return (K + d I)^-1/2, where d is `damping` times each matrix's mean eigenvalue."""
+        side_scales = [[np.ones(size, np.float32) for size in shape] for shape in self._shapes]
+        return self._create_spectral_map(
+            side_scales, lambda values: (values + damping * values.mean() + 1e-20) ** -0.5
+        )
+
+    def _create_spectral_map(
+        self, side_scales: Sequence[Sequence[FloatArray]], transform_eigenvalues: LinearMap
+    ) -> LinearMap:
+        """Return S f(S K S) S for a vector or a stack of vectors. S is diagonal."""
+        layers = []
+        for factors, scales in zip(self._factors, side_scales, strict=True):
+            (left_values, left), (right_values, right) = map(_decompose_factor, factors, scales)
+            transposes = [block.T for block in left], [block.T for block in right]
+            gains = transform_eigenvalues(np.outer(left_values, right_values))
+            layers.append((transposes, gains, (left, right)))
+
+        def apply_map(vectors: FloatArray) -> FloatArray:
+            products = [
+                _multiply_sides(gains * _multiply_sides(matrix, *transposes), *bases)
+                for vector in np.atleast_2d(vectors)
+                for matrix, (transposes, gains, bases) in zip(
+                    split_matrices(vector, self._shapes), layers, strict=True
+                )
+            ]
+            return np.concatenate(products, axis=None).reshape(vectors.shape)
+
+        return apply_map
+
+
+def _create_blocks(size: int) -> _Blocks:
+    parts = np.array_split(np.arange(size), math.ceil(size / MAX_BLOCK_SIZE))
+    return [np.zeros((len(part), len(part)), np.float32) for part in parts]
+
+
+def _decompose_factor(blocks: _Blocks, scales: FloatArray) -> tuple[FloatArray, _Blocks]:
+    """Return the eigenvalues of S F S, and S times its eigenvectors."""
+    eigenvalues, bases = [], []
+    for block, part in zip(blocks, np.array_split(scales, len(blocks)), strict=True):
+        values, vectors = np.linalg.eigh(block * part * part[:, None])
+        eigenvalues.append(values.clip(0))
+        bases.append(vectors * part[:, None])
+    return np.concatenate(eigenvalues), bases
+
+
+def _multiply_sides(matrix: FloatArray, left: _Blocks, right: _Blocks) -> FloatArray:
+    """Return `left @ matrix @ right.T`."""
+    for blocks in (left, right):
+        parts = zip(blocks, np.array_split(matrix, len(blocks)), strict=True)
+        matrix = np.concatenate([block @ part for block, part in parts]).T
+    return matrix

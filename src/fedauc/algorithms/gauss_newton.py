@@ -1,0 +1,167 @@
+"""Damped Gauss-Newton steps, solved by conjugate gradients (Martens, 2010).
+
+With the gradient g, the weights w, the previous step d', the curvature G, its Kronecker
+approximation K and the penalty's diagonal R, the step d solves
+
+    (G + D + R) d = MOMENTUM D d' - g - R w,    D = gain (damping I + KRONECKER_DAMPING K)
+
+The gain rises when the members' gradients change faster along d' than that system predicted.
+journal/gauss-newton.md has an ablation of each constant.
+"""
+
+import struct
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from ml_dtypes import bfloat16
+
+from fedauc.algorithms.curvature import LinearMap
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.optimizer import Gradient, LocalProblem, OptimizerState
+from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
+
+DEFAULT_LEARNING_RATE = 0.15
+ITERATION_COUNT = 10
+RAMP_STEP_COUNT = 11  # The damping falls and the L1 penalty rises over these first steps.
+INITIAL_DAMPING, FINAL_DAMPING = 3e-3, 3e-4
+DAMPING_EXPONENT = -0.75  # Of the rarer class's row count.
+KRONECKER_DAMPING = 0.35
+TARGET_CURVATURE_RATIO = 0.8  # Measured over predicted.
+MIN_GAIN_FACTOR, MAX_GAIN_FACTOR, MAX_GAIN = 0.7, 4.0, 1000.0
+MOMENTUM = 0.8
+MAX_SCORE_CHANGE = 1.2  # The trust region: a step's weighted root mean square change.
+TRUST_REGION_ROW_COUNT = 1024
+AVERAGE_DECAY = 0.5
+_HEADER = struct.Struct("<Qddd")
+
+
+class _Memory(NamedTuple):
+    step_count: int
+    gain: float
+    predicted_curvature: float  # Along `step`; 0 if there is no previous step.
+    slope: float  # The product of `step` and the gradient that it was computed from.
+    step: FloatArray
+
+    def encode_fields(self) -> bytes:
+        return _HEADER.pack(*self[:-1]) + self.step.astype(bfloat16).tobytes()
+
+
+def _decode_memory(data: bytes) -> _Memory:
+    step_count, gain, predicted_curvature, slope = _HEADER.unpack_from(data)
+    step = np.frombuffer(data, bfloat16, offset=_HEADER.size).astype(np.float32)
+    return _Memory(step_count, gain, predicted_curvature, slope, step)
+
+
+class GaussNewton:
+    def __init__(self, model: Model, learning_rate: float, regularization: float) -> None:
+        self._model = model
+        self._rate_factor = learning_rate / DEFAULT_LEARNING_RATE
+        self._penalty = Penalty(model, regularization)
+
+    def create_state(self, weights: FloatArray, is_warm_start: bool) -> OptimizerState:
+        zeros = np.zeros_like(weights)
+        memory = _Memory(RAMP_STEP_COUNT * is_warm_start, 1.0, 0.0, 0.0, zeros)
+        return OptimizerState(weights, weights, memory.encode_fields())
+
+    def reject_step(self, state: OptimizerState) -> OptimizerState:
+        memory, zeros = _decode_memory(state.memory), np.zeros_like(state.average)
+        gain = min(memory.gain * MAX_GAIN_FACTOR, MAX_GAIN)
+        memory = _Memory(memory.step_count, gain, 0.0, 0.0, zeros)
+        return OptimizerState(state.average, state.average, memory.encode_fields())
+
+    def prepare_step(
+        self, state: OptimizerState, problem: LocalProblem
+    ) -> Callable[[Gradient], OptimizerState]:
+        memory, curvature = _decode_memory(state.memory), problem.curvature
+        damping, ridge = self.compute_diagonals(state, problem)
+        apply_preconditioner = curvature.kronecker.create_preconditioner(
+            1 + memory.gain * KRONECKER_DAMPING, ridge + memory.gain * damping
+        )
+
+        def multiply_damping(vector: FloatArray) -> FloatArray:
+            product = curvature.kronecker.multiply_vector(vector)
+            return damping * vector + KRONECKER_DAMPING * product
+
+        def apply_gradient(gradient: Gradient) -> OptimizerState:
+            gain = _adapt_gain(memory, gradient)
+            right_side = MOMENTUM * gain * multiply_damping(memory.step)
+            right_side -= gradient.values + ridge * state.iterate
+            step = _solve_conjugate_gradients(
+                lambda vector: (
+                    curvature.multiply_vector(vector)
+                    + gain * multiply_damping(vector)
+                    + ridge * vector
+                ),
+                apply_preconditioner,
+                right_side,
+            )
+            length = self._limit_step_length(state.iterate, step, problem)
+            predicted_curvature = length**2 * float(step @ right_side)
+            step *= length
+            iterate = state.iterate + step
+            decay = min(AVERAGE_DECAY, memory.step_count / (memory.step_count + 8))
+            next_memory = _Memory(
+                memory.step_count + 1,
+                gain,
+                predicted_curvature,
+                float(gradient.values @ step),
+                step,
+            )
+            return OptimizerState(
+                iterate, iterate + decay * (state.average - iterate), next_memory.encode_fields()
+            )
+
+        return apply_gradient
+
+    def compute_diagonals(
+        self, state: OptimizerState, problem: LocalProblem
+    ) -> tuple[float, FloatArray]:
+        """Return `damping` and the diagonal of R."""
+        step_count = _decode_memory(state.memory).step_count
+        # The sampling noise of a gradient is proportional to this.
+        loss_scale = 2 * float(problem.row_weights.sum()) ** 0.5
+        progress = min(step_count / RAMP_STEP_COUNT, 1)
+        damping = INITIAL_DAMPING ** (1 - progress) * FINAL_DAMPING**progress * loss_scale
+        damping *= (problem.rare_row_count / NOMINAL_ROW_COUNT) ** DAMPING_EXPONENT
+        l1_scale = loss_scale * min((step_count + 1) / RAMP_STEP_COUNT, 1) ** 3
+        return damping, self._penalty.compute_ridge(state.iterate, problem.rare_row_count, l1_scale)
+
+    def _limit_step_length(
+        self, weights: FloatArray, step: FloatArray, problem: LocalProblem
+    ) -> float:
+        sample = slice(TRUST_REGION_ROW_COUNT)
+        length, limit = min(self._rate_factor, 1), MAX_SCORE_CHANGE * max(self._rate_factor, 1)
+        for _ in range(10):
+            scores = self._model.compute_scores(weights + length * step, problem.rows[sample])
+            squares = (scores - problem.scores[sample]).astype(np.float64) ** 2
+            change = float(np.average(squares, weights=problem.row_weights[sample])) ** 0.5
+            if change <= limit:
+                return length
+            length *= max(0.2, 0.95 * limit / change)
+        return 0.0
+
+
+def _adapt_gain(memory: _Memory, gradient: Gradient) -> float:
+    if not (gradient.is_comparable and memory.predicted_curvature > 0):
+        return memory.gain
+    ratio = (float(gradient.values @ memory.step) - memory.slope) / memory.predicted_curvature
+    factor = min(max(ratio / TARGET_CURVATURE_RATIO, MIN_GAIN_FACTOR), MAX_GAIN_FACTOR)
+    return min(max(memory.gain * factor, 1), MAX_GAIN)
+
+
+def _solve_conjugate_gradients(
+    multiply_matrix: LinearMap, apply_preconditioner: LinearMap, residual: FloatArray
+) -> FloatArray:
+    solution, direction, previous_norm = np.zeros_like(residual), np.zeros_like(residual), 1.0
+    for _ in range(ITERATION_COUNT):
+        preconditioned = apply_preconditioner(residual)
+        norm = float(residual @ preconditioned)
+        direction = preconditioned + norm / previous_norm * direction
+        product = multiply_matrix(direction)
+        curvature = float(direction @ product)
+        if not (norm > 0 and curvature > 0):  # The residual is 0, or only rounding error.
+            break
+        solution += norm / curvature * direction
+        residual, previous_norm = residual - norm / curvature * product, norm
+    return solution

@@ -1,0 +1,85 @@
+"""The input noise and dropout under which gradients and curvature are computed.
+
+Independent noise would erase a signal that lies in the difference of two correlated columns, so the
+noise on continuous inputs has their correlations. See journal/optimizer.md.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray, Jacobian, Model, split_blocks
+from fedauc.algorithms.scores import interpolate_table
+
+MAX_CORRELATED_COLUMNS = 96  # Bounds the factor to 10 KB. The most correlated columns are chosen.
+
+
+class Correlations(NamedTuple):
+    columns: NDArray[np.uint16]
+    factor: FloatArray  # The Cholesky factor of the correlation matrix of `columns`.
+
+
+class Noise(NamedTuple):
+    correlations: Correlations
+    input_deviations: FloatArray  # [input_width]
+    dropout: float  # The standard deviation of the factors on the last hidden layer's output.
+
+    def perturb_rows(self, rows: FloatArray, generator: np.random.Generator) -> FloatArray:
+        columns, factor = self.correlations
+        values = _draw_uniform(generator, 1, *rows.shape[::-1])
+        values[columns] = factor @ values[columns]
+        perturbed: FloatArray = rows + values.T * self.input_deviations
+        return perturbed
+
+    def compute_jacobian(
+        self, model: Model, weights: FloatArray, rows: FloatArray, generator: np.random.Generator
+    ) -> Jacobian:
+        return model.compute_jacobian(
+            weights, self.perturb_rows(rows, generator), partial(self._draw_dropout, generator)
+        )
+
+    def sum_gradients(
+        self,
+        model: Model,
+        weights: FloatArray,
+        rows: FloatArray,
+        table: FloatArray,
+        generator: np.random.Generator,
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the scores of one or more `rows`, and the sum of `table(score) * grad score`."""
+        scores, gradient = np.empty(len(rows), np.float32), np.zeros_like(weights)
+        for block_scores, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
+            jacobian = self.compute_jacobian(model, weights, block, generator)
+            block_scores[:] = jacobian.scores
+            gradient += jacobian.sum_gradients(interpolate_table(table, jacobian.scores))
+        return scores, gradient
+
+    def _draw_dropout(self, generator: np.random.Generator, *shape: int) -> FloatArray:
+        factors = _draw_uniform(generator, self.dropout, *shape)
+        factors += 1
+        return factors
+
+
+def _draw_uniform(generator: np.random.Generator, deviation: float, *shape: int) -> FloatArray:
+    """Return values of mean 0. Normal values would cost half as much as the gradient itself."""
+    size = math.prod(shape)
+    integers = generator.bit_generator.random_raw(size // 4 + 1).view(np.int16)
+    values = integers[:size].astype(np.float32).reshape(shape)
+    values *= deviation * math.sqrt(3) / 2**15
+    return values
+
+
+def compute_correlations(probe_rows: FloatArray) -> Correlations:
+    distinct_counts = 1 + np.count_nonzero(np.diff(np.sort(probe_rows, axis=0), axis=0), axis=0)
+    columns = np.flatnonzero(distinct_counts > 2)
+    values = probe_rows[:, columns].astype(np.float64)
+    values -= values.mean(axis=0)
+    values /= np.linalg.norm(values, axis=0)
+    correlations, identity = values.T @ values, np.eye(len(columns))
+    strongest = np.abs(correlations - identity).max(axis=0, initial=0)
+    kept = np.argsort(-strongest, kind="stable")[:MAX_CORRELATED_COLUMNS]
+    factor = np.linalg.cholesky((correlations + 1e-4 * identity)[np.ix_(kept, kept)])
+    return Correlations(columns[kept].astype(np.uint16), factor.astype(np.float32))

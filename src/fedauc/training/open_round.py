@@ -1,0 +1,81 @@
+"""What the leader knows about the round that members are computing.
+
+`create_open_round` needs only the committed version, so it runs during the members' round trip,
+and any replica computes the same result.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
+from fedauc.algorithms.model import FloatArray, Model, split_blocks
+from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
+from fedauc.algorithms.pool import Segment
+from fedauc.screening.interface import Decision
+from fedauc.training.broadcast import Broadcast
+from fedauc.training.local import select_batch
+from fedauc.training.reference import (
+    CoordinatorRows,
+    ReferenceGradients,
+    compute_reference_gradients,
+)
+from fedauc.training.settings import TrainingSettings
+
+CANDIDATE_ROW_COUNT = 10_240  # The rows that are scored to sample the curvature's rows.
+
+
+@dataclass(frozen=True)
+class WeightedUpdates:
+    """The round's updates after screening."""
+
+    decision: Decision
+    coefficients: FloatArray  # [update_count, 2]; a class's column sums to 1, or is 0.
+    mean_coefficients: NDArray[np.float64]  # The mean of each table at the shared scores.
+    segment: Segment
+    has_same_members: bool  # As the previous round.
+
+
+@dataclass
+class OpenRound:
+    broadcast: Broadcast  # As members decode it.
+    curvature: Curvature
+    reference: ReferenceGradients | None
+    apply_gradient: Callable[[Gradient], OptimizerState]
+    updates: WeightedUpdates | None = None  # From `Trainer.compute_coefficients` on.
+    aggregate: FloatArray | None = None  # From `Trainer.apply_step` on.
+    is_step_rejected: bool = False
+    is_final: bool = False
+
+
+def create_open_round(
+    settings: TrainingSettings,
+    model: Model,
+    optimizer: Optimizer,
+    state: OptimizerState,
+    rows: CoordinatorRows,
+    broadcast: Broadcast,
+    histograms: FloatArray,
+    rare_row_count: float,
+) -> OpenRound:
+    generator = np.random.default_rng([broadcast.round_index, settings.seed])
+    candidates = select_batch(rows.unlabelled, CANDIDATE_ROW_COUNT, broadcast.round_index)
+    scores = model.compute_scores(state.iterate, candidates)
+    indexes, row_weights = sample_curvature_rows(
+        scores, histograms.astype(np.float64), broadcast.tables, generator
+    )
+    sample = candidates[indexes]
+    jacobians = [
+        broadcast.noise.compute_jacobian(model, state.iterate, block, generator)
+        for block in split_blocks(sample)
+    ]
+    curvature = Curvature(model.matrix_shapes, jacobians, row_weights)
+    problem = LocalProblem(curvature, sample, scores[indexes], row_weights, rare_row_count)
+    round_rows = settings.positive_batch_rows, settings.negative_batch_rows
+    rates = (round_rows / np.maximum(broadcast.class_totals, 1)).tolist()
+    reference = rows.step and compute_reference_gradients(
+        model, broadcast, rows.step, rates, generator
+    )
+    return OpenRound(broadcast, curvature, reference, optimizer.prepare_step(state, problem))

@@ -1,0 +1,58 @@
+"""The members' row counts, and the share of them that a round lacks."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.screening.admission import compute_class_weights
+
+_MEMBER_DTYPE = np.dtype([("row_counts", "<u4", 2), ("has_reported", "?"), ("is_present", "?")])
+
+
+class Participation:
+    def __init__(self, row_ceilings: list[tuple[int, int] | None], state: bytes) -> None:
+        """Start a job, or resume from the result of `encode_state`."""
+        self._row_ceilings = np.array(
+            [ceilings or (np.nan, np.nan) for ceilings in row_ceilings], np.float64
+        ).reshape(-1, 2)
+        data = bytearray(state or _MEMBER_DTYPE.itemsize * len(row_ceilings))
+        self._members = np.frombuffer(data, _MEMBER_DTYPE)
+        self.class_weights = self._estimate_class_weights()
+
+    def record_updates(
+        self, member_indexes: NDArray[np.int64], row_counts: NDArray[np.uint32]
+    ) -> float:
+        """Return the share of the members that are in this round or the last, but not in both."""
+        members = self._members
+        was_present = members["is_present"].copy()
+        members["is_present"] = False
+        members["is_present"][member_indexes] = members["has_reported"][member_indexes] = True
+        members["row_counts"][member_indexes] = row_counts
+        self.class_weights = self._estimate_class_weights()
+        return self._compute_share(was_present != members["is_present"])
+
+    def compute_class_totals(self) -> NDArray[np.float64]:
+        return np.asarray(self.class_weights.sum(axis=0))
+
+    def compute_absent_share(self) -> float:
+        """Return the share of the members that the newest round lacks."""
+        return self._compute_share(~self._members["is_present"])
+
+    def encode_state(self) -> bytes:
+        return self._members.tobytes()
+
+    def _compute_share(self, mask: NDArray[np.bool_]) -> float:
+        """Return the larger of the shares of the two classes that the members of `mask` hold."""
+        return float((mask @ self.class_weights / np.maximum(self.compute_class_totals(), 1)).max())
+
+    def _estimate_class_weights(self) -> NDArray[np.float64]:
+        """A member that has not reported is assumed to fill its ceilings as the others do."""
+        weights = compute_class_weights(
+            self._members["row_counts"].astype(float), self._row_ceilings
+        )
+        has_reported, ceilings = self._members["has_reported"], np.nan_to_num(self._row_ceilings)
+        known_ceilings, known_rows = (
+            has_reported @ ceilings,
+            has_reported @ (weights * (ceilings > 0)),
+        )
+        fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
+        return np.where(has_reported[:, None], weights, ceilings * fill)

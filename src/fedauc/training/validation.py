@@ -1,0 +1,76 @@
+"""The validation rows' three decisions: reject a step, stop the job, and select its weights.
+
+Two models are compared on the same rows, so the standard error of their difference is much smaller
+than that of either AUC. See journal/validation.md.
+"""
+
+import msgspec
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.training.holdout import ClassRows
+
+# A step is rejected if it loses more AUC than the sum of these two.
+REJECTED_STANDARD_ERRORS, REJECTED_AUC_LOSS = 3.0, 0.002
+# A newer version is selected unless it is further than this below the highest AUC.
+SELECTED_STANDARD_ERRORS = 1.0
+# The job has converged when this many rounds raise the highest AUC by less than `MIN_AUC_GAIN`.
+CONVERGENCE_ROUND_COUNT, MIN_AUC_GAIN = 6, 0.0006
+
+
+class ValidatorState(msgspec.Struct):
+    peak_aucs: list[float] = []  # The highest AUC so far, after each of the last rounds.
+    peak_ranks: bytes = b""  # Of the version with the highest AUC; see `_compute_ranks`.
+    selected_version: int = 0
+    selected_weights: bytes = b""  # Empty while they are those of the newest version.
+
+
+class Validator:
+    def __init__(
+        self, model: Model, rows: ClassRows, weights: FloatArray, state: ValidatorState
+    ) -> None:
+        self._model, self._rows, self.state = model, rows, state
+        self._weights, self._ranks = weights, self._compute_ranks(weights)
+        state.peak_ranks = state.peak_ranks or self._ranks.tobytes()
+
+    def validate_step(self, version: int, weights: FloatArray) -> bool:
+        """Record `version`. Return False if it must keep its parent's weights instead."""
+        state, ranks = self.state, self._compute_ranks(weights)
+        loss, error = _compare_ranks(self._ranks, ranks)
+        is_accepted = loss <= REJECTED_AUC_LOSS + REJECTED_STANDARD_ERRORS * error
+        if is_accepted:
+            loss, error = _compare_ranks(np.frombuffer(state.peak_ranks, np.float32), ranks)
+            if loss <= 0:
+                state.peak_ranks = ranks.tobytes()
+            if loss <= SELECTED_STANDARD_ERRORS * error:
+                state.selected_version, state.selected_weights = version, b""
+            else:
+                state.selected_weights = self.get_selected_weights()
+            self._weights, self._ranks = weights, ranks
+        peak_auc = float(np.frombuffer(state.peak_ranks, np.float32).mean())
+        state.peak_aucs = [*state.peak_aucs[-CONVERGENCE_ROUND_COUNT:], peak_auc]
+        return is_accepted
+
+    def has_converged(self) -> bool:
+        aucs = self.state.peak_aucs
+        return len(aucs) > CONVERGENCE_ROUND_COUNT and aucs[-1] - aucs[0] < MIN_AUC_GAIN
+
+    def get_auc(self) -> float:
+        """Return the validation AUC of the newest accepted weights."""
+        return float(self._ranks.mean())
+
+    def get_selected_weights(self) -> bytes:
+        return self.state.selected_weights or self._weights.tobytes()
+
+    def _compute_ranks(self, weights: FloatArray) -> FloatArray:
+        """Return the share of the negative rows below each positive row. Their mean is the AUC."""
+        positive, negative = (self._model.compute_scores(weights, rows) for rows in self._rows)
+        negative.sort()
+        counts = np.searchsorted(negative, positive) + np.searchsorted(negative, positive, "right")
+        return np.asarray(counts / (2 * len(negative)), np.float32)
+
+
+def _compare_ranks(earlier: FloatArray, later: FloatArray) -> tuple[float, float]:
+    """Return the AUC that `later` loses, and the positive rows' part of its standard error."""
+    losses = earlier - later
+    return float(losses.mean()), float(losses.std() / len(losses) ** 0.5)
