@@ -4,10 +4,11 @@ import pytest
 from fedauc.masking.helper import MaskHolder, MemberKey
 from fedauc.masking.opening import RangeCheck
 from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_gradient, quantize_vectors
-from fedauc.masking.shares import ProductShares, compute_share_products
+from fedauc.masking.shares import ProductShares, TermKind, compute_share_products
 from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
 
 RANDOM_COUNT = 14
+TERM_KINDS = TermKind.GRADIENT, TermKind.ABSENT
 
 
 class SingleShare:
@@ -19,7 +20,7 @@ class SingleShare:
 
     def compute_products(self, vectors):
         matrix = vectors.get_matrix().astype(float)
-        return compute_share_products(self, [0], [(True, False)], matrix)
+        return compute_share_products(self, [0], [TERM_KINDS], matrix)
 
 
 def draw_vectors(generator, parameter_count):
@@ -39,7 +40,7 @@ def check_range(values, generator):
     products = SingleShare(masked).compute_products(vectors)
     check.add_leader_shares(ProductShares([0], [9], products.tobytes()))
     assert check.check_updates() == ([], [])
-    check.add_helper_shares(holder.add_keys([MemberKey(0, 9, member.public_key, (True, False))]))
+    check.add_helper_shares(holder.add_keys([MemberKey(0, 9, member.public_key, TERM_KINDS)]))
     return check.check_updates() == ([0], [])
 
 

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 
 from fedauc.masking.plan import SumPlan
 from fedauc.masking.quantization import Vectors
-from fedauc.masking.shares import ProductShares, compute_share_products, sum_shares
+from fedauc.masking.shares import ProductShares, TermKind, compute_share_products, sum_shares
 from fedauc.masking.streams import KEY_BYTES, KeyPair, MaskStream, Ring, expand_product_noise
 
 
@@ -14,7 +14,7 @@ class MemberKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
     member_index: int
     key_index: int  # Unique in the epoch, so that no two keys get the same noise.
     public_key: bytes
-    has_classes: tuple[bool, bool]
+    term_kinds: tuple[TermKind, TermKind]
 
 
 class MaskHolder:
@@ -57,7 +57,7 @@ class MaskHolder:
             self._noise_seed, self._version, key_indexes, len(self._matrix)
         )
         member_indexes = [key.member_index for key in keys]
-        has_classes = [key.has_classes for key in keys]
-        products = compute_share_products(self, member_indexes, has_classes, self._matrix)
+        term_kinds = [key.term_kinds for key in keys]
+        products = compute_share_products(self, member_indexes, term_kinds, self._matrix)
         products += noise.astype(np.uint32)
         return ProductShares(member_indexes, key_indexes, products.tobytes())

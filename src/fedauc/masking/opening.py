@@ -122,9 +122,9 @@ def create_empty_aggregate(aggregate: Aggregate, gradient_norms: tuple[float, fl
 
 
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:
-    """Return the count of scores that are nearest to each point of `GRID`."""
+    """Return the count of scores nearest to each point of `GRID`, and their negated total."""
     indexes = (score_codes + (MAX_SCORE_CODE + CODES_PER_POINT // 2)) // CODES_PER_POINT
-    return np.bincount(indexes, minlength=len(GRID)).astype(np.uint8)
+    return np.append(np.bincount(indexes, minlength=len(GRID)), -len(indexes)).astype(np.uint8)
 
 
 def assign_group_scores(
@@ -137,9 +137,11 @@ def assign_group_scores(
     """Return each term's score count, and all sorted score codes by update and then by class.
 
     A group's scores are divided among its terms at random. A masked term gets none if it has no
-    group, or if its group's histogram contradicts the declared `score_counts`.
+    group, or if its group's histogram contradicts the declared `score_counts`, as it does
+    after a negative count.
     """
     groups, counts = plan.score_group_indexes.ravel(), score_counts.ravel()
+    histograms = histograms[:, :-1]
     is_valid = histograms.sum(axis=1) == np.bincount(groups + 1, counts)[1:]
     is_opened = np.append(is_valid, False)[groups]
     is_unmasked = plan.batch_sizes.ravel() >= MIN_GROUP_ROWS

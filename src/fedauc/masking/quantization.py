@@ -60,9 +60,11 @@ def quantize_gradient(
     gradient: NDArray[np.float32], batch_size: int, expected_norm: float, rounding_seed: int
 ) -> NDArray[np.int32]:
     """Scale and round without bias. `expected_norm` is that of the class's aggregate."""
-    scale = TYPICAL_NORM / expected_norm * min(batch_size / FULL_SCALE_ROWS, 1)
-    norm = float(gradient @ gradient) ** 0.5
-    values = gradient * np.float32(MAX_NORM / norm if scale * norm > MAX_NORM else scale)
+    batch_scale = min(batch_size / FULL_SCALE_ROWS, 1)
+    scale = TYPICAL_NORM / expected_norm * batch_scale
+    # The lower limit of a small batch keeps a single row's products far below their noise.
+    norm, max_norm = float(gradient @ gradient) ** 0.5, MAX_NORM * batch_scale**0.5
+    values = gradient * np.float32(max_norm / norm if scale * norm > max_norm else scale)
     start = rounding_seed % _ROUNDING_OFFSET_COUNT
     values += _create_rounding_table(len(values))[start : start + len(values)]
     return np.asarray(np.floor(values, out=values), np.int32)

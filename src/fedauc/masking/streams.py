@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.scores import GRID
 
 KEY_BYTES = 32
+HISTOGRAM_BYTES = len(GRID) + 1  # One count per grid point, then the negated total.
 # A noise value is the sum of four uniform terms. One term would reveal products near its limits.
 NOISE_TERM_COUNT = 4
 MAX_NOISE = 2**26
@@ -43,8 +44,8 @@ class MaskStream:
         return np.frombuffer(stream, np.uint32, parameter_count)
 
     def expand_histogram_mask(self, version: int, class_index: int) -> NDArray[np.uint8]:
-        stream = _expand_stream(self._cipher, version, 2 + class_index, len(GRID))
-        return np.frombuffer(stream, np.uint8, len(GRID))
+        stream = _expand_stream(self._cipher, version, 2 + class_index, HISTOGRAM_BYTES)
+        return np.frombuffer(stream, np.uint8, HISTOGRAM_BYTES)
 
 
 def expand_product_noise(

@@ -10,11 +10,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.scores import GRID
 from fedauc.masking.opening import compute_histogram
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.masking.quantization import quantize_gradient
-from fedauc.masking.streams import KEY_BYTES, KeyPair, MaskStream, Ring
+from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStream, Ring
 from fedauc.training.interface import MalformedUpdateError
 from fedauc.training.payload import HEADER, admit_header, admit_payload, admit_score_codes
 from fedauc.training.summaries import Summary
@@ -83,7 +82,9 @@ def admit_masked_payload(payload: bytes, parameter_count: int) -> MaskedUpdate:
     """Check everything that is not masked, or raise `MalformedUpdateError`."""
     row_counts, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION)
     score_bytes = {
-        class_index: len(GRID) if batch_size < MIN_GROUP_ROWS else 2 * score_counts[class_index]
+        class_index: HISTOGRAM_BYTES
+        if batch_size < MIN_GROUP_ROWS
+        else 2 * score_counts[class_index]
         for class_index, batch_size in enumerate(batch_sizes)
         if batch_size
     }

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedauc.masking.opening import assign_group_scores
 from fedauc.masking.plan import MIN_GROUP_ROWS, SumPlan
+from fedauc.masking.shares import TermKind
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -18,8 +19,15 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unmasked_codes: bytes  # The int16 score codes of the batches of at least `MIN_GROUP_ROWS`.
 
     @property
-    def has_classes(self) -> tuple[bool, bool]:
-        return self.batch_sizes[0] > 0, self.batch_sizes[1] > 0
+    def term_kinds(self) -> tuple[TermKind, TermKind]:
+        positive, negative = self.batch_sizes
+        return _get_term_kind(positive), _get_term_kind(negative)
+
+
+def _get_term_kind(batch_size: int) -> TermKind:
+    if batch_size >= MIN_GROUP_ROWS:
+        return TermKind.GRADIENT
+    return TermKind.GRADIENT_AND_HISTOGRAM if batch_size else TermKind.ABSENT
 
 
 class Summaries(NamedTuple):
