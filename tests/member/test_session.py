@@ -64,8 +64,3 @@ def test_forked_model_is_refused(session, model):
     with pytest.raises(SessionError, match="contradicts"):
         session.handle_message(0, Reply(None, None, model))
     assert session.model == create_model(5)
-
-
-def test_other_protocol_version_is_refused(session):
-    with pytest.raises(SessionError, match="protocol 2"):
-        session.handle_message(1, Leadership(2, protocol_version=2))

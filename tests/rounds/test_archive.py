@@ -58,7 +58,7 @@ def test_state_refuses_a_gap_in_the_versions(system):
                 state.apply_record(decode_record(entry), entry)
 
 
-def test_newer_record_format_is_refused(system):
-    record = msgspec.structs.replace(system.list_records()[0], format_version=2)
-    with pytest.raises(RecordError, match="newer fedauc"):
-        decode_record(encode_record(record))
+def test_newer_record_format_is_refused():
+    entry = msgspec.msgpack.encode({"type": "UnknownRecord", "format_version": 99})
+    with pytest.raises(RecordError, match="format 99 needs a newer fedauc"):
+        decode_record(entry)

@@ -27,7 +27,7 @@ class ModelError(FedaucError):
     """The model settings do not describe a usable model."""
 
 
-class ModelSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     # The sizes of the default model, `BasisNetwork`.
     unit_count: _LayerSize = 40
     head_count: Annotated[int, Meta(ge=1, le=16)] = 2

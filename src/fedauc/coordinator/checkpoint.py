@@ -8,12 +8,12 @@ from pathlib import Path
 
 import msgspec
 
-from fedauc.rounds.records import compute_digest
+from fedauc.rounds.records import RECORD_FORMAT_VERSION, compute_digest
 from fedauc.rounds.state import ReplicatedState
 
 logger = logging.getLogger(__name__)
 
-_HEADER = b"fedauc checkpoint 1\n"
+_HEADER = b"fedauc checkpoint %d\n" % RECORD_FORMAT_VERSION
 _DIGEST_BYTES = 32
 
 

@@ -24,7 +24,7 @@ from fedauc.protocol.operator_messages import (
 from fedauc.replication.service import LogService
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.records import VersionCommitted
+from fedauc.rounds.records import VersionCommitted, VersionRecord
 from fedauc.rounds.worker_messages import WorkerMessage
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, maintain_connection, serve
@@ -143,7 +143,7 @@ class Replica:
             self._cache_summary(*self.coordinator.archive.read_version(version))
         return self._summaries[version]
 
-    def _cache_summary(self, record: VersionCommitted, digest: bytes) -> None:
+    def _cache_summary(self, record: VersionRecord, digest: bytes) -> None:
         self._summaries[record.version] = self.coordinator.archive.summarize_version(record, digest)
         if len(self._summaries) > SUMMARY_CACHE_SIZE:
             self._summaries.popitem(last=False)

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from fedauc.errors import FedaucError
 from fedauc.protocol.member_messages import (
     MAX_REASON_LENGTH,
-    PROTOCOL_VERSION,
     Assignment,
     Decline,
     Leadership,
@@ -78,11 +77,6 @@ class MemberSession:
             if message.model and replica_id == self.leader_id:
                 self._handle_model(message.model, message.assignment)
         elif isinstance(message, Leadership):
-            if message.protocol_version != PROTOCOL_VERSION:
-                raise SessionError(
-                    f"replica {replica_id} uses protocol {message.protocol_version}; "
-                    f"this member uses protocol {PROTOCOL_VERSION}"
-                )
             self._terms[replica_id] = message.term
             self._select_leader()
         elif isinstance(message, Notice):

@@ -2,17 +2,22 @@
 
 A member holds a connection to every replica and works with the one that announces the highest
 term. `Subscribe` and `Update` each ask for one model that is newer than the member's newest.
+
+Each side's first message holds its `protocol_version`, which is checked before the other fields are
+decoded. The names of those messages and of that field never change.
 """
 
 import hashlib
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec.msgpack import Decoder
 
 from fedauc.data.spec import FeatureSpec
+from fedauc.errors import FedaucError
 from fedauc.training.interface import MemberPlan
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_UPDATE_BYTES = 4 << 20
 MAX_REASON_LENGTH = 1000
 
@@ -20,6 +25,10 @@ Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 # (job_id, version, whether the job has ended): the order in which models are published.
 Position = tuple[Number, Number, bool]
 ReceiptStatus = Literal["accepted", "conflict", "superseded", "expired", "malformed"]
+
+
+class ProtocolVersionError(FedaucError):
+    """The connection is closed with this message."""
 
 
 class Message(msgspec.Struct, tag=True, frozen=True, gc=False):
@@ -47,10 +56,13 @@ class Subscribe(Message, frozen=True):
     newest: Position | None
     update: Update | None = None  # The update that has no receipt yet.
     decline: Decline | None = None
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class GetSchema(Message, frozen=True):
     """Asks any replica for a `Schema`, without joining a job."""
+
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class Schema(Message, frozen=True):
@@ -117,9 +129,38 @@ class Notice(Message, frozen=True):
 MemberMessage = Subscribe | Update | Decline | GetSchema
 ReplicaMessage = Leadership | Reply | Notice | Schema
 
+
+class _Envelope(msgspec.Struct, gc=False):
+    type: str
+    protocol_version: int = 1  # A member of protocol 1 does not send it.
+
+
 encode_message = msgspec.msgpack.Encoder().encode
-decode_member_message = msgspec.msgpack.Decoder(MemberMessage).decode
-decode_replica_message = msgspec.msgpack.Decoder(ReplicaMessage).decode
+_decode_envelope = Decoder(_Envelope).decode
+_member_decoder: Decoder[MemberMessage] = Decoder(MemberMessage)
+_replica_decoder: Decoder[ReplicaMessage] = Decoder(ReplicaMessage)
+
+
+def decode_member_message(data: bytes) -> MemberMessage:
+    envelope = _decode_envelope(data)
+    if envelope.type in ("Subscribe", "GetSchema"):
+        _require_same_protocol(envelope.protocol_version, PROTOCOL_VERSION)
+    return _member_decoder.decode(data)
+
+
+def decode_replica_message(data: bytes) -> ReplicaMessage:
+    envelope = _decode_envelope(data)
+    if envelope.type == "Leadership":
+        _require_same_protocol(PROTOCOL_VERSION, envelope.protocol_version)
+    return _replica_decoder.decode(data)
+
+
+def _require_same_protocol(member_version: int, replica_version: int) -> None:
+    if member_version != replica_version:
+        raise ProtocolVersionError(
+            f"the replica uses protocol {replica_version} and the member uses protocol "
+            f"{member_version}; install the same release of fedauc"
+        )
 
 
 def compute_payload_digest(payload: bytes) -> bytes:

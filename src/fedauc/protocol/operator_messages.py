@@ -38,6 +38,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     last_version: int
     submitted_at: float
     ignored_columns: dict[str, str] = {}  # Why each of these columns is not a feature.
+    format_version: int = 1  # Of the record that started the job.
     state: JobState = "running"
     reason: str = ""  # Why the job failed or was cancelled.
 

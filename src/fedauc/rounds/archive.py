@@ -9,19 +9,22 @@ from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job, MemberFinding, StoredModel, VersionSummary
 from fedauc.replication.interface import ReplicatedLog
 from fedauc.rounds.records import (
+    RECORD_FORMAT_VERSION,
     ChunkStored,
+    DecodedRecord,
+    JobDescription,
     JobStarted,
-    Record,
     RecordError,
     StoredUpdate,
     VersionCommitted,
+    VersionRecord,
     compute_digest,
     decode_record,
 )
 from fedauc.rounds.state import ReplicatedState
-from fedauc.training.interface import Snapshot
+from fedauc.training.interface import Snapshot, TrainingError
 
-RecordType = TypeVar("RecordType", bound=Record)
+RecordType = TypeVar("RecordType", bound=DecodedRecord)
 
 
 class NotFoundError(FedaucError):
@@ -44,7 +47,16 @@ class Archive:
             raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {len(jobs)}")
         return jobs[-1 if job_id is None else job_id - 1]
 
+    def read_description(self, job: Job) -> JobDescription:
+        return self._read_record(job.start_index, JobDescription)
+
     def read_job(self, job: Job) -> JobStarted:
+        """Raises `TrainingError` for a job of an earlier record format."""
+        if job.format_version != RECORD_FORMAT_VERSION:
+            raise TrainingError(
+                f"fedauc was upgraded during the job, from record format {job.format_version} to "
+                f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"
+            )
         return self._read_record(job.start_index, JobStarted)
 
     def read_chunk(self, index: int) -> bytes:
@@ -64,7 +76,7 @@ class Archive:
             raise RecordError(f"entry {index} holds no snapshot")
         return record.snapshot
 
-    def read_version(self, version: int) -> tuple[VersionCommitted, bytes]:
+    def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
         """Return the record and the digest of `version`."""
         if not 1 <= version <= self._state.version:
             newest = self._state.version
@@ -80,7 +92,7 @@ class Archive:
         while True:
             entry = self._log.read_entry(index)
             record = decode_record(entry)
-            if not isinstance(record, VersionCommitted):
+            if not isinstance(record, VersionRecord):
                 index += 1
             elif record.version < version:
                 index += version - record.version
@@ -90,18 +102,18 @@ class Archive:
 
     def read_model(self, version: int) -> StoredModel:
         record, _ = self.read_version(version)
-        job = self.read_job(self.get_job(record.job_id))
+        job = self.read_description(self.get_job(record.job_id))
         return StoredModel(
             version,
-            job.spec.name,
-            job.spec.label,
+            job.settings["name"],
+            job.settings["label"],
             job.feature_spec,
-            job.spec.model,
+            job.model_settings,
             record.snapshot.weights,
             record.metrics,
         )
 
-    def summarize_version(self, record: VersionCommitted, digest: bytes) -> VersionSummary:
+    def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
         roster, snapshot = self._state.roster, record.snapshot
         return VersionSummary(
             version=record.version,
@@ -117,7 +129,8 @@ class Archive:
             pool_mean_age=snapshot.pool_mean_age,
             findings=[
                 MemberFinding(roster[finding.member_index].name, finding.action, finding.reason)
-                for finding in snapshot.findings + record.refusals
+                for findings in (snapshot.findings, record.refusals)
+                for finding in findings
             ],
             phase_seconds=record.phase_seconds,
         )

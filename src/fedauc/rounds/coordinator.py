@@ -20,6 +20,7 @@ from fedauc.rounds.environment import Environment
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.records import (
     CertificatesRevoked,
+    DecodedRecord,
     JobAborted,
     JobStarted,
     MembersEnrolled,
@@ -212,7 +213,7 @@ class Coordinator:
         state = self.state
         last_index = min(commit_index, state.applied_index + MAX_ENTRIES_PER_ADVANCE)
         for index in range(state.applied_index + 1, last_index + 1):
-            record: Record | None
+            record: DecodedRecord | None
             if index in self._proposals:
                 record, entry = self._proposals.pop(index)
             else:
@@ -224,7 +225,7 @@ class Coordinator:
                 self._log.release_attachments(index)
             self._observe_record(record)
 
-    def _observe_record(self, record: Record | None) -> None:
+    def _observe_record(self, record: DecodedRecord | None) -> None:
         if isinstance(record, MembersEnrolled | CertificatesRevoked):
             self._workers_without_roster.update(range(self._environment.worker_count))
             if self._leader:
@@ -247,7 +248,7 @@ class Coordinator:
             environment.send(sorted(self._workers_without_roster), roster)
             self._workers_without_roster = set()
         for worker_index, job_id in enumerate(self._worker_job_ids):
-            if job_id < len(state.jobs):
+            if job_id < len(state.jobs) and state.is_newest_job_loadable():
                 message = self._create_load_message(state.jobs[-1], worker_index)
                 environment.send([worker_index], message)
                 self._worker_job_ids[worker_index] = message.job_id
@@ -285,7 +286,7 @@ class Coordinator:
 
     def _create_publication(self, accepted: list[UpdateRecord]) -> Publish:
         state, model = self.state, None
-        if state.jobs:
+        if state.is_newest_job_loadable():
             broadcast = None
             if state.get_running_job():
                 broadcast = self.archive.read_snapshot(state.snapshot_index).broadcast

@@ -1,23 +1,28 @@
 """The records of the replicated log. docs/architecture.md describes their encoding.
 
 The leader computes a record and every replica stores the same bytes, so a version's digest is the
-SHA-256 of its log entry.
+SHA-256 of its log entry. Entries are never rewritten: `decode_record` reads the format version
+first, and converts a record of an earlier format in memory.
 """
 
 import hashlib
-from typing import Literal
+from functools import cached_property
+from typing import Any, Literal
 
 import msgspec
 
 from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.model_format_1 import upgrade_feature_spec, upgrade_model_settings
+from fedauc.rounds import records_format_1 as format_1
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import Snapshot, TrainingPlan
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
 GENESIS_DIGEST = bytes(32)
 
 
@@ -56,19 +61,30 @@ class ChunkStored(BaseRecord, frozen=True):
     data: bytes
 
 
-class JobStarted(BaseRecord, frozen=True, kw_only=True):
-    """Has no effect if a job is running or `job_id` is not the next one."""
+class JobDescription(BaseRecord, frozen=True, kw_only=True):
+    """The part of `JobStarted` that every later release reads, whatever its job file allows."""
 
     job_id: int
     request_id: str
     submitted_at: float
-    spec: JobSpec
+    settings: dict[str, Any] = msgspec.field(name="spec")  # The job file with its defaults.
+    round_count: int
     feature_spec: FeatureSpec
-    plan: TrainingPlan
+    model_settings: ModelSettings
     members: dict[str, int]  # The roster index of each member of the job.
+
+
+class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
+    """Has no effect if a job is running or `job_id` is not the next one."""
+
+    plan: TrainingPlan
     chunk_indexes: dict[bytes, int]  # The log index of each held-out chunk, by digest.
     chunk_digests: list[bytes]
     snapshot: Snapshot
+
+    @cached_property
+    def spec(self) -> JobSpec:
+        return msgspec.convert(self.settings, JobSpec)
 
 
 class UpdatesAccepted(BaseRecord, frozen=True):
@@ -77,7 +93,7 @@ class UpdatesAccepted(BaseRecord, frozen=True):
     updates: list[UpdateRecord]
 
 
-class VersionCommitted(BaseRecord, frozen=True, kw_only=True):
+class _VersionHeader(BaseRecord, frozen=True, kw_only=True):
     version: int
     job_id: int
     parent_digest: bytes
@@ -85,10 +101,20 @@ class VersionCommitted(BaseRecord, frozen=True, kw_only=True):
     created_at: float
     member_count: int  # The members of the job that are not revoked.
     updates: list[UpdateRecord]  # By member index. Includes every outstanding receipt.
-    refusals: list[Finding]  # Members whose update failed admission in this round.
-    snapshot: Snapshot
     metrics: Metrics
     phase_seconds: dict[str, float]
+
+
+class VersionCommitted(_VersionHeader, frozen=True, kw_only=True):
+    refusals: list[Finding]  # Members whose update failed admission in this round.
+    snapshot: Snapshot
+
+
+class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
+    """A `VersionCommitted` of an earlier format, without its training state."""
+
+    refusals: list[format_1.Finding]
+    snapshot: format_1.Snapshot
 
 
 class JobAborted(BaseRecord, frozen=True):
@@ -109,25 +135,64 @@ Record = (
     | VersionCommitted
     | JobAborted
 )
+DecodedRecord = Record | JobDescription | ArchivedVersion
+VersionRecord = VersionCommitted | ArchivedVersion
 
-_decoder = msgspec.msgpack.Decoder(Record)
+
+class _Envelope(msgspec.Struct):
+    type: str
+    format_version: int
+
+
+_decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
+_decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def encode_record(record: Record) -> bytes:
     return msgspec.msgpack.encode(record)
 
 
-def decode_record(entry: bytes) -> Record | None:
+def decode_record(entry: bytes) -> DecodedRecord | None:
     """Return None for the empty entry with which a leader starts its term."""
     if not entry:
         return None
     try:
-        record: Record = _decoder.decode(entry)
+        envelope = _decode_envelope(entry)
+        if envelope.format_version > RECORD_FORMAT_VERSION:
+            raise RecordError(
+                f"record format {envelope.format_version} needs a newer fedauc; "
+                f"this release reads formats 1 to {RECORD_FORMAT_VERSION}"
+            )
+        match envelope.format_version, envelope.type:
+            case 1, "JobStarted":
+                return _upgrade_job(msgspec.msgpack.decode(entry, type=format_1.JobStarted))
+            case 1, "VersionCommitted":
+                record = msgspec.msgpack.decode(entry, type=format_1.VersionCommitted)
+                return _upgrade_version(record)
+        return _decoder.decode(entry)
     except msgspec.DecodeError as error:
         raise RecordError(f"cannot decode a log record: {error}") from error
-    if record.format_version != RECORD_FORMAT_VERSION:
-        raise RecordError(f"record format {record.format_version} needs a newer fedauc")
-    return record
+
+
+def _upgrade_job(record: format_1.JobStarted) -> JobDescription:
+    return JobDescription(
+        format_version=1,
+        job_id=record.job_id,
+        request_id=record.request_id,
+        submitted_at=record.submitted_at,
+        settings=record.spec,
+        round_count=record.spec["rounds"],
+        feature_spec=upgrade_feature_spec(record.feature_spec),
+        model_settings=upgrade_model_settings(record.spec["model"]),
+        members=record.members,
+    )
+
+
+def _upgrade_version(record: format_1.VersionCommitted) -> ArchivedVersion:
+    fields = msgspec.structs.asdict(record)
+    fields["updates"] = [UpdateRecord(*update) for update in record.updates]
+    fields["metrics"] = msgspec.convert(record.metrics, Metrics)
+    return ArchivedVersion(format_version=1, **fields)
 
 
 def compute_digest(data: bytes) -> bytes:

@@ -10,16 +10,20 @@ from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job
 from fedauc.rounds.records import (
     GENESIS_DIGEST,
+    RECORD_FORMAT_VERSION,
+    ArchivedVersion,
     CertificatesRevoked,
     ChunkStored,
+    DecodedRecord,
     JobAborted,
+    JobDescription,
     JobStarted,
     MembersEnrolled,
-    Record,
     RecordError,
     UpdateRecord,
     UpdatesAccepted,
     VersionCommitted,
+    VersionRecord,
     compute_digest,
 )
 
@@ -44,6 +48,10 @@ class ReplicatedState(msgspec.Struct):
     def get_running_job(self) -> Job | None:
         return self.jobs[-1] if self.jobs and self.jobs[-1].state == "running" else None
 
+    def is_newest_job_loadable(self) -> bool:
+        """Return whether there is a job, and this release can read its training state."""
+        return bool(self.jobs) and self.jobs[-1].format_version == RECORD_FORMAT_VERSION
+
     def list_receipts(self) -> list[UpdateRecord]:
         return [update for updates in self.receipts.values() for update in updates]
 
@@ -55,7 +63,7 @@ class ReplicatedState(msgspec.Struct):
             if enrollment.serial not in self.revoked_serials
         }
 
-    def apply_record(self, record: Record | None, entry: bytes) -> None:
+    def apply_record(self, record: DecodedRecord | None, entry: bytes) -> None:
         """Apply the next committed `entry`, which decodes to `record`."""
         self.applied_index += 1
         match record:
@@ -66,39 +74,40 @@ class ReplicatedState(msgspec.Struct):
                 self.revoked_serials.update(record.serials)
             case ChunkStored():
                 self.chunk_indexes[compute_digest(record.data)] = self.applied_index
-            case JobStarted():
+            case JobDescription():
                 self._start_job(record)
             case UpdatesAccepted():
                 self.receipts[self.applied_index] = record.updates
                 self._accept_updates(record.updates)
-            case VersionCommitted():
+            case VersionCommitted() | ArchivedVersion():
                 self._add_version(record, compute_digest(entry))
             case JobAborted():
                 self._resolve_receipts(record.job_id, record.discarded_updates)
                 self._update_job(state=record.state, reason=record.reason)
 
-    def _start_job(self, record: JobStarted) -> None:
+    def _start_job(self, record: JobDescription) -> None:
         if self.get_running_job() or record.job_id != len(self.jobs) + 1:
             return
         job = Job(
             job_id=record.job_id,
             request_id=record.request_id,
-            name=record.spec.name,
-            objective=record.spec.objective,
-            round_count=record.spec.get_round_limit(),
+            name=record.settings["name"],
+            objective=record.settings["objective"],
+            round_count=record.round_count,
             member_count=len(record.members),
             start_index=self.applied_index,
             start_version=self.version,
             last_version=self.version,
             submitted_at=record.submitted_at,
+            format_version=record.format_version,
             ignored_columns=record.feature_spec.ignored_columns,
         )
         self.jobs.append(job)
-        self.chunk_indexes = dict(record.chunk_indexes)
+        self.chunk_indexes = dict(record.chunk_indexes) if isinstance(record, JobStarted) else {}
         self.snapshot_index = self.applied_index
         self.pool_indexes = {}
 
-    def _add_version(self, record: VersionCommitted, digest: bytes) -> None:
+    def _add_version(self, record: VersionRecord, digest: bytes) -> None:
         if (record.version, record.parent_digest) != (self.version + 1, self.digest):
             raise RecordError(
                 f"entry {self.applied_index}: version {record.version} is not the child of "
@@ -108,10 +117,11 @@ class ReplicatedState(msgspec.Struct):
         self._accept_updates(record.updates)
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         self.version_index = self.snapshot_index = self.applied_index
-        self.pool_indexes[record.version] = self.applied_index
-        self.pool_indexes = {
-            version: self.pool_indexes[version] for version in record.snapshot.pool_versions
-        }
+        if isinstance(record, VersionCommitted):
+            self.pool_indexes[record.version] = self.applied_index
+            self.pool_indexes = {
+                version: self.pool_indexes[version] for version in record.snapshot.pool_versions
+            }
         state = "finished" if record.snapshot.is_final else "running"
         self._update_job(last_version=record.version, state=state)
 

@@ -1,5 +1,7 @@
 """Turns a job submission into the record that starts the job."""
 
+import msgspec
+
 from fedauc.algorithms.factory import transfer_weights
 from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.errors import FedaucError
@@ -44,8 +46,10 @@ def create_job_record(
         job_id=len(state.jobs) + 1,
         request_id=request.request_id,
         submitted_at=wall_time,
-        spec=spec,
+        settings=msgspec.to_builtins(spec),
+        round_count=spec.get_round_limit(),
         feature_spec=request.feature_spec,
+        model_settings=plan.settings.model,
         plan=plan,
         members=members,
         chunk_indexes={digest: state.chunk_indexes[digest] for digest in request.chunk_digests},

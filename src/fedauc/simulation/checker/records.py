@@ -2,7 +2,7 @@
 
 import msgspec
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
 GENESIS_DIGEST = bytes(32)
 
 
