@@ -70,7 +70,7 @@ class Consortium:
         if is_different:
             rows = self._draw_member_rows(rows.row_counts)
         assert model.broadcast is not None
-        trainer = create_local_trainer(assignment.plan, rows)
+        trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
         return trainer.compute_update(model.broadcast, model.version)
 
     def _draw_member_rows(self, row_counts: tuple[int, int]) -> MemberRows:

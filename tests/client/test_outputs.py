@@ -51,7 +51,9 @@ def model_and_table(tmp_path_factory):
         "label": generator.random(ROW_COUNT) < 0.1,
     }
     table = pa.table(columns)
-    model = create_basis_model(fit_holdout(tmp_path_factory.mktemp("holdout"), table).spec)
+    model = create_basis_model(
+        fit_holdout(tmp_path_factory.mktemp("holdout"), table).spec, unit_count=96, head_size=12
+    )
     scores = predict_table(model, table)
     labels = generator.normal(scores, scores.std()) > scores.mean() + 2 * scores.std()
     metrics = compute_metrics(scores[labels], scores[~labels])

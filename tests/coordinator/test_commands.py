@@ -11,6 +11,8 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import Cluster, FedaucError, JobError, load_model, predict_table
+from fedauc.data.holdout import read_holdout
+from fedauc.data.spec import FeatureSettings
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
@@ -122,7 +124,9 @@ def test_exported_version_has_the_recorded_auc(cluster, tmp_path):
     path = tmp_path / "model.safetensors"
     assert cluster.run_command("export", "--version", 3, "--output", path).returncode == 0
     scores = predict_table(load_model(path), cluster.holdout)
-    auc = roc_auc_score(pq.read_table(cluster.holdout)["label"], scores)
+    holdout = read_holdout(cluster.holdout, "label", FeatureSettings())
+    is_report = holdout.row_hashes >= 2**63
+    auc = roc_auc_score(holdout.labels[is_report], scores[is_report])
     assert auc == pytest.approx(history[2]["metrics"]["auc"], abs=1e-4)
 
 

@@ -114,7 +114,7 @@ class ManualMember:
             self.session.handle_message(0, message)
 
     def compute_payload(self):
-        trainer = create_local_trainer(self.session.assignment.plan, self.rows)
+        trainer = create_local_trainer(self.session.assignment.plan, self.rows, noise_seed=0)
         return trainer.compute_update(self.session.model.broadcast, self.session.model.version)
 
     def send_update(self):

@@ -69,9 +69,9 @@ def test_job_fails_when_declines_leave_no_quorum():
     assert "column 'a' is missing" in system.get_status().job.reason
 
 
-def test_first_round_waits_for_a_member_that_reads_its_files():
+def test_waiting_round_waits_for_a_member_that_reads_its_files():
     system = System()
-    system.start_job()
+    system.start_job(rounds=1)  # The last round is always a waiting round.
     system.send_updates(ALL_MEMBERS[1:])
     system.run_until_idle(29)
     assert system.list_records() == []
