@@ -58,7 +58,7 @@ def get_refusal(cluster, config, port_name, messages=()):
     ("messages", "expected_reason"),
     [
         ([b"\xc1 not MessagePack"], "malformed"),
-        ([bytes(MAX_UPDATE_BYTES + 1)], "exceeds the limit"),
+        ([bytes(MAX_UPDATE_BYTES + 1)], "exceeds limit"),
         ([encode_message(Subscribe(None))] * 200, "messages for one model"),
         ([msgspec.msgpack.encode(api.GetRecords(1))], "GetRecords"),
         ([encode_message(Update(1, -1, b""))], "base_version"),

@@ -43,7 +43,7 @@ async def require_closed_sockets():
     await wait_until_async(lambda: list_sockets() <= previous_sockets)
 
 
-def run_in_loop(test, create_loop=uvloop.new_event_loop):
+def run_in_loop(test):
     """Run an async test. Fail it if a callback raised into the loop or a socket stays open."""
 
     @functools.wraps(test)
@@ -56,7 +56,7 @@ def run_in_loop(test, create_loop=uvloop.new_event_loop):
                 with _cleanup_stack:
                     await test(*args, **kwargs)
 
-        with asyncio.Runner(loop_factory=create_loop) as runner:
+        with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
             runner.run(run_with_handler())
         assert errors == []
 

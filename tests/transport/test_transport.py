@@ -1,15 +1,13 @@
 import asyncio
+import gc
 import itertools
 import os
 import random
-import selectors
 import ssl
 from datetime import timedelta
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
-from picows import WSMsgType
 
 from fedauc.pki.authority import Authority
 from fedauc.transport import connection as connection_module
@@ -201,36 +199,40 @@ async def test_renewed_certificates_apply_without_a_restart(network):
 @pytest.mark.parametrize("limit", [100, FRAME_BYTES + 100])
 @run_in_loop
 async def test_message_above_the_limit_is_refused(network, limit):
-    await network.serve(Limits(10, 1 << 20))
+    await network.serve(Limits(limit, 1 << 20))
     connection = await network.connect()
-    network.served.connections[0].set_limits(Limits(limit, 1 << 20))
     connection.send(bytes(limit))
     connection.send(bytes(limit + 1))
     await wait_until_async(lambda: network.dialed.reasons)
-    assert network.dialed.reasons == [f"message exceeds the limit of {limit} bytes"]
+    assert f"exceeds limit of {limit} bytes" in network.dialed.reasons[0]
     assert network.served.messages == [bytes(limit)]
 
 
+@pytest.mark.parametrize("payload_size", [0, FRAME_BYTES + 1])
 @run_in_loop
-async def test_oversized_frame_is_refused_from_its_header(network):
+async def test_oversized_frame_is_refused_from_its_header(network, payload_size):
     await network.serve()
     client = await network.open_websocket()
-    client.writer.write(b"\x82\xff" + (1 << 40).to_bytes(8, "big"))
+    header = b"\x82\xff" + (FRAME_BYTES + 1).to_bytes(8, "big") + bytes(4)
+    client.writer.write(header + bytes(payload_size))
     await wait_until_async(lambda: network.served.reasons)
-    assert "exceeding max allowed size" in network.served.reasons[0]
+    assert len(network.served.messages) == 0
+    assert f"exceeds limit of {FRAME_BYTES} bytes" in network.served.reasons[0]
 
 
 @pytest.mark.parametrize(
-    ("frame_type", "reason"),
-    [(WSMsgType.CONTINUATION, "out of sequence"), (WSMsgType.BINARY, "non-final")],
+    ("first_bytes", "reason"),
+    [(b"\x00", "unexpected continuation"), (b"\x02\x02", "expected a continuation")],
 )
 @run_in_loop
-async def test_invalid_fragment_is_refused(network, frame_type, reason):
+async def test_nothing_is_delivered_after_an_invalid_fragment(network, first_bytes, reason):
     await network.serve()
-    connection = await network.connect()
-    connection._transport.send(frame_type, b"x", False)
-    await wait_until_async(lambda: network.dialed.reasons)
-    assert reason in network.dialed.reasons[0]
+    client = await network.open_websocket()
+    for first_byte in first_bytes + b"\x82":
+        client.writer.write(bytes([first_byte]) + b"\x81\0\0\0\0x")
+    await wait_until_async(lambda: network.served.reasons)
+    assert reason in network.served.reasons[0]
+    assert network.served.messages == []
 
 
 @run_in_loop
@@ -294,10 +296,11 @@ async def test_exception_in_on_message_closes_only_that_connection(network):
 @run_in_loop
 async def test_idle_peer_stays_and_silent_peer_is_dropped(network, monkeypatch):
     monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
-    monkeypatch.setattr(connection_module, "MAX_SILENT_INTERVALS", 3)
     await network.serve()
     idle = await network.connect()
     silent = await network.open_websocket()
+    for connection in [idle, *network.served.connections]:
+        connection.silence_timeout_seconds = 0.3
     await wait_until_async(lambda: network.served.reasons)
     await asyncio.sleep(0.5)
     assert network.served.reasons == ["peer was silent for 0.3 s"]
@@ -396,30 +399,24 @@ async def test_maintained_connection_survives_a_server_restart(network):
     assert network.dialed.reasons == ["the server is shutting down", "the client is shutting down"]
 
 
-def test_cancelled_attempt_closes_no_descriptor_that_the_loop_still_polls(network):
-    """libuv aborts the process if such a descriptor is reused."""
-    selector = selectors.DefaultSelector()
-
-    async def run_iterations(count):
-        for _ in range(count):
+@run_in_loop
+async def test_cancelled_attempt_closes_its_descriptor_exactly_once(network):
+    """A second close would hit whatever has reused the descriptor."""
+    await network.serve(accept=lambda connection: None)
+    # An operator has no connection rate limit.
+    network.member = network.issue_credentials("operator", "admin")
+    descriptors = []
+    for iteration_count in itertools.count():
+        attempt = asyncio.create_task(network.connect())
+        for _ in range(iteration_count):
             await asyncio.sleep(0)
-            for descriptor in selector.get_map():
-                os.fstat(descriptor)  # Raises if it is closed.
-
-    async def cancel_at_each_iteration():
-        await network.serve(accept=lambda connection: None)
-        # An operator has no connection rate limit.
-        network.member = network.issue_credentials("operator", "admin")
-        for iteration_count in itertools.count():
-            attempt = asyncio.create_task(network.connect())
-            await run_iterations(iteration_count)
-            if not attempt.cancel():
-                break
-            await run_iterations(20)
-        attempt.result().close("done")
-        network.server.close()
-        await run_iterations(20)
-        assert iteration_count > 5
-
-    create_loop = partial(asyncio.SelectorEventLoop, selector)
-    run_in_loop(cancel_at_each_iteration, create_loop)()
+        if not attempt.cancel():
+            break
+        for _ in range(5):
+            await asyncio.sleep(0)
+            descriptors.append(os.open(os.devnull, os.O_RDONLY))
+    attempt.result().close("done")
+    gc.collect()
+    for descriptor in descriptors:
+        os.close(descriptor)  # Raises if it is closed.
+    assert iteration_count > 5

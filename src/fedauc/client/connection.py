@@ -1,4 +1,8 @@
-"""Sends an operator's requests to whichever replica leads, and repeats them across failover."""
+"""Sends an operator's requests to whichever replica leads, and repeats them across failover.
+
+A request goes only to a replica that says that it leads, so a large one crosses the link once.
+The others get status probes, which concurrent requests share.
+"""
 
 import asyncio
 import itertools
@@ -26,8 +30,10 @@ LIMITS = Limits(
     max_messages_per_second=None,
 )
 RETRY_SECONDS = 0.05
-# After this long without a response, the request also goes to the other replicas.
+# After this long without a response, the other replicas are probed for a new leader.
 HEDGE_SECONDS = 0.6
+# A replica's event loop never blocks this long, so the connection is at fault.
+SILENCE_TIMEOUT_SECONDS = 4.5
 
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
 
@@ -48,6 +54,8 @@ class ClusterConnection:
         self._call_ids = itertools.count(1)
         self._connections: dict[int, Connection] = {}
         self._connect_locks = [asyncio.Lock() for _ in config.replicas]
+        self._probe_locks = [asyncio.Lock() for _ in config.replicas]
+        self._probes: dict[int, tuple[float, api.ReplicaStatus]] = {}  # With the time of arrival.
         self._calls: dict[int, tuple[Connection, asyncio.Future[api.Response]]] = {}
 
     def close(self) -> None:
@@ -56,7 +64,10 @@ class ClusterConnection:
             connection.abort("the client is done")
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
-        """Return the leader's answer. A paused leader delays it by `HEDGE_SECONDS` at most."""
+        """Return the leader's answer. A paused leader delays it by `HEDGE_SECONDS` at most.
+
+        The timeout restarts while the leader's connection is congested by a transfer in progress.
+        """
         reasons = dict.fromkeys(range(len(self.config.replicas)), "no response")
         rejecting_replicas: set[int] = set()
         leader_id, leader_failed = self._leader_id, asyncio.Event()
@@ -65,8 +76,12 @@ class ClusterConnection:
             if leader_id not in (None, replica_id):
                 await asyncio.wait([hedge], timeout=HEDGE_SECONDS)
             start_time = time.monotonic()
+            is_leader = replica_id == leader_id
             while True:
                 try:
+                    if not is_leader:
+                        await self._require_leadership(replica_id)
+                    is_leader, reasons[replica_id] = False, "no response"
                     result = await self.call_replica(replica_id, request, result_type)
                 except (UnavailableError, TransportError) as error:
                     reasons[replica_id] = str(error)
@@ -83,11 +98,16 @@ class ClusterConnection:
         hedge = asyncio.create_task(leader_failed.wait())
         attempts = [asyncio.create_task(call_until_answered(replica_id)) for replica_id in reasons]
         try:
-            return await next(asyncio.as_completed(attempts, timeout=self._timeout_seconds))
-        except TimeoutError:
+            start_time = time.monotonic()
+            while (timeout := self._get_deadline(start_time) - time.monotonic()) > 0:
+                done, _ = await asyncio.wait(
+                    attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                )
+                if done:
+                    return min(done, key=lambda task: task.exception() is not None).result()
             details = "; ".join(f"replica {id_}: {reason}" for id_, reason in reasons.items())
             message = f"no leader answered within {self._timeout_seconds:g} s ({details})"
-            raise UnavailableError(message) from None
+            raise UnavailableError(message)
         finally:
             tasks: list[asyncio.Task[Any]] = [hedge, *attempts]
             for task in tasks:
@@ -109,10 +129,28 @@ class ClusterConnection:
         error_type = RequestError if response.outcome == "error" else UnavailableError
         raise error_type(msgspec.msgpack.decode(response.body, type=str))
 
+    def _get_deadline(self, start_time: float) -> float:
+        if self._leader_id in self._connections:
+            start_time = max(start_time, self._connections[self._leader_id].congestion_time)
+        return start_time + self._timeout_seconds
+
+    async def _require_leadership(self, replica_id: int) -> None:
+        """Raise `UnavailableError` unless the replica serves as the leader."""
+        oldest_time = time.monotonic() - RETRY_SECONDS
+        async with self._probe_locks[replica_id]:
+            if replica_id not in self._probes or self._probes[replica_id][0] < oldest_time:
+                status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
+                self._probes[replica_id] = time.monotonic(), status
+        _, status = self._probes[replica_id]
+        if not status.is_serving:
+            raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
+        self._leader_id = replica_id
+
     async def _get_connection(self, replica_id: int) -> Connection:
         def accept_connection(connection: Connection) -> None:
             connection.on_message = self._handle_response
             connection.on_close = lambda reason: self._fail_calls(connection, reason)
+            connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
             self._connections[replica_id] = connection
 
         async with self._connect_locks[replica_id]:

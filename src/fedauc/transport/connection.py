@@ -1,9 +1,13 @@
 """One authenticated, message-oriented connection: binary WebSocket over mutual TLS.
 
-- Nothing blocks, and no method calls the owner's callbacks before it returns.
-- A message above `FRAME_BYTES` travels as fragments of that size. A larger frame is refused from
-  its header, so a peer can make us hold at most `max_message_bytes` plus one frame.
+- Nothing blocks, and no method but `supersede` calls the owner's callbacks before it returns.
+- A message above `FRAME_BYTES` travels as fragments of that size. A frame that is larger, or that
+  takes its message above `max_message_bytes`, is refused from its header.
 - A text frame carries the reason for closing, because a close frame holds only 123 bytes.
+- Liveness is measured in received bytes, not frames, so a slow transfer is never silence. The
+  client pings in every interval. Its pings queue behind an upload, so the server also acknowledges
+  any interval in which it received bytes. The server sends no heartbeat otherwise, so a loss in
+  either direction is silence at the client.
 - Silence is counted in timer ticks, not in seconds, so a process that was paused does not
   conclude that its peers are dead.
 """
@@ -12,10 +16,16 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from typing import cast
 
 import msgspec
 from cryptography import x509
-from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
+from websockets.client import ClientProtocol
+from websockets.frames import CloseCode, Frame, Opcode
+from websockets.http11 import Request, Response
+from websockets.protocol import State
+from websockets.server import ServerProtocol
+from websockets.uri import parse_uri
 
 from fedauc.errors import FedaucError
 from fedauc.pki.authority import read_identity
@@ -23,11 +33,11 @@ from fedauc.pki.identity import Identity
 
 FRAME_BYTES = 256 * 1024
 MAX_REASON_LENGTH = 1000
-# A peer that lost power resets the connection only when pinged, after one to two intervals.
-PING_INTERVAL_SECONDS = 2.5
-MAX_SILENT_INTERVALS = 12
+PING_INTERVAL_SECONDS = 1.5
+STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 
-_BINARY = WSMsgType.BINARY
+_PARSE_BYTES = 16 * 1024  # The rate limit is applied after parsing each slice of this size.
+_PING_PAYLOAD = b"p"  # Distinguishes the answer to a ping from the server's acknowledgement.
 
 logger = logging.getLogger(__name__)
 
@@ -39,140 +49,166 @@ class Limits(msgspec.Struct, frozen=True):
     max_messages_per_second: float | None = None
 
 
-class Connection(WSListener):
+class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
 
-    def __init__(self, limits: Limits, on_connected: Callable[["Connection"], None]) -> None:
+    def __init__(
+        self, limits: Limits, on_connected: Callable[["Connection"], None], uri: str | None = None
+    ) -> None:
+        """A connection with a `uri` is the client's side."""
         self.on_message: Callable[[bytes], None] = lambda data: None
         self.on_close: Callable[[str], None] = lambda reason: None
+        self.on_stall_change: Callable[[], None] = lambda: None
+        self.silence_timeout_seconds = 30.0
+        # The monotonic time at which a ping was last queued behind a transfer in progress.
+        self.congestion_time = 0.0
+        self._loop = asyncio.get_running_loop()
+        # Resolves to None once both sides have accepted the connection, or to the reason why not.
+        self.established: asyncio.Future[str | None] = self._loop.create_future()
         # Resolves to the reason. Await it through `asyncio.shield`, so that it is not cancelled.
-        self.closed: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        self.closed: asyncio.Future[str] = self._loop.create_future()
         self.is_open = False
+        self._limits = limits
         self._on_connected = on_connected
         self._on_first_frame: Callable[[], None] | None = None
-        self._fragments: list[bytes] = []
-        self._silent_intervals = 0
+        max_size = limits.max_message_bytes, FRAME_BYTES
+        self._websocket = (
+            ClientProtocol(parse_uri(uri), max_size=max_size)
+            if uri
+            else ServerProtocol(max_size=max_size)
+        )
+        self._transport: asyncio.Transport | None = None
+        self._fragments = bytearray()
+        self._has_received = self._has_sent = False  # In the current interval.
+        self._silent_intervals = self._unanswered_ping_count = 0
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
-        self.set_limits(limits)
 
-    def set_limits(self, limits: Limits) -> None:
-        self._max_message_bytes = limits.max_message_bytes
-        self._max_buffered_bytes = limits.max_buffered_bytes
-        self._max_rate = limits.max_messages_per_second
+    @property
+    def is_stalled(self) -> bool:
+        return self._silent_intervals >= STALL_INTERVAL_COUNT
 
     def send(self, data: bytes) -> None:
         if self._check_writable():
-            if len(data) <= FRAME_BYTES:
-                self._transport.send(_BINARY, data)
-                return
             view = memoryview(data)
-            for start in range(0, len(data), FRAME_BYTES):
+            self._websocket.send_binary(view[:FRAME_BYTES], len(data) <= FRAME_BYTES)
+            for start in range(FRAME_BYTES, len(data), FRAME_BYTES):
                 end = start + FRAME_BYTES
-                frame_type = WSMsgType.CONTINUATION if start else _BINARY
-                self._transport.send(frame_type, view[start:end], end >= len(data))
+                self._websocket.send_continuation(view[start:end], end >= len(data))
+            self._flush_frames()
 
     def close(self, reason: str) -> None:
         """Send what is buffered, then `reason`. No further message is delivered."""
-        if self.is_open:
-            self._transport.send(
-                WSMsgType.TEXT, reason[:MAX_REASON_LENGTH].encode(errors="replace")
-            )
-            self._disconnect_peer(reason)
+        if self.is_open and self._websocket.state is State.OPEN:
+            self._websocket.send_text(reason[:MAX_REASON_LENGTH].encode(errors="replace"))
+        self._disconnect_peer(reason)
 
     def abort(self, reason: str) -> None:
         """Discard what is buffered, and release the socket without waiting for the peer."""
         self._mark_closed(reason)
-        self._transport.disconnect(graceful=False)
+        if self._transport:
+            self._transport.abort()
+
+    def supersede(self, reason: str) -> None:
+        """Abort and call `on_close` now, so that the owner can accept a replacement next."""
+        self.abort(reason)
+        self._notify_close(reason)
 
     def confirm_acceptance(self) -> None:
         """On the server: release the client's `await_acceptance`."""
-        self._transport.send_ping()
+        if self._check_writable():
+            self._websocket.send_pong(b"")
+            self._flush_frames()
+            self._resolve_established(None)
 
     def await_acceptance(self, callback: Callable[[], None]) -> None:
         """On the client: call `callback` before the first frame, unless that frame refuses us."""
         self._on_first_frame = callback
 
-    def on_ws_connected(self, transport: WSTransport) -> None:
-        self._transport = transport
-        self._socket = transport.underlying_transport
-        self._loop = asyncio.get_running_loop()
-        certificate = self._socket.get_extra_info("ssl_object").getpeercert(True)
-        self.identity = read_identity(x509.load_der_x509_certificate(certificate))
-        self.is_open = True
-        self._schedule_liveness_check()
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self.closed.done():
+            self._transport.abort()
+        elif isinstance(self._websocket, ClientProtocol):
+            self._websocket.send_request(self._websocket.connect())
+            self._flush_frames()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._transport = None
+        self._mark_closed("connection lost")
+
+    def data_received(self, data: bytes) -> None:
+        was_stalled = self.is_stalled
+        self._has_received, self._silent_intervals = True, 0
+        websocket = self._websocket
         try:
+            if was_stalled:
+                self.on_stall_change()
+            for start in range(0, len(data), _PARSE_BYTES):
+                if self.closed.done():
+                    return
+                websocket.receive_data(data[start : start + _PARSE_BYTES])
+                for event in websocket.events_received():
+                    if not isinstance(event, Frame):
+                        self._complete_handshake(event)
+                    elif self.is_open:
+                        self._handle_frame(event)
+                if failure := websocket.handshake_exc or websocket.parser_exc:
+                    self._disconnect_peer(str(failure))
+            if self._check_writable():
+                self._flush_frames()  # The answers to pings.
+        except Exception as error:
+            if not isinstance(error, FedaucError | msgspec.DecodeError):
+                logger.exception("closing the connection to %s", getattr(self, "identity", None))
+            self.close(str(error) or type(error).__name__)
+
+    def _complete_handshake(self, event: Request | Response) -> None:
+        websocket = self._websocket
+        if isinstance(websocket, ServerProtocol) and isinstance(event, Request):
+            websocket.send_response(websocket.accept(event))
+        if websocket.handshake_exc is None and self._transport:
+            certificate = self._transport.get_extra_info("ssl_object").getpeercert(True)
+            self.identity = read_identity(x509.load_der_x509_certificate(certificate))
+            self.is_open = True
+            self._schedule_liveness_check()
             self._on_connected(self)
-        except Exception as error:
-            self._close_on_error(error)
 
-    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
-        self._silent_intervals = 0
-        if self._max_rate is not None:
-            self._limit_rate(self._max_rate)
-        if not self.is_open:
-            return
-        try:
-            if (
-                frame.msg_type == _BINARY
-                and frame.fin
-                and frame.payload_size <= self._max_message_bytes
-                and not self._fragments
-                and self._on_first_frame is None
-            ):
-                self.on_message(frame.get_payload_as_bytes())
-            else:
-                self._handle_other_frame(frame)
-        except Exception as error:
-            self._close_on_error(error)
-
-    def on_ws_disconnected(self, transport: WSTransport) -> None:
-        # picows closes the connection by itself on a malformed or oversized frame.
-        sent = transport.close_handshake and transport.close_handshake.sent
-        self._mark_closed(sent.reason if sent else "connection lost")
-
-    def pause_writing(self) -> None:
-        """`send` bounds the buffer. picows logs a warning unless this method is overridden."""
-
-    def resume_writing(self) -> None:
-        """See `pause_writing`."""
-
-    def _handle_other_frame(self, frame: WSFrame) -> None:
-        if frame.msg_type == WSMsgType.TEXT:
-            self._disconnect_peer(_decode_reason(frame.get_payload_as_bytes()))
-            return
-        if frame.msg_type == WSMsgType.CLOSE:
-            self._disconnect_peer(_decode_reason(frame.get_payload_as_bytes()[2:]))
-            return
-        if self._on_first_frame is not None:
+    def _handle_frame(self, frame: Frame) -> None:
+        if self._limits.max_messages_per_second is not None:
+            self._limit_rate(self._limits.max_messages_per_second)
+        if frame.opcode is Opcode.TEXT:
+            self._disconnect_peer(_decode_reason(bytes(frame.data)))
+        elif frame.opcode is Opcode.CLOSE:
+            self._disconnect_peer(_decode_reason(bytes(frame.data[2:])))
+        elif self._on_first_frame is not None:
             callback, self._on_first_frame = self._on_first_frame, None
             callback()
-        if frame.msg_type == WSMsgType.PING:
-            if self._check_writable():
-                self._transport.send_pong(frame.get_payload_as_bytes())
-        elif frame.msg_type != WSMsgType.PONG and self.is_open:
-            self._handle_fragment(frame)
-
-    def _handle_fragment(self, frame: WSFrame) -> None:
-        if len(self._fragments) * FRAME_BYTES + frame.payload_size > self._max_message_bytes:
-            self.close(f"message exceeds the limit of {self._max_message_bytes} bytes")
-        elif (frame.msg_type == _BINARY) == bool(self._fragments):
-            self.close("message fragment is out of sequence")
-        elif not frame.fin and frame.payload_size != FRAME_BYTES:
-            self.close(f"a non-final message fragment must have {FRAME_BYTES} bytes")
+            self._resolve_established(None)
+        if not self.is_open or frame.opcode is Opcode.PING:
+            return
+        if frame.opcode is Opcode.PONG:
+            self._unanswered_ping_count -= frame.data == _PING_PAYLOAD
+        elif frame.fin and not self._fragments:
+            self.on_message(bytes(frame.data))
         else:
-            self._fragments.append(frame.get_payload_as_bytes())
+            self._fragments += frame.data
             if frame.fin:
-                message = b"".join(self._fragments)
-                self._fragments.clear()
+                message, self._fragments = bytes(self._fragments), bytearray()
                 self.on_message(message)
 
     def _check_writable(self) -> bool:
-        if self.is_open and self._socket.get_write_buffer_size() > self._max_buffered_bytes:
-            self.abort(f"peer is not reading: over {self._max_buffered_bytes} bytes are unsent")
-        return self.is_open
+        limit = self._limits.max_buffered_bytes
+        if self.is_open and self._transport and self._transport.get_write_buffer_size() > limit:
+            self.abort(f"peer is not reading: over {limit} bytes are unsent")
+        return self.is_open and self._websocket.state is State.OPEN
+
+    def _flush_frames(self) -> None:
+        for data in self._websocket.data_to_send():
+            if data and self._transport and not self._transport.is_closing():
+                self._has_sent = True
+                self._transport.write(data)
 
     def _limit_rate(self, max_rate: float) -> None:
         now = time.monotonic()
@@ -180,51 +216,76 @@ class Connection(WSListener):
         excess_seconds = self._rate_clock - now - 1
         if excess_seconds > 1:
             self.close(f"message rate exceeds the limit of {max_rate:g} per second")
-        elif excess_seconds > 0 and not self._is_throttled and self.is_open:
+        elif excess_seconds > 0 and not self._is_throttled and self._transport:
             self._is_throttled = True
-            self._socket.pause_reading()
+            self._transport.pause_reading()
             self._loop.call_soon(self._resume_reading_when_due)
 
     def _resume_reading_when_due(self) -> None:
         excess_seconds = self._rate_clock - time.monotonic() - 1
         if excess_seconds > 0:
             self._loop.call_later(excess_seconds + 0.001, self._resume_reading_when_due)
-        elif self.is_open:
+        elif self.is_open and self._transport:
             self._is_throttled = False
-            self._socket.resume_reading()
+            self._transport.resume_reading()
 
     def _schedule_liveness_check(self) -> None:
         delay = min(PING_INTERVAL_SECONDS, self.identity.expires_at - time.time())
         self._timer = self._loop.call_later(max(delay, 0.1), self._check_liveness)
 
     def _check_liveness(self) -> None:
+        self._silent_intervals += not self._has_received
         if time.time() >= self.identity.expires_at:
             self.close(f"the certificate of {self.identity.role} {self.identity.name} has expired")
-        elif self._silent_intervals >= MAX_SILENT_INTERVALS:
-            self.abort(f"peer was silent for {MAX_SILENT_INTERVALS * PING_INTERVAL_SECONDS:g} s")
+        elif self._silent_intervals * PING_INTERVAL_SECONDS >= self.silence_timeout_seconds:
+            # The reason still arrives if only the peer's direction is lost.
+            self.close(f"peer was silent for {self.silence_timeout_seconds:g} s")
         else:
-            if self._silent_intervals:
-                self._transport.send_ping()
-            self._silent_intervals += 1
             self._schedule_liveness_check()
+            self._send_heartbeat()
+            self._has_received = self._has_sent = False
+            if self._silent_intervals == STALL_INTERVAL_COUNT:
+                self.on_stall_change()
 
-    def _close_on_error(self, error: Exception) -> None:
-        if not isinstance(error, FedaucError | msgspec.DecodeError):
-            logger.error("closing the connection to %s", self.identity, exc_info=error)
-        self.close(str(error) or type(error).__name__)
+    def _send_heartbeat(self) -> None:
+        if not self._check_writable():
+            return
+        if isinstance(self._websocket, ClientProtocol):
+            if self._unanswered_ping_count > 0 and self._has_received:
+                self.congestion_time = time.monotonic()
+            self._unanswered_ping_count += 1
+            self._websocket.send_ping(_PING_PAYLOAD)
+        elif self._has_received and not self._has_sent:
+            self._websocket.send_pong(b"")
+        self._flush_frames()
 
     def _disconnect_peer(self, reason: str) -> None:
+        if self.closed.done():
+            return
         self._mark_closed(reason)
-        self._transport.send_close(WSCloseCode.OK)
-        self._transport.disconnect()
+        if self._websocket.state is State.OPEN:
+            self._websocket.send_close(CloseCode.NORMAL_CLOSURE)
+        self._flush_frames()
+        if self._transport:
+            self._transport.close()
 
     def _mark_closed(self, reason: str) -> None:
         if self.is_open:
             self.is_open = False
-            self._fragments.clear()
+            self._fragments = bytearray()
             self._timer.cancel()
-            self._loop.call_soon(lambda: self.on_close(reason))
+            self._loop.call_soon(self._notify_close, reason)
+        self._resolve_established(reason)
+        if not self.closed.done():
             self.closed.set_result(reason)
+
+    def _notify_close(self, reason: str) -> None:
+        on_close, self.on_close = self.on_close, lambda reason: None
+        on_close(reason)
+
+    def _resolve_established(self, failure: str | None) -> None:
+        if not self.established.done():
+            self.established.set_result(failure)
 
 
 def _decode_reason(data: bytes) -> str:

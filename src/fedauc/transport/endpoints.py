@@ -7,6 +7,8 @@
 - Unauthenticated handshakes are bounded in number and duration, and connections per identity in
   number. At either bound the oldest is dropped, because it is the most likely to be dead.
 - A member's connection rate is bounded, so reconnecting does not reset its message rate limit.
+- A maintained connection that stalls is replaced only once a new one works. That distinguishes a
+  connection that drops bytes from a server that is busy, which completes no handshake either.
 """
 
 import asyncio
@@ -18,19 +20,15 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from typing import Any
-
-import aiofastnet
-import picows
-from picows.picows import WSProtocol  # type: ignore[attr-defined]
-from python_socks import ProxyError
 
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
-from fedauc.transport.connection import FRAME_BYTES, Connection, Limits
-from fedauc.transport.listener import Listener, bind_socket, install_handshake_error_filter
+from fedauc.transport.connection import Connection, Limits
+from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
+from fedauc.transport.listener import Listener, bind_socket
 
 __all__ = [
+    "Accept",
     "Connection",
     "CredentialsRejectedError",
     "Limits",
@@ -54,20 +52,10 @@ BACKOFF_FACTOR = 1.2  # A client returns within about a fifth of the outage's du
 MAX_BACKOFF_SECONDS = 2.0
 
 _REFUSAL_PREFIX = "refused the connection: "
-_READ_BUFFER_BYTES = 16 * 1024
-_TLS_BUFFER_BYTES = 4 * (16 * 1024 + 64)  # Four TLS records: one system call per typical message.
-_TLS_OPTIONS: dict[str, Any] = {
-    "ssl_shutdown_timeout": 5.0,
-    "ssl_incoming_bio_size": _TLS_BUFFER_BYTES,
-    "ssl_outgoing_bio_size": _TLS_BUFFER_BYTES,
-}
 
 Accept = Callable[[Connection], None]
 
 logger = logging.getLogger(__name__)
-# picows logs every connection and every malformed frame. Owners get the reason from `on_close`.
-_picows_logger = logging.getLogger("picows.fedauc")
-_picows_logger.setLevel(logging.CRITICAL)
 
 
 class TransportError(FedaucError):
@@ -109,39 +97,26 @@ class Server:
                 connection.close("the server is shutting down")
 
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
-        # `picows.ws_create_server` cannot bound the handshakes or change the TLS context.
-        protocol = WSProtocol(
-            host_port=None,
-            ws_path=None,
-            is_client_side=False,
-            ws_listener_factory=lambda request: Connection(self._limits, self._admit_connection),
-            logger=_picows_logger,
-            disconnect_on_exception=True,
-            websocket_handshake_timeout=None,
-            enable_auto_ping=False,
-            auto_ping_idle_timeout=0,
-            auto_ping_reply_timeout=0,
-            auto_ping_strategy=picows.WSAutoPingStrategy.PING_WHEN_IDLE,
-            enable_auto_pong=False,
-            max_frame_size=FRAME_BYTES,
-            extra_headers=None,
-            read_buffer_init_size=_READ_BUFFER_BYTES,
-        )
-        context = self._credentials.get_server_context()
+        connection = Connection(self._limits, self._admit_connection)
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                transport, _ = await aiofastnet.connect_accepted_socket(
-                    self._loop, lambda: protocol, client_socket, ssl=context, **_TLS_OPTIONS
+                await self._loop.connect_accepted_socket(
+                    lambda: connection,
+                    client_socket,
+                    ssl=self._credentials.get_server_context(),
+                    ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS,
                 )
-                try:
-                    await protocol.wait_until_handshake_complete()
-                except asyncio.CancelledError:
-                    transport.abort()
-                    raise
+                await connection.established
+        except ssl.SSLCertVerificationError as error:
+            logger.info("refused the certificate of %s: %s", address, error.verify_message)
         except OSError as error:
-            is_refusal = isinstance(error, ssl.SSLCertVerificationError)
-            level = logging.INFO if is_refusal else logging.DEBUG
+            # Anyone can cause these errors, so they must not fill the log.
+            is_remote = isinstance(error, ssl.SSLError | ConnectionError | TimeoutError)
+            level = logging.DEBUG if is_remote else logging.WARNING
             logger.log(level, "TLS handshake with %s failed: %r", address, error)
+        finally:
+            if connection.established.cancelled() or not connection.established.done():
+                connection.abort("the handshake did not complete")
 
     def _admit_connection(self, connection: Connection) -> None:
         identity = connection.identity
@@ -200,33 +175,16 @@ async def connect(
         raise CredentialsRejectedError(
             f"the certificate in {credentials.directory} has expired; renew it"
         )
-    install_handshake_error_filter()
-    outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
-    connection = Connection(limits, partial(_verify_server, replica_id, accept, outcome))
+    connection = Connection(
+        limits, partial(_verify_server, replica_id, accept), f"wss://{address}/"
+    )
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            _, listener = await picows.ws_connect(
-                lambda: connection,
-                f"wss://{address}/",
-                ssl_context=credentials.get_client_context(),
-                websocket_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS + 1,
-                logger_name=_picows_logger,
-                enable_auto_pong=False,
-                max_frame_size=FRAME_BYTES,
-                max_redirects=0,
-                proxy=proxy,
-                socket_factory=lambda url: _open_socket(url.host, url.port),
-                read_buffer_init_size=_READ_BUFFER_BYTES,
-                **_TLS_OPTIONS,
-            )
-            if listener is None:
-                raise TransportError(f"{prefix} closed the connection during the handshake")
-            failure = await outcome
+            await open_tls_stream(connection, host, port, credentials.get_client_context(), proxy)
+            failure = await connection.established
     except BaseException as error:
-        outcome.cancel()
-        if connection.is_open:
-            connection.abort("the client abandoned the connection attempt")
-        if isinstance(error, OSError | ProxyError | picows.WSError):
+        connection.abort("the client abandoned the connection attempt")
+        if isinstance(error, OSError):
             raise TransportError(f"{prefix} {_describe_failure(error)}") from error
         raise
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
@@ -247,63 +205,54 @@ async def maintain_connection(
     on_error: Callable[[str], None] | None = None,
 ) -> None:
     """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
+    current: Connection | None = None
+    changed = asyncio.Event()
+
+    def accept_replacement(connection: Connection) -> None:
+        nonlocal current
+        if current:
+            current.supersede("the connection stalled, and a new one replaced it")
+        current = connection
+        connection.on_stall_change = changed.set
+        connection.closed.add_done_callback(lambda _: changed.set())
+        accept(connection)
+
+    def is_connected() -> bool:
+        return current is not None and current.is_open and not current.is_stalled
+
+    def accept_if_required(connection: Connection) -> None:
+        if is_connected():
+            raise RefusedError("the previous connection has resumed")
+        accept_replacement(connection)
+
     backoff_seconds = MIN_BACKOFF_SECONDS
-    while True:
-        try:
-            connection = await connect(host, port, credentials, limits, replica_id, accept, proxy)
-        except TransportError as error:
-            if on_error is not None:
-                on_error(str(error))
-        else:
-            start_time = time.monotonic()
+    try:
+        while True:
             try:
-                await asyncio.shield(connection.closed)
-            finally:
-                connection.close("the client is shutting down")
+                await connect(
+                    host, port, credentials, limits, replica_id, accept_if_required, proxy
+                )
+            except TransportError as error:
+                if on_error is not None and not is_connected():
+                    on_error(str(error))
+            start_time = time.monotonic()
+            while is_connected():
+                changed.clear()
+                await changed.wait()
             if time.monotonic() - start_time > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
-        await asyncio.sleep(backoff_seconds * random.uniform(0.5, 1))
-        backoff_seconds = min(BACKOFF_FACTOR * backoff_seconds, MAX_BACKOFF_SECONDS)
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-async def _open_socket(host: str, port: int) -> socket.socket:
-    """Return a connected socket, which only its TLS transport will close.
-
-    aiofastnet 1.2 closes a socket of its own under a transport that still polls it, if it is
-    cancelled as the handshake completes. libuv aborts the process when that descriptor is reused.
-    """
-    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
-    try:
-        connected_socket: socket.socket = transport.get_extra_info("socket").dup()
-        return connected_socket
+            await asyncio.sleep(backoff_seconds * random.uniform(0.5, 1))
+            backoff_seconds = min(BACKOFF_FACTOR * backoff_seconds, MAX_BACKOFF_SECONDS)
     finally:
-        transport.abort()
+        if current:
+            current.close("the client is shutting down")
 
 
-def _verify_server(
-    replica_id: int, accept: Accept, outcome: asyncio.Future[str | None], connection: Connection
-) -> None:
-    """Resolve `outcome` with None once both sides have accepted, or with the reason why not."""
-
-    def resolve_outcome(failure: str | None) -> None:
-        if not outcome.done():
-            outcome.set_result(failure)
-
-    def handle_acceptance() -> None:
-        accept(connection)
-        resolve_outcome(None)
-
-    connection.closed.add_done_callback(lambda closed: resolve_outcome(closed.result()))
+def _verify_server(replica_id: int, accept: Accept, connection: Connection) -> None:
     role, name = connection.identity.role, connection.identity.name
     if (role, name) != ("replica", str(replica_id)):
         raise RefusedError(f"the server is {role} {name}, expected replica {replica_id}")
-    if outcome.cancelled():
-        raise RefusedError("the client abandoned the connection attempt")
-    connection.await_acceptance(handle_acceptance)
+    connection.await_acceptance(partial(accept, connection))
 
 
 def _describe_failure(error: Exception) -> str:

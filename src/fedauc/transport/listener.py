@@ -10,8 +10,6 @@ import logging
 import socket
 import time
 from collections.abc import Callable, Coroutine
-from functools import partial
-from typing import Any
 
 from fedauc.errors import FedaucError
 
@@ -49,7 +47,6 @@ class Listener:
         self._max_task_count = max_task_count
         self._start_times: dict[asyncio.Task[None], float] = {}  # Oldest first.
         self._loop = asyncio.get_running_loop()
-        install_handshake_error_filter()
         listening_socket.setblocking(False)
         self._resume_accepting()
 
@@ -88,25 +85,3 @@ class Listener:
             task = self._loop.create_task(self._handle_socket(client_socket, address))
             self._start_times[task] = time.monotonic()
             task.add_done_callback(self._start_times.pop)
-
-
-def install_handshake_error_filter() -> None:
-    """Keep a peer's disconnection during a handshake out of the loop's exception handler.
-
-    aiofastnet 1.2 reports it there as a program error, in addition to raising it to the caller.
-    """
-    loop = asyncio.get_running_loop()
-    handler = loop.get_exception_handler()
-    if getattr(handler, "func", None) is not _filter_handshake_error:
-        loop.set_exception_handler(partial(_filter_handshake_error, handler))
-
-
-def _filter_handshake_error(
-    handler: Callable[..., object] | None, loop: asyncio.AbstractEventLoop, context: dict[str, Any]
-) -> None:
-    if context.get("exception") is ConnectionResetError:
-        return
-    if handler is None:
-        loop.default_exception_handler(context)
-    else:
-        handler(loop, context)

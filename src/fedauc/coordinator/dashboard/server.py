@@ -14,7 +14,6 @@ import hmac
 import shutil
 import socket
 
-import aiofastnet
 import aiohttp
 import msgspec
 from aiohttp import web
@@ -71,8 +70,8 @@ class Dashboard:
         try:
             async with asyncio.timeout(CONNECTION_TIMEOUT_SECONDS):
                 with contextlib.suppress(OSError):
-                    transport, _ = await aiofastnet.connect_accepted_socket(
-                        asyncio.get_running_loop(), self._server, client_socket, ssl=context
+                    transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                        self._server, client_socket, ssl=context
                     )
                 await asyncio.sleep(CLOSE_CHECK_SECONDS)
                 while client_socket.fileno() >= 0:
