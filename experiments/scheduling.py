@@ -44,7 +44,7 @@ def compare_settings(simulation, directory):
     time.sleep(1)
     busy = [process for process in tree if sum_cpu_seconds([process]) > before[process] + 0.05]
     members = [process for process in busy if "member_host" in " ".join(process.cmdline())]
-    workers = [process for process in busy if "forkserver" in " ".join(process.cmdline())]
+    workers = [process for process in busy if "fork_server" in " ".join(process.cmdline())]
     batch = {"policy": os.SCHED_BATCH}
     settings = {
         "default": ({}, {}),

@@ -9,8 +9,11 @@ def describe_error(error: BaseException) -> str:
     """Return one line for users. It names the error's type if the message alone may be unclear."""
     if isinstance(error, OSError) and error.filename:
         # The second name is the destination of a rename, whose source is a temporary file.
-        return f"{error.filename2 or error.filename}: {error.strerror}"
-    return str(error) if isinstance(error, FedaucError) else f"{type(error).__name__}: {error}"
+        text = f"{error.filename2 or error.filename}: {error.strerror}"
+    else:
+        text = str(error) if isinstance(error, FedaucError) else f"{type(error).__name__}: {error}"
+    # A file name that is not UTF-8 holds surrogates, which no message or log record can encode.
+    return text.encode(errors="backslashreplace").decode()
 
 
 def escape_text(text: str) -> str:

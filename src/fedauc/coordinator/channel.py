@@ -11,7 +11,7 @@ SOCKET_BUFFER_BYTES = 4 << 20  # The kernel caps it. A message that fits needs n
 
 
 class Channel(asyncio.Protocol):
-    """`on_frames` gets all frames that one read completed. An empty frame is a heartbeat."""
+    """`on_frames` gets all frames that one read completed."""
 
     def __init__(
         self, on_frames: Callable[[list[memoryview]], None], on_close: Callable[[], None]

@@ -1,17 +1,85 @@
 """The process from which workers fork, so that they share its memory and start in milliseconds.
 
-This module imports nothing large. The server can thus start before the replica's own imports, and
-both processes import at the same time.
+- It is reached through an inherited socket pair. The fork server of `multiprocessing` needs a
+  socket file, which temporary-file cleaning deletes, and cannot be replaced if it stops responding.
+- A request carries the replica's configuration, so editing the file affects no running replica.
+- This module imports nothing large. The server can thus start before the replica's own imports,
+  and both processes import at the same time.
 """
 
-import multiprocessing
-from multiprocessing import forkserver
-from multiprocessing.context import ForkServerContext
+import importlib
+import os
+import pickle
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import traceback
+
+from fedauc.deployment.config import ReplicaConfig
+
+PID = struct.Struct("<Q")  # The first bytes that a worker sends on its channel.
+_MAX_REQUEST_BYTES = 1 << 20
 
 
-def start_fork_server(allowed_modules: list[str]) -> ForkServerContext:
-    """Start the server unless it runs. `allowed_modules` holds `package.module:factory` names."""
-    modules = [name.partition(":")[0] for name in allowed_modules]
-    forkserver.set_forkserver_preload(["fedauc.coordinator.worker", *modules])
-    forkserver.ensure_running()
-    return multiprocessing.get_context("forkserver")
+class ForkServer:
+    """The server exits when this process does."""
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._request = pickle.dumps(config)
+        self._modules = [name.partition(":")[0] for name in config.allowed_modules]
+        self._start_process()
+
+    def request_worker(self) -> socket.socket:
+        """Return the new worker's channel. Raises `OSError` if the server has exited."""
+        replica_socket, worker_socket = socket.socketpair()
+        with replica_socket, worker_socket:
+            socket.send_fds(self._socket, [self._request], [worker_socket.fileno()])
+            replica_socket.setblocking(False)
+            return replica_socket.dup()
+
+    def replace_process(self) -> None:
+        """Running workers are unaffected. The channels of unanswered requests are closed."""
+        self._socket.close()
+        self.process.kill()
+        self._start_process()
+
+    def _start_process(self) -> None:
+        self._socket, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._socket.setblocking(False)
+        with server_socket:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, *self._modules],
+                stdin=server_socket.fileno(),
+                env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+            )
+
+
+def _serve_requests(modules: list[str]) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    run_worker = importlib.import_module("fedauc.coordinator.worker").run_worker
+    for module in modules:
+        importlib.import_module(module)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the workers.
+    requests = socket.socket(fileno=os.dup(sys.stdin.fileno()))
+    os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
+    while True:
+        request, descriptors, _, _ = socket.recv_fds(requests, _MAX_REQUEST_BYTES, 1)
+        if not descriptors:
+            return
+        with socket.socket(fileno=descriptors[0]) as channel_socket:
+            if os.fork() == 0:
+                try:
+                    requests.close()
+                    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+                    channel_socket.sendall(PID.pack(os.getpid()))
+                    run_worker(pickle.loads(request), channel_socket)
+                except Exception:
+                    traceback.print_exc()
+                finally:
+                    os._exit(1)
+
+
+if __name__ == "__main__":
+    _serve_requests(sys.argv[1:])

@@ -10,7 +10,10 @@ from functools import partial
 
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.coordinator.dashboard.server import Dashboard
+from fedauc.coordinator.fork_server import ForkServer
+from fedauc.coordinator.health import INTERVAL_SECONDS, Health
 from fedauc.coordinator.operator_api import OperatorApi
+from fedauc.coordinator.peers import Peers, Topic
 from fedauc.coordinator.revocations import RevocationFile
 from fedauc.coordinator.worker_pool import WorkerPool, get_default_worker_count
 from fedauc.deployment.config import ReplicaConfig
@@ -27,7 +30,7 @@ from fedauc.rounds.environment import Environment
 from fedauc.rounds.records import VersionCommitted, VersionRecord
 from fedauc.rounds.worker_messages import WorkerMessage
 from fedauc.training.engine import TrainingEngine
-from fedauc.transport.endpoints import Connection, Limits, RefusedError, maintain_connection, serve
+from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 
 logger = logging.getLogger(__name__)
 
@@ -41,30 +44,30 @@ SUMMARY_CACHE_SIZE = 512
 
 
 class Replica:
-    def __init__(self, config: ReplicaConfig) -> None:
+    def __init__(self, config: ReplicaConfig, fork_server: ForkServer) -> None:
         self.config = config
         self._loop = asyncio.get_running_loop()
         # Importing a model's module during a round would stall the heartbeats.
         for name in config.allowed_modules:
             importlib.import_module(name.partition(":")[0])
 
+        self._peers = Peers(config)
         self.log = LogService(
             config.log_directory,
             config.cluster_id,
             config.replica_id,
             len(config.replicas),
-            self._send_to_peer,
+            self._peers.send,
             self._schedule_advance,
             config.election_timeout_seconds,
         )
         worker_count = config.worker_count or get_default_worker_count()
         self._workers = WorkerPool(
-            config.directory,
-            worker_count,
-            config.allowed_modules,
-            self._handle_worker_messages,
-            self._handle_worker_start,
+            fork_server, worker_count, self._handle_worker_messages, self._handle_worker_start
         )
+        self._health = Health(self._broadcast_health)
+        self._peers.handlers[Topic.LOG] = self.log.receive_message
+        self._peers.handlers[Topic.HEALTH] = self._health.handle_report
         engine = TrainingEngine()
         environment = Environment(
             config.replica_id, engine, worker_count, self._workers.send, time.monotonic, time.time
@@ -83,10 +86,6 @@ class Replica:
             self._schedule_advance,
         )
 
-        self._peer_connections: dict[int, list[Connection]] = {
-            peer_id: [] for peer_id in range(len(config.replicas)) if peer_id != config.replica_id
-        }
-        self._peer_errors: dict[int, str] = {}
         self._revocations = RevocationFile(config.directory / "revocations.json")
         self._connections: set[Connection] = set()
         self._summaries: OrderedDict[int, VersionSummary] = OrderedDict()
@@ -104,20 +103,14 @@ class Replica:
             config.listen_host, port, config.credentials, CONTROL_LIMITS, self._accept_connection
         )
         dashboard = Dashboard(config, self)
-        peer_dialers = [
-            maintain_connection(
-                config.replicas[peer_id].host,
-                config.replicas[peer_id].control_port,
-                config.credentials,
-                CONTROL_LIMITS,
-                peer_id,
-                self._accept_connection,
-                on_error=partial(self._log_peer_error, peer_id),
-            )
-            for peer_id in self._peer_connections
-        ]
         try:
-            await asyncio.gather(self.log.run(), self._workers.run(), self._failure, *peer_dialers)
+            await asyncio.gather(
+                self.log.run(),
+                self._workers.run(),
+                self._peers.run(CONTROL_LIMITS, self._accept_connection),
+                self._monitor_health(),
+                self._failure,
+            )
         finally:
             server.close()
             dashboard.close()
@@ -152,34 +145,29 @@ class Replica:
         identity = connection.identity
         if identity.serial in self._revocations.serials:
             raise RefusedError(f"the certificate of {identity.role} {identity.name!r} is revoked")
-        peer_connections: list[Connection] = []
         if identity.role == "operator":
             connection.on_message = partial(self._operator_api.handle_message, connection)
-        elif identity.role == "replica" and int(identity.name) in self._peer_connections:
-            connection.on_message = partial(self.log.receive_message, int(identity.name))
-            peer_connections = self._peer_connections[int(identity.name)]
+        elif identity.role == "replica" and int(identity.name) in self._peers.peer_ids:
+            self._peers.add_connection(int(identity.name), connection)
         else:
             raise RefusedError(
                 f"this port serves operators and peers, not {identity.role} {identity.name!r}"
             )
-
-        def handle_close(reason: str) -> None:
-            peer_connections.remove(connection)
-            self._connections.remove(connection)
-
-        peer_connections.append(connection)
         self._connections.add(connection)
-        connection.on_close = handle_close
+        connection.closed.add_done_callback(lambda _: self._connections.remove(connection))
 
-    def _log_peer_error(self, peer_id: int, reason: str) -> None:
-        if self._peer_errors.get(peer_id) != reason:
-            self._peer_errors[peer_id] = reason
-            logger.warning("no connection to replica %d: %s", peer_id, reason)
+    async def _monitor_health(self) -> None:
+        while True:
+            roster = self.coordinator.state.list_active_members()
+            self._health.handle_interval(self._workers.get_connected_members(), roster)
+            self.log.set_impairment(
+                self._workers.describe_unavailability() or self._health.describe_unreachability()
+            )
+            await asyncio.sleep(INTERVAL_SECONDS)
 
-    def _send_to_peer(self, peer_id: int, data: bytes) -> None:
-        # Both sides dial. The newest connection is used, so a restarted peer is reached at once.
-        if connections := self._peer_connections[peer_id]:
-            connections[-1].send(data)
+    def _broadcast_health(self, report: bytes) -> None:
+        for peer_id in self._peers.peer_ids:
+            self._peers.send(peer_id, report, Topic.HEALTH)
 
     def _handle_worker_messages(self, worker_index: int, messages: list[WorkerMessage]) -> None:
         for message in messages:

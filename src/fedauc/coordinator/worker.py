@@ -8,12 +8,11 @@ import asyncio
 import logging
 import os
 import socket
-from pathlib import Path
 
 import msgspec
 
 from fedauc.coordinator.channel import Channel
-from fedauc.deployment.config import ReplicaConfig, load_replica_config
+from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, decode_member_message, encode_message
@@ -36,6 +35,12 @@ MEMBER_LIMITS = Limits(
 _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
 
 
+class Heartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
+    """Sent to the replica in every interval, from the time that the worker listens."""
+
+    member_names: list[str]  # Of the connections that are not stalled.
+
+
 class Worker:
     def __init__(self, config: ReplicaConfig) -> None:
         self._config = config
@@ -44,6 +49,7 @@ class Worker:
             TrainingEngine(), lambda message: self._channel.send(encode_message(message))
         )
         self._loop = asyncio.get_running_loop()
+        self._connections: set[Connection] = set()
         self._job_id = 0
         self._flush_timer: asyncio.TimerHandle | None = None
 
@@ -60,7 +66,8 @@ class Worker:
             reuse_port=True,
         )
         while True:
-            self._channel.send(b"")
+            names = [item.identity.name for item in self._connections if not item.is_stalled]
+            self._channel.send(encode_message(Heartbeat(names)))
             await asyncio.sleep(HEARTBEAT_SECONDS)
 
     def _accept_connection(self, connection: Connection) -> None:
@@ -84,8 +91,12 @@ class Worker:
             self._ingest.handle_member_message(link, decode_member_message(data))
             self._schedule_flush()
 
-        connection.on_message = handle_message
-        connection.on_close = lambda reason: self._ingest.remove_link(link)
+        def handle_close(reason: str) -> None:
+            self._connections.remove(connection)
+            self._ingest.remove_link(link)
+
+        self._connections.add(connection)
+        connection.on_message, connection.on_close = handle_message, handle_close
 
     def _handle_frames(self, frames: list[memoryview]) -> None:
         for frame in frames:
@@ -119,8 +130,8 @@ class Worker:
         self._channel.send(encode_message(Failure(self._job_id, describe_error(error))))
 
 
-def run_worker(directory: Path, channel_socket: socket.socket) -> None:
+def run_worker(config: ReplicaConfig, channel_socket: socket.socket) -> None:
     async def main() -> None:
-        await Worker(load_replica_config(directory)).run(channel_socket)
+        await Worker(config).run(channel_socket)
 
     run_service(main())

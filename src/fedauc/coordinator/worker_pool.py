@@ -1,110 +1,210 @@
-"""Starts a replica's workers, and replaces any that exits or stops running."""
+"""Starts a replica's workers, replaces any that exits or hangs, and reports when it cannot.
+
+A silent worker that uses no CPU time is replaced at once. A silent worker that computes, or waits
+for a disk, may be in an endless loop or in a long step. It first makes the pool unavailable, which
+costs one election, and is replaced much later. The busy timeout then grows with each long step, so
+a job whose steps are long cannot cause elections for ever.
+"""
 
 import asyncio
 import logging
 import os
 import socket
+import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from pathlib import Path
+from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 import psutil
 
-from fedauc.coordinator import worker
 from fedauc.coordinator.channel import Channel
-from fedauc.coordinator.fork_server import start_fork_server
+from fedauc.coordinator.fork_server import PID, ForkServer
+from fedauc.coordinator.worker import HEARTBEAT_SECONDS, Heartbeat
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 
 logger = logging.getLogger(__name__)
 
 MAX_DEFAULT_WORKER_COUNT = 12
-MAX_MISSED_HEARTBEATS = 5
+MAX_IDLE_INTERVALS = 3  # In which a silent process neither runs nor waits for a core or a disk.
+TOLERATED_SILENT_INTERVALS = 2
+BUSY_TIMEOUT_SECONDS = 4.0
+BUSY_TIMEOUTS_UNTIL_REPLACEMENT = 15
+START_TIMEOUT_SECONDS = 3.0
 RESTART_DELAY_SECONDS = 0.1
+# A worker that ends this often within the window is in a crash loop.
+CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
+CRASH_LOOP_DELAY_SECONDS = 1.0
 
-_decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage).decode
+_decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | Heartbeat).decode
 
 
 def get_default_worker_count() -> int:
     return max(1, min(MAX_DEFAULT_WORKER_COUNT, len(os.sched_getaffinity(0)) - 1))
 
 
+@dataclass
+class _Silence:
+    """What a process has done since its last message."""
+
+    interval_count: int = 0
+    idle_interval_count: int = 0  # Consecutive.
+    busy_seconds: float = 0.0  # CPU time and disk waits. Waiting for a core does not count.
+    cpu_seconds: float | None = None
+
+    def add_interval(self, process: psutil.Process) -> None:
+        self.interval_count += 1
+        if self.interval_count <= TOLERATED_SILENT_INTERVALS:
+            return
+        previous, self.cpu_seconds = self.cpu_seconds, sum(process.cpu_times()[:2])
+        seconds = 0.0 if previous is None else self.cpu_seconds - previous
+        status = process.status()
+        if status == psutil.STATUS_DISK_SLEEP:
+            seconds = HEARTBEAT_SECONDS
+        self.busy_seconds += min(seconds, HEARTBEAT_SECONDS)
+        is_idle = not seconds and status != psutil.STATUS_RUNNING
+        self.idle_interval_count = self.idle_interval_count + 1 if is_idle else 0
+
+
+@dataclass
+class _Slot:
+    """The current and earlier workers of one index."""
+
+    channel: Channel | None = None
+    absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
+    silence: _Silence = field(default_factory=_Silence)
+    member_names: list[str] = field(default_factory=list)
+    exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
+
+    def is_in_crash_loop(self) -> bool:
+        start_time = time.monotonic() - CRASH_LOOP_WINDOW_SECONDS
+        return len(self.exit_times) == CRASH_LOOP_COUNT and self.exit_times[0] > start_time
+
+
 class WorkerPool:
     def __init__(
         self,
-        directory: Path,
+        fork_server: ForkServer,
         worker_count: int,
-        allowed_modules: list[str],
         on_messages: Callable[[int, list[WorkerMessage]], None],
         on_start: Callable[[int], None],
     ) -> None:
         """Messages to a worker are dropped until `on_start` is called with its index."""
         self.pids: dict[int, int] = {}
-        self._directory = directory
-        self._worker_count = worker_count
+        self._fork_server = fork_server
+        self._slots = [_Slot() for _ in range(worker_count)]
         self._on_messages = on_messages
         self._on_start = on_start
-        self._channels: dict[int, Channel] = {}
-        self._context = start_fork_server(allowed_modules)
+        self._busy_timeout_seconds = BUSY_TIMEOUT_SECONDS
 
     def send(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         frame = encode_message(message)
         for worker_index in worker_indexes:
-            if channel := self._channels.get(worker_index):
+            if channel := self._slots[worker_index].channel:
                 channel.send(frame)
 
+    def describe_unavailability(self) -> str:
+        """Return why these workers cannot complete a round, or "" if they can."""
+        for index, slot in enumerate(self._slots):
+            if slot.is_in_crash_loop():
+                return f"its worker {index} exits repeatedly; see its log"
+            if slot.absence_time and time.monotonic() - slot.absence_time > START_TIMEOUT_SECONDS:
+                return f"its worker {index} has not started"
+            if slot.silence.busy_seconds > self._busy_timeout_seconds:
+                return f"its worker {index} does not respond"
+        return ""
+
+    def get_connected_members(self) -> set[str] | None:
+        """Return the members with a live connection, or None if a worker's list is out of date."""
+        for slot in self._slots:
+            is_silent = slot.silence.interval_count > TOLERATED_SILENT_INTERVALS
+            if is_silent or slot.absence_time or slot.is_in_crash_loop():
+                return None
+        return {name for slot in self._slots for name in slot.member_names}
+
     async def run(self) -> None:
-        await asyncio.gather(*map(self._supervise_worker, range(self._worker_count)))
+        await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))
 
     async def _supervise_worker(self, worker_index: int) -> None:
+        slot = self._slots[worker_index]
         while True:
-            replica_socket, worker_socket = socket.socketpair()
-            process = self._context.Process(
-                target=worker.run_worker, args=(self._directory, worker_socket), daemon=True
-            )
-            with worker_socket:
-                await asyncio.to_thread(process.start)
-            assert process.pid is not None
-            self.pids[worker_index] = process.pid
             try:
-                await self._monitor_worker(worker_index, process.pid, replica_socket)
+                process, channel_socket = await self._start_worker(slot)
+                reason = await self._monitor_worker(worker_index, process, channel_socket)
+                logger.warning("worker %d (pid %d) %s", worker_index, process.pid, reason)
+            except (OSError, psutil.NoSuchProcess) as error:
+                logger.warning("worker %d cannot start: %s", worker_index, error)
+            slot.exit_times.append(time.monotonic())
+            slot.absence_time = slot.absence_time or time.monotonic()
+            is_looping = slot.is_in_crash_loop()
+            await asyncio.sleep(CRASH_LOOP_DELAY_SECONDS if is_looping else RESTART_DELAY_SECONDS)
+
+    async def _start_worker(self, slot: _Slot) -> tuple[psutil.Process, socket.socket]:
+        """Replace the fork server and raise `OSError` if it does not answer."""
+        server_process = self._fork_server.process
+        with suppress(OSError), self._fork_server.request_worker() as channel_socket:
+            reply = asyncio.create_task(
+                asyncio.get_running_loop().sock_recv(channel_socket, PID.size)
+            )
+            try:
+                await self._wait_while_responsive(slot, psutil.Process(server_process.pid), reply)
             finally:
-                self._channels.pop(worker_index, None)
-                process.kill()
-            logger.warning("worker %d (pid %d) is replaced", worker_index, process.pid)
-            await asyncio.sleep(RESTART_DELAY_SECONDS)
+                reply.cancel()
+                await asyncio.wait([reply])
+            if not reply.cancelled() and reply.result():
+                return psutil.Process(*PID.unpack(reply.result())), channel_socket.dup()
+        if self._fork_server.process is server_process:
+            self._fork_server.replace_process()
+        raise OSError(f"the fork server (pid {server_process.pid}) did not answer and is replaced")
 
     async def _monitor_worker(
-        self, worker_index: int, pid: int, replica_socket: socket.socket
-    ) -> None:
-        """Return when the worker has exited, or is both silent and using no CPU time."""
-        closed = asyncio.Event()
-        missed_heartbeats, cpu_times = 0, None
+        self, worker_index: int, process: psutil.Process, channel_socket: socket.socket
+    ) -> str:
+        """Return how the worker ended."""
+        slot = self._slots[worker_index]
+        closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
         def handle_frames(frames: list[memoryview]) -> None:
-            nonlocal missed_heartbeats
-            missed_heartbeats = 0
-            messages = [_decode_worker_message(frame) for frame in frames if frame]
-            if messages and self._channels.get(worker_index) is channel:
+            if slot.channel is not channel:
+                return
+            self._busy_timeout_seconds = max(
+                self._busy_timeout_seconds, 2 * slot.silence.busy_seconds
+            )
+            slot.silence, messages = _Silence(), []
+            for message in map(_decode_worker_message, frames):
+                if isinstance(message, Heartbeat):
+                    slot.absence_time, slot.member_names = None, message.member_names
+                else:
+                    messages.append(message)
+            if messages:
                 self._on_messages(worker_index, messages)
 
-        channel = Channel(handle_frames, closed.set)
-        await channel.open_socket(replica_socket)
-        self._channels[worker_index] = channel
-        self._on_start(worker_index)
+        channel = Channel(handle_frames, lambda: closed.set_result(None))
+        try:
+            await channel.open_socket(channel_socket)
+            slot.channel, self.pids[worker_index] = channel, process.pid
+            self._on_start(worker_index)
+            await self._wait_while_responsive(slot, process, closed)
+            return "has exited" if closed.done() else "stopped responding and is killed"
+        finally:
+            slot.channel = None
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+
+    async def _wait_while_responsive(
+        self, slot: _Slot, process: psutil.Process, future: asyncio.Future[Any]
+    ) -> None:
+        """Return when `future` is done, or when `process` has exited or hangs."""
+        slot.silence = _Silence()
         # Intervals are counted, not timed, so that a paused replica does not blame its workers.
-        while not closed.is_set() and missed_heartbeats < MAX_MISSED_HEARTBEATS:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(closed.wait(), worker.HEARTBEAT_SECONDS)
-            missed_heartbeats += 1
-            if missed_heartbeats > 2:
-                with suppress(psutil.NoSuchProcess):
-                    process = psutil.Process(pid)
-                    previous_times, cpu_times = cpu_times, process.cpu_times()
-                    is_runnable = process.status() in (
-                        psutil.STATUS_RUNNING,
-                        psutil.STATUS_DISK_SLEEP,
-                    )
-                    if is_runnable or cpu_times != previous_times:
-                        missed_heartbeats = 2
+        with suppress(psutil.NoSuchProcess):
+            while not future.done() and slot.silence.idle_interval_count < MAX_IDLE_INTERVALS:
+                await asyncio.wait([future], timeout=HEARTBEAT_SECONDS)
+                slot.silence.add_interval(process)
+                limit_seconds = BUSY_TIMEOUTS_UNTIL_REPLACEMENT * self._busy_timeout_seconds
+                if slot.silence.busy_seconds > limit_seconds:
+                    self._busy_timeout_seconds *= 2
+                    return

@@ -10,7 +10,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.loading import load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import ConfigError, MemberConfig
-from fedauc.errors import FedaucError, describe_error
+from fedauc.errors import FedaucError, describe_error, escape_text
 from fedauc.member.session import MemberSession
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.member_messages import (
@@ -178,7 +178,7 @@ class Member:
             reason = error.summary
         else:
             reason = describe_error(error) if is_expected else type(error).__name__
-        self.session.decline_job(job_id, reason)
+        self.session.decline_job(job_id, escape_text(reason))
 
 
 def get_data_source(config: MemberConfig) -> str:

@@ -37,7 +37,7 @@ class ReplicaMetrics:
         replica, job, newest = self.status.replica, self.status.job, self.newest
         gauges: list[tuple[str, str, float]] = [
             ("leader", "1 if this replica serves as the leader.", replica.is_serving),
-            ("ready", "1 if this replica has recovered and knows a leader.", is_ready(self.status)),
+            ("ready", "1 if this replica knows a leader and could lead.", is_ready(self.status)),
             ("term", "The consensus term.", replica.log.term),
             ("commit_index", "The newest committed log index.", replica.log.commit_index),
             ("version", "The newest applied model version.", replica.version),
@@ -76,7 +76,8 @@ class ReplicaMetrics:
 
 def is_ready(status: LocalStatus) -> bool:
     log = status.replica.log
-    return status.replica.is_serving or (log.role == "follower" and log.leader_id is not None)
+    is_following = log.role == "follower" and log.leader_id is not None
+    return (status.replica.is_serving or is_following) and not log.impairment
 
 
 def _create_family(

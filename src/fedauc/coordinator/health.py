@@ -1,0 +1,59 @@
+"""Decides whether members can reach this replica, without I/O.
+
+Members hold a connection to every replica. In each interval, a replica whose workers are available
+tells its peers which members it hears. A replica is unreachable if more than half of the roster is
+heard by one peer and not by itself. So a minority of members cannot cause a handover, members that
+are offline count for nothing, and the peer can never be unreachable by the same comparison.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+
+INTERVAL_SECONDS = 0.25
+# Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
+REPORT_LIFETIME_INTERVALS = 6
+UNREACHABLE_INTERVALS = 8  # Above the lifetime, so that one report never suffices.
+
+
+@dataclass
+class _Report:
+    member_bits: int  # Bit i is set if the peer hears the member with roster index i.
+    age_intervals: int = 0
+
+
+class Health:
+    def __init__(self, broadcast: Callable[[bytes], None]) -> None:
+        self._broadcast = broadcast
+        self._reports: dict[int, _Report] = {}
+        self._unreachable_intervals = 0
+        self._reason = ""
+
+    def list_available_peers(self) -> list[int]:
+        """Return the peers that have recently reported responsive workers."""
+        return sorted(self._reports)
+
+    def describe_unreachability(self) -> str:
+        return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
+
+    def handle_report(self, peer_id: int, data: bytes) -> None:
+        self._reports[peer_id] = _Report(int.from_bytes(data))
+
+    def handle_interval(
+        self, connected_members: Iterable[str] | None, roster: Mapping[str, int]
+    ) -> None:
+        """`connected_members` is None if unknown. `roster` has the index of each active member."""
+        for peer_id, report in list(self._reports.items()):
+            report.age_intervals += 1
+            if report.age_intervals > REPORT_LIFETIME_INTERVALS:
+                del self._reports[peer_id]
+        if connected_members is None:
+            return
+        own_bits = sum(1 << roster[name] for name in connected_members if name in roster)
+        self._broadcast(own_bits.to_bytes((own_bits.bit_length() + 7) // 8))
+        roster_bits = sum(1 << index for index in roster.values())
+        for peer_id, report in sorted(self._reports.items()):
+            if 2 * (report.member_bits & roster_bits & ~own_bits).bit_count() > len(roster):
+                self._unreachable_intervals += 1
+                self._reason = f"most members cannot reach it, but reach replica {peer_id}"
+                return
+        self._unreachable_intervals = 0
