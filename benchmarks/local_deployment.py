@@ -93,11 +93,12 @@ async def run_deployment(
     spec: JobSpec,
     worker_count: int,
     idle_member_names: Sequence[str] = (),
+    replica_count: int = 3,
 ) -> AsyncIterator[LocalDeployment]:
     """The members in `idle_member_names` are enrolled, but the member host does not run them."""
     with ExitStack() as stack:
         start_group = stack.enter_context(supervise_groups())
-        cluster = LocalCluster(directory, 3, start_group, stack)
+        cluster = LocalCluster(directory, replica_count, start_group, stack)
         await cluster.start(Scenario(), worker_count, [])
         files = list_member_files(data_directory)
         members = LocalMembers(directory, cluster.deployment_directory, files, start_group)

@@ -66,7 +66,7 @@ def run_seeds(
     for cause_seeds in list(seeds_by_cause.values())[:MAX_PRINTED_FAILURES]:
         failure = failures[cause_seeds[0]]
         detail = failure if len(seeds) == 1 else failure.splitlines()[-1].split(".", 4)[-1][:240]
-        print(f"  {len(cause_seeds)} like seeds {cause_seeds[:4]}: {detail}", flush=True)
+        print(f"  {len(cause_seeds)} like seeds {cause_seeds[:8]}: {detail}", flush=True)
     if not mutation_name:
         for name, count in sorted(totals.items()):
             print(f"  {count:>14,}  {name}")

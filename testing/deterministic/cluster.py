@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from fedauc.replication import records
+from fedauc.replication.filesystem import MissingFileError
 from fedauc.replication.messages import Message
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.scrub import verify_record
@@ -33,6 +34,9 @@ class Conditions:
     # By (sender, receiver): until when the link drops its messages, and until when it holds them.
     drop_times: dict[tuple[int, int], float] = field(default_factory=dict)
     hold_times: dict[tuple[int, int], float] = field(default_factory=dict)
+    # By replica: until when its disk blocks, and the extra duration of each of its syncs.
+    disk_block_times: dict[int, float] = field(default_factory=dict)
+    slow_sync_seconds: dict[int, float] = field(default_factory=dict)
 
 
 class Application(Protocol):
@@ -80,18 +84,35 @@ class ReplicaProcess(Process):
     def get_time(self) -> float:
         return self.scheduler.now + self.clock_offset_seconds
 
-    def scrub_log(self) -> None:
-        for index in range(1, self.store.durable_index + 1):
-            self.store.scrub_index_file(index)
-            location, has_attachment = (
-                self.store.locate_record(index),
-                self.store.has_attachment(index),
-            )
-            if verify_record(self.store.filesystem, *location, has_attachment) is None:
-                self.store.scrub_entry(index)
+    def scrub_log(self) -> bool:
+        """Return whether everything durable is intact."""
+        store = self.store
+        for name in records.METADATA_NAMES:
+            store.filesystem.drop_cache(name)
+        is_intact = store.scrub_metadata()
+        for index in range(store.durable_index, 0, -1):
+            location, has_attachment = store.locate_record(index), store.has_attachment(index)
+            if verify_record(store.filesystem, *location, has_attachment) is None:
+                store.scrub_entry(index)
+                is_intact = False
+        return is_intact
+
+    def _reopen_store(self) -> None:
+        self._cluster.counts["log reopened"] += 1
+        store = self.store
+        try:
+            self.store = LogStore(store.filesystem, store.metadata, SMALL_LIMITS, store)
+        except OSError:
+            self._cluster.handle_disk_failure(self.replica_id)
+        else:
+            self.node.replace_store(self.store)
+            self._checked_index = 0
 
     def _handle_tick(self) -> None:
-        self.node.handle_tick(self.get_time() - self._tick_time)
+        try:
+            self.node.handle_tick(self.get_time() - self._tick_time)
+        except MissingFileError:
+            self._reopen_store()
         self._tick_time = self.get_time()
         self.call_later(
             TICK_SECONDS * (1 + 0.2 * self.scheduler.random.random()), self._handle_tick
@@ -107,6 +128,7 @@ class ReplicaProcess(Process):
         while self._checked_index < store.commit_index:
             self._checked_index += 1
             cluster.checker.check_commit(node, self._checked_index)
+        cluster.stored_indexes[self.replica_id] = store.durable_index, store.commit_index
         if operations := store.take_batch():
             self.scheduler.call_later(self._draw_sync_seconds(), self._execute_batch, operations)
         for peer_id, message in messages:
@@ -131,13 +153,25 @@ class ReplicaProcess(Process):
     def _execute_batch(self, operations: list[Operation]) -> None:
         if not self.is_running:
             return
+        conditions, disk = self._cluster.conditions, self._cluster.disks[self.replica_id]
+        if self.scheduler.now < conditions.disk_block_times.get(self.replica_id, 0.0):
+            self.scheduler.call_later(2 * TICK_SECONDS, self._execute_batch, operations)
+            return
+        previous_sync_count = disk.sync_count
         try:
             for operation in operations:
                 operation()
+        except MissingFileError:
+            self.call_later(0, self._reopen_store)
         except OSError:
             self._cluster.handle_disk_failure(self.replica_id)
         else:
-            self.call_later(self._draw_sync_seconds(), self.store.complete_batch)
+            slow_seconds = conditions.slow_sync_seconds.get(self.replica_id, 0.0)
+            seconds = (
+                self._draw_sync_seconds() + (disk.sync_count - previous_sync_count) * slow_seconds
+            )
+            self.call_later(seconds, self.store.complete_batch)
+            self.scheduler.call_later(2 * seconds, disk.finish_background_syncs)
 
 
 class Cluster:
@@ -148,6 +182,7 @@ class Cluster:
         self.disks = [SimulatedDisk() for _ in range(replica_count)]
         self.checker = LogChecker(self.disks)
         self.processes: dict[int, ReplicaProcess] = {}
+        self.stored_indexes = [(0, 0)] * replica_count  # The last durable and commit indexes.
         self.counts: Counter[str] = Counter()  # What happened, to show what schedules cover.
         self.create_application: Callable[[ReplicaProcess], Application] | None = None
         # Sees each message as it is sent, and returns an extra delay in seconds.
@@ -182,7 +217,8 @@ class Cluster:
     def replace_disk(self, replica_id: int, contents: dict[str, bytes]) -> None:
         self.stop_replica(replica_id)
         self.disks[replica_id] = SimulatedDisk(contents)
-        self.checker.damaged_replica_id = replica_id
+        self.stored_indexes[replica_id] = (0, 0)
+        self.checker.lost_replica_id = replica_id
 
     def handle_disk_failure(self, replica_id: int) -> None:
         is_error = self.disks[replica_id].is_failure_an_error

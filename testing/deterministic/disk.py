@@ -9,6 +9,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
 
+from fedauc.replication.filesystem import DIRECTORY
+
 Change = tuple[int, bytes | None]  # (offset, data) of a write, or (size, None) of a truncation.
 
 
@@ -43,9 +45,14 @@ class SimulatedDisk:
         # Counts down with each change or sync. The one that finds 0 raises `OSError`.
         self.steps_until_failure: int | None = None
         self.is_failure_an_error = False  # Otherwise the failure stands for a crash at that step.
+        self.sync_count = 0
+        self._background_files: list[_File] = []
 
     def list_files(self) -> list[str]:
         return list(self._files)
+
+    def get_size(self, name: str) -> int | None:
+        return len(self._files[name].content) if name in self._files else None
 
     def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         if name not in self._files:
@@ -70,12 +77,27 @@ class SimulatedDisk:
         self._count_step()
         self._change_file(name, size, None)
 
-    def sync(self, name: str) -> None:
-        file = self._files[name]
-        if self.steps_until_failure == 0 and self.is_failure_an_error:
-            file.unsynced_changes.clear()
+    def sync(self, *names: str) -> None:
+        self.sync_count += 1
+        for name in names[:: 1 if self.sync_count % 2 else -1]:
+            if name == DIRECTORY:
+                self._count_step()
+                self._durable_files, self._unsynced_links = dict(self._files), []
+                continue
+            file = self._files[name]
+            if self.steps_until_failure == 0 and self.is_failure_an_error:
+                file.unsynced_changes.clear()
+            self._count_step()
+            file.write_back()
+
+    def start_sync(self, *names: str) -> None:
         self._count_step()
-        file.write_back()
+        self.finish_background_syncs()
+        self._background_files = [self._files[name] for name in names]
+
+    def finish_background_syncs(self) -> None:
+        while self._background_files:
+            self._background_files.pop().write_back()
 
     def rename(self, name: str, new_name: str) -> None:
         self._count_step()
@@ -86,10 +108,6 @@ class SimulatedDisk:
         self._count_step()
         if self._files.pop(name, None):
             self._unsynced_links.append({name: None})
-
-    def sync_directory(self) -> None:
-        self._count_step()
-        self._durable_files, self._unsynced_links = dict(self._files), []
 
     def copy_durable_contents(self) -> dict[str, bytes]:
         return {name: bytes(file.durable_content) for name, file in self._durable_files.items()}
@@ -127,6 +145,26 @@ class SimulatedDisk:
         for content in (file.content, file.durable_content):
             if offset < len(content):
                 content[offset] ^= 1 << bit_index
+
+    def damage_file(self, name: str, change: Change, is_cached: bool = False) -> None:
+        """Change the stored bytes. If `is_cached`, reads return the old ones until `drop_cache`."""
+        file = self._files[name]
+        _apply_change(file.durable_content, *change)
+        if not is_cached:
+            _apply_change(file.content, *change)
+
+    def lose_file(self, name: str) -> None:
+        del self._files[name], self._durable_files[name]
+
+    def create_durable_view(self) -> "SimulatedDisk":
+        """Return a disk, for reading only, that shares this one's durable contents."""
+        view = SimulatedDisk()
+        view._files = {
+            name: _File(file.durable_content, file.durable_content)
+            for name, file in self._durable_files.items()
+            if self._files.get(name) is file
+        }
+        return view
 
     def _change_file(self, name: str, offset: int, data: bytes | None) -> None:
         if name not in self._files:

@@ -9,14 +9,11 @@ from collections.abc import Callable
 from functools import partial
 
 from fedauc.replication.messages import AppendResponse, Message, VoteRequest, VoteResponse
-from fedauc.replication.offline import ReadOnlyLog
-from fedauc.replication.quorum import Trust
 from testing.deterministic.cluster import Cluster, Conditions, ReplicaProcess
-from testing.deterministic.disk import SimulatedDisk
+from testing.deterministic.damage import DAMAGE_KINDS, DamageInjector
 
 Faults = dict[str, Callable[[], object]]
 
-_BUDGET_CHECK_SECONDS = 0.1
 _ELECTION_FOCUS_PROBABILITY = 0.1
 
 
@@ -28,7 +25,7 @@ class FaultInjector:
         self._is_active = True
         self._replica_ids = list(range(cluster.replica_count))
         self._disk_copies = [[disk.copy_durable_contents()] for disk in cluster.disks]
-        self._needs_restart = False  # A bit flip in the metadata or the tail shows only then.
+        self.damage = DamageInjector(cluster)
         self._paused_minority: list[ReplicaProcess] = []
         faults: Faults = {
             "crash": lambda: self._crash_replica(self._draw_replica()),
@@ -42,8 +39,11 @@ class FaultInjector:
             "link faults": self._break_links,
             "disk failure armed": self._arm_disk_failure,
             "disk loss attempt": lambda: self._lose_disk(self._draw_replica()),
-            "bit flip attempt": self._flip_bit,
+            "blocked fsync": self._block_disks,
+            "impairment": self._impair_replica,
         }
+        for kind in DAMAGE_KINDS:
+            faults[f"{kind} attempt"] = partial(self._damage_disks, kind)
         self._faults = faults | application_faults
         self._weights = [random.choice((0.01, 0.01, 1, 1, 3)) for _ in self._faults]
         self._mean_gap_seconds = scheduler.draw_duration(0.1, 1.0)
@@ -64,16 +64,15 @@ class FaultInjector:
             cluster.conditions = Conditions(max_delay_seconds=0.01)
         cluster.intercept = self._intercept_message
         scheduler.call_later(scheduler.draw_duration(0.01, 1.5), self._inject_fault)
-        scheduler.call_later(_BUDGET_CHECK_SECONDS, self._check_budget)
 
-    def heal(self) -> None:
+    def stop(self) -> None:
+        """Inject nothing more. Stopped and paused replicas return at their scheduled times."""
         cluster = self._cluster
         self._is_active, cluster.intercept = False, None
         conditions = cluster.conditions
         cluster.conditions = Conditions(conditions.max_delay_seconds, conditions.max_sync_seconds)
         for disk in cluster.disks:
             disk.steps_until_failure = None
-        cluster.start_all_replicas()
 
     def _inject_fault(self) -> None:
         if not self._is_active:
@@ -174,6 +173,8 @@ class FaultInjector:
                 self._block_links([link], self._scheduler.now + self._draw_outage_seconds())
 
     def _block_links(self, links: list[tuple[int, int]], end_time: float) -> None:
+        if not self._is_active:
+            return
         conditions = self._cluster.conditions
         times = self._random.choice((conditions.drop_times, conditions.hold_times))
         times.update(dict.fromkeys(links, end_time))
@@ -186,11 +187,8 @@ class FaultInjector:
         if self._scheduler.draw_boolean(0.2):
             self._crash_replica(replica_id)  # The failure then hits the start-up.
 
-    def _is_within_budget(self, replica_id: int) -> bool:
-        return self._is_active and self._cluster.checker.damaged_replica_id in (None, replica_id)
-
     def _lose_disk(self, replica_id: int) -> None:
-        if not self._is_within_budget(replica_id):
+        if not (self._is_active and self.damage.can_lose_disk(replica_id)):
             return
         is_wiped = self._scheduler.draw_boolean(0.4)
         self._cluster.counts["wiped disk" if is_wiped else "rolled-back disk"] += 1
@@ -198,34 +196,27 @@ class FaultInjector:
         self._cluster.replace_disk(replica_id, contents)
         self._restart_later(replica_id)
 
-    def _flip_bit(self) -> None:
-        replica_id = self._draw_replica()
-        disk = self._cluster.disks[replica_id]
-        names = [name for name in disk.list_files() if disk.read(name)]
-        # Two flips could hit both copies of a header, which is a lost disk and tested as one.
-        if self._cluster.checker.damaged_replica_id is None and names:
-            name = self._random.choice(names)
-            offset = self._random.randrange(len(disk.read(name)))
-            disk.flip_bit(name, offset, self._random.randrange(8))
-            self._cluster.counts["bit flip"] += 1
-            self._cluster.checker.damaged_replica_id, self._needs_restart = replica_id, True
+    def _draw_replicas(self) -> list[int]:
+        count = self._random.randint(1, self._cluster.replica_count)
+        return list(
+            dict.fromkeys([self._draw_replica(), *self._random.sample(self._replica_ids, count)])
+        )[:count]
 
-    def _check_budget(self) -> None:
-        """Free the fault budget once the damaged replica has recovered and repaired its disk."""
-        cluster = self._cluster
-        self._scheduler.call_later(_BUDGET_CHECK_SECONDS, self._check_budget)
-        replica_id = cluster.checker.damaged_replica_id
-        if replica_id is None or (process := cluster.processes.get(replica_id)) is None:
-            return
-        if self._needs_restart:
-            if self._scheduler.draw_boolean(0.5):
-                process.execute_action(process.scrub_log)
-            elif self._scheduler.draw_boolean(0.5):
-                self._needs_restart = False
+    def _damage_disks(self, kind: str) -> None:
+        # Equal seeds damage the same entries on each replica, as far as their files are equal.
+        seed, seed_step = self._random.getrandbits(32), self._random.randrange(2)
+        restart_probability = self._random.choice((0.0, 0.5, 1.0))
+        for replica_id in self._draw_replicas():
+            self.damage.damage_disk(replica_id, kind, seed + seed_step * replica_id)
+            if self._scheduler.draw_boolean(restart_probability):
                 self._crash_replica(replica_id)
-        elif process.node.state.trust is Trust.ACTIVE and process.store.is_metadata_durable:
-            log = ReadOnlyLog(SimulatedDisk(cluster.disks[replica_id].copy_durable_contents()))
-            if len(list(log)) >= process.store.durable_index and not log.damage:
-                cluster.checker.damaged_replica_id = None
-            else:
-                process.execute_action(process.scrub_log)
+
+    def _block_disks(self) -> None:
+        for replica_id in self._draw_replicas():
+            end_time = self._scheduler.now + self._scheduler.draw_duration(0.1, 8.0)
+            self._cluster.conditions.disk_block_times[replica_id] = end_time
+
+    def _impair_replica(self) -> None:
+        if process := self._cluster.processes.get(self._draw_replica()):
+            process.node.set_impairment("a simulated fault")
+            self._scheduler.call_later(self._draw_outage_seconds(), process.node.set_impairment, "")

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.offline import ReadOnlyLog
+from fedauc.replication.store import LogStore
 from testing.deterministic.disk import SimulatedDisk
 from testing.deterministic.scheduler import ViolationError
 
@@ -29,7 +30,9 @@ class CommittedEntry(NamedTuple):
 class LogChecker:
     def __init__(self, disks: list[SimulatedDisk]) -> None:
         self.committed: list[CommittedEntry] = []
-        self.damaged_replica_id: int | None = None  # The replica that uses the fault budget.
+        self.lost_replica_id: int | None = None  # The one replica that may have forgotten entries.
+        # By replica: the (index, term) of entries that were damaged and may not be repaired yet.
+        self.damaged_entries: list[set[tuple[int, int]]] = [set() for _ in disks]
         self.released_index = 0
         self.leader_logs: dict[int, list[int]] = {}  # By term: the entries' terms at the election.
         self._disks = disks
@@ -42,13 +45,15 @@ class LogChecker:
         store, term = node.store, node.store.metadata.term
         if term in self.leader_logs:
             raise ViolationError(f"term {term} has two leaders")
-        self.leader_logs[term] = [store.get_term(index + 1) for index in range(store.last_index)]
+        self.leader_logs[term] = [
+            self._get_term(store, index + 1) for index in range(store.last_index)
+        ]
         self.record_proposal(store.last_index, term, b"", None)
         for index, entry in enumerate(self.committed, 1):
             self._check_completeness(term, index, entry)
 
     def check_commit(self, node: ConsensusNode, index: int) -> None:
-        term = node.store.get_term(index)
+        term = self._get_term(node.store, index)
         if index > len(self.committed):
             entry = CommittedEntry(term, *self._proposals[index, term], node.store.metadata.term)
             self.committed.append(entry)
@@ -59,7 +64,7 @@ class LogChecker:
         if term != entry.term:
             raise ViolationError(f"entry {index} committed in terms {entry.term} and {term}")
         has_attachment = entry.attachment is not None and index > self.released_index
-        if has_attachment and not node.store.has_attachment(index):
+        if has_attachment and not (node.store.has_attachment(index) or node.store.is_gap(index)):
             raise ViolationError(f"the attachment of entry {index} vanished before its release")
         with suppress(EntryUnavailableError):
             if node.read_entry(index) != entry.data or (
@@ -86,6 +91,13 @@ class LogChecker:
             if list(log)[: len(expected)] != expected or log.damage:
                 raise ViolationError(f"disk {replica_id} lacks committed entries: {log.damage}")
 
+    def _get_term(self, store: LogStore, index: int) -> int:
+        """Resolve a gap's term in the log of the leader that it refers to."""
+        term = store.get_term(index)
+        if store.is_gap(index) and index <= len(self.leader_logs[term]):
+            return self.leader_logs[term][index - 1]
+        return term
+
     def _check_completeness(self, leader_term: int, index: int, entry: CommittedEntry) -> None:
         terms = self.leader_logs[leader_term]
         if leader_term > entry.commit_term and terms[index - 1 : index] != [entry.term]:
@@ -94,7 +106,9 @@ class LogChecker:
     def _check_durability(self, index: int, term: int) -> None:
         header_start = struct.pack("<QQ", index, term)
         copy_count = sum(
-            replica_id == self.damaged_replica_id or disk.is_durable(".segment", header_start)
+            replica_id == self.lost_replica_id
+            or (index, term) in self.damaged_entries[replica_id]
+            or disk.is_durable(".segment", header_start)
             for replica_id, disk in enumerate(self._disks)
         )
         if copy_count <= len(self._disks) // 2:

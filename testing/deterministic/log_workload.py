@@ -13,6 +13,12 @@ class LogWorkload:
         self._is_active = True
         self._scheduler.call_later(0, self._send_requests)
 
+    def stop_faults(self) -> None:
+        """This workload has none."""
+
+    def is_progress(self, entry: bytes) -> bool:
+        return bool(entry)
+
     def finish_work(self) -> None:
         checker = self._cluster.checker
         committed_count = len(checker.committed)
@@ -34,7 +40,7 @@ class LogWorkload:
 
     def _call_log(self, replica_id: int) -> None:
         node, random = self._cluster.processes[replica_id].node, self._scheduler.random
-        if node.leader and self._is_active:
+        if node.leader and self._is_active and not node.state.host_impairment:
             for _ in range(random.choice((0, 1, 1, 1, 4))):
                 attachment = (
                     random.randbytes(random.randrange(40)) if random.random() < 0.3 else None

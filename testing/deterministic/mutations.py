@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import msgspec
 
+from fedauc.replication import records, startup
 from fedauc.replication.election import Election
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
@@ -21,7 +22,7 @@ from testing.deterministic.schedule import WorkloadName
 
 class Mutation(NamedTuple):
     workload_name: WorkloadName
-    target: type
+    target: object  # A class or a module.
     method_name: str
     replacement: Callable[..., Any]  # Receives the original method, then the call's arguments.
 
@@ -40,6 +41,13 @@ def _skip_recovery(original: Any, node: Any) -> None:
 def _keep_superseded_votes(original: Any, election: Election, replica_ids: list[int]) -> None:
     if not election.is_candidate:
         original(election, replica_ids)
+
+
+def _truncate_at_damage(
+    original: Any, filesystem: Any, first_index: int, record: Any, durable_index: int
+) -> bool:
+    is_intact = records.is_prefix_intact(filesystem, first_index, record)
+    return bool(not is_intact or original(filesystem, first_index, record, durable_index))
 
 
 def _treat_retry_as_new(original: Any, ingest: Any, name: str, update: object) -> object:
@@ -72,10 +80,11 @@ def _sum_first_update_twice(original: Any, shard: Shard, message: Any) -> None:
     original(shard, doubled)
 
 
-def _tag_scores_as_newest(original: Any, trainer: RoundTrainer, *arguments: object) -> object:
+def _tag_scores_with_next_version(
+    original: Any, trainer: RoundTrainer, *arguments: object
+) -> object:
     segment = original(trainer, *arguments)
-    versions = segment.groups["scoring_version"]
-    versions[:] = versions.max(initial=0)  # Wrong only for late updates.
+    segment.groups["scoring_version"] += 1
     return segment
 
 
@@ -88,6 +97,8 @@ MUTATIONS = {
     "no-crash-vectors": Mutation(
         "log", Election, "handle_new_incarnations", _keep_superseded_votes
     ),
+    "truncate-at-damage": Mutation("log", startup, "is_torn", _truncate_at_damage),
+    "no-handover": Mutation("log", Leader, "find_successor", lambda original, leader: None),
     "no-deduplication": Mutation("system", Ingest, "_find_receipt", _treat_retry_as_new),
     "no-linearizable-read": Mutation(
         "system", Ingest, "_handle_subscription", _skip_linearizable_read
@@ -100,5 +111,7 @@ MUTATIONS = {
     ),
     "no-member-quorum": Mutation("system", Quorum, "set_members", _require_one_member),
     "double-sum": Mutation("training", Shard, "_sum_updates", _sum_first_update_twice),
-    "wrong-pool-tag": Mutation("training", RoundTrainer, "_create_segment", _tag_scores_as_newest),
+    "wrong-pool-tag": Mutation(
+        "training", RoundTrainer, "_create_segment", _tag_scores_with_next_version
+    ),
 }

@@ -1,10 +1,11 @@
-"""One schedule: faults under load, then healing, then the final checks. A seed reproduces it."""
+"""One schedule: faults, a liveness check, healing and the final checks. A seed reproduces it."""
 
 from collections import Counter
 from typing import Literal, NamedTuple
 
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
+from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
@@ -35,11 +36,15 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     cluster.start_all_replicas()
     scheduler.run_for(FAULT_SECONDS)
 
-    injector.heal()
+    injector.stop()
+    workload.stop_faults()
+    check_liveness(cluster, injector.damage, workload.is_progress)
+    cluster.start_all_replicas()
+    injector.damage.scrub_all_disks()
     workload.finish_work()
     checker = cluster.checker
     scheduler.run_until(
-        lambda: checker.damaged_replica_id is None and cluster.has_converged(), "recovery"
+        lambda: not injector.damage.list_damaged_replicas() and cluster.has_converged(), "recovery"
     )
     checker.check_final_disks()
     workload.check_results()

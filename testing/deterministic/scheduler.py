@@ -80,6 +80,10 @@ class Process:
             if self._after_event and self.is_running:
                 self._after_event()
 
+    @property
+    def is_paused(self) -> bool:
+        return self._postponed is not None
+
     def pause(self) -> None:
         self._postponed = self._postponed or []
 

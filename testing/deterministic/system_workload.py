@@ -64,9 +64,14 @@ class SystemWorkload:
         cluster.create_application = self._create_host
         scheduler.call_later(0, self._poll_replicas)
 
-    def finish_work(self) -> None:
+    def stop_faults(self) -> None:
         for member in self._members:
             member.misbehaviour_probability = 0.0
+
+    def is_progress(self, entry: bytes) -> bool:
+        return isinstance(decode_record(entry), VersionCommitted)
+
+    def finish_work(self) -> None:
         job_count = max(len(host.coordinator.state.jobs) for host in self._hosts.values())
         entries = [decode_record(entry.data) for entry in self._cluster.checker.committed]
         job_count = max([job_count, *(getattr(record, "job_id", 0) for record in entries)])

@@ -21,11 +21,11 @@ def test_seed_reproduces_the_schedule(workload_name):
 
 
 def test_removal_of_crash_vectors_is_detected():
-    # One schedule in 12,000 reaches a forgotten vote. If the seeds' schedules change, search again:
+    # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
     # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
-    run_schedule(8125, "log")
+    run_schedule(1035, "log")
     with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_schedule(8125, "log")
+        run_schedule(1035, "log")
 
 
 @pytest.mark.parametrize(
@@ -34,6 +34,8 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-fsync", "durable copies"),
         ("acknowledge-before-fsync", "durable copies"),
         ("no-recovery-rule", "lacks committed entry"),
+        ("truncate-at-damage", "lacks committed entry"),
+        ("no-handover", "liveness: a commit"),
         ("no-deduplication", "at-most-once"),
         ("no-linearizable-read", "linearizable-read"),
         ("no-leadership-confirmation", "a read saw entry"),

@@ -1,5 +1,6 @@
 import pytest
 
+from fedauc.replication import records
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.offline import ReadOnlyLog
 from tests.replication.support import DROP, ScriptedCluster
@@ -72,3 +73,33 @@ def test_released_attachments_are_deleted_and_not_needed_for_catching_up():
         assert cluster.processes[replica_id].node.read_attachment(31) == b"attachment 29"
         log = ReadOnlyLog(disk)
         assert (len(list(log)), log.damage) == (31, [])
+
+
+def test_lost_segment_and_index_are_repaired_without_a_leader():
+    cluster = create_cluster_with_history()
+    for replica_id in range(3):
+        cluster.stop_replica(replica_id)
+    for name in (records.get_segment_name(9), records.get_index_name(9)):
+        cluster.disks[0].lose_file(name)
+    for replica_id in (0, 1):
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(3)
+    assert cluster.find_leader() is None
+    cluster.checker.check_final_disks()
+
+
+@pytest.mark.parametrize("damaged_count", [2, 3])
+def test_unreadable_last_entry_is_discarded_only_if_no_replica_has_it(damaged_count):
+    cluster = ScriptedCluster(3)
+    leader_id = cluster.find_leader().replica_id
+    cluster.intercept = lambda sender_id, *_: 0 if sender_id == leader_id else DROP
+    index = cluster.propose_entry(b"last entry")
+    cluster.scheduler.run_for(0.05)
+    for replica_id in range(3):
+        cluster.stop_replica(replica_id)
+    for replica_id in range(damaged_count):
+        cluster.flip_bit_in(replica_id, b"last entry")
+    cluster.intercept = None
+    cluster.start_all_replicas()
+    cluster.wait_until(lambda: len(cluster.checker.committed) >= index)
+    assert cluster.read_from_all(index) == {b"last entry" if damaged_count == 2 else b""}

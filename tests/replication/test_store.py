@@ -1,11 +1,13 @@
 import itertools
+import re
 from random import Random
 
 import msgspec
 import pytest
 
 from fedauc.replication import records
-from fedauc.replication.filesystem import StorageError
+from fedauc.replication.filesystem import MissingFileError, StorageError
+from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.offline import ReadOnlyLog
 from fedauc.replication.store import LogStore, StoreLimits
 from testing.deterministic.disk import SimulatedDisk
@@ -30,8 +32,8 @@ def flush_store(store):
         store.complete_batch()
 
 
-def read_entries(store):
-    indexes = range(1, store.last_index + 1)
+def read_entries(store, last_index=None):
+    indexes = range(1, (last_index or store.last_index) + 1)
     return [
         (store.read_part(index, "data"), store.read_part(index, "attachment")) for index in indexes
     ]
@@ -50,6 +52,7 @@ def create_committed_disk():
     store.commit_index = 8
     store.save_commit_index()
     flush_store(store)
+    disk.finish_background_syncs()
     return disk, read_entries(store)
 
 
@@ -72,7 +75,7 @@ def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
                 is_complete, disk.steps_until_failure = True, None
             disk.lose_power(Random(seed))
             reopened = open_store(disk)
-            entries = read_entries(reopened)
+            entries = read_entries(reopened, reopened.durable_index)
             assert not reopened.metadata.has_lost_data
             assert len(entries) >= (8 if is_complete else 2)
             assert entries in (old_entries[: len(entries)], new_entries[: len(entries)])
@@ -84,7 +87,7 @@ def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
 def test_entry_that_survived_a_failed_sync_in_the_page_cache_becomes_durable():
     disk, store = create_store()
     store.append_entry(1, b"data", None)
-    disk.steps_until_failure, disk.is_failure_an_error = 1, True
+    disk.steps_until_failure, disk.is_failure_an_error = 2, True
     with pytest.raises(OSError, match="simulated"):
         flush_store(store)
     assert open_store(disk).durable_index == 1
@@ -101,35 +104,100 @@ def test_every_bit_flip_is_reported_and_discards_no_entry():
             disk.flip_bit(name, offset, offset % 8)
             log = ReadOnlyLog(disk)
             list(log)
-            assert [problem.startswith(name) for problem in log.damage] == [True]
+            assert [re.split("[,:]", problem)[0] for problem in log.damage] == [name]
             store = open_store(disk)
             assert store.last_index == 8
-            assert store.metadata.has_lost_data == (name == "metadata")
+            assert not store.metadata.has_lost_data
 
 
-@pytest.mark.parametrize(("first_index", "last_index"), [(1, 0), (4, 3), (7, 6)])
-def test_missing_segment_counts_as_lost_data(first_index, last_index):
+@pytest.mark.parametrize("indexes", [[1, 2, 3], [4, 5, 6], [7, 8]])
+def test_missing_segment_is_queued_for_repair_and_later_entries_stay(indexes):
     disk, entries = create_committed_disk()
-    disk.delete(records.get_segment_name(first_index))
+    disk.delete(records.get_segment_name(indexes[0]))
     log = ReadOnlyLog(disk)
     list(log)
-    assert "are missing" in log.damage[0]
+    assert log.damage == [f"entries {indexes[0]} to {indexes[-1]} are missing"]
+    store = open_store(disk)
+    assert list(store.damaged_parts) == [(index, "data") for index in indexes]
+    for index in set(range(1, 9)) - set(indexes):
+        assert store.read_part(index, "data") == entries[index - 1][0]
+
+
+def test_loss_of_both_files_of_the_last_segment_counts_as_lost_data():
+    disk, entries = create_committed_disk()
+    disk.delete(records.get_segment_name(7))
+    disk.delete(records.get_index_name(7))
     store = open_store(disk)
     assert store.metadata.has_lost_data
-    assert read_entries(store) == entries[:last_index]
+    assert read_entries(store) == entries[:6]
 
 
-def test_start_reads_no_sealed_segment_and_no_synced_data():
+@pytest.mark.parametrize(("change", "expected_last_index"), [(None, 1), (b"x", 2)])
+def test_short_last_entry_is_deleted_but_a_damaged_one_is_kept(change, expected_last_index):
+    disk, store = create_store()
+    append_entries(store, 1, 2)
+    flush_store(store)
+    name = records.get_segment_name(1)
+    disk.damage_file(name, (disk.get_size(name) - 1, change))
+    store = open_store(disk)
+    assert (store.last_index, store.durable_index) == (expected_last_index, 1)
+
+
+def test_possibly_torn_entry_is_durable_only_after_its_repair():
+    disk, store = create_store()
+    append_entries(store, 1, 1)
+    flush_store(store)
+    disk.damage_file(records.get_segment_name(1), (records.RECORD_PREFIX_BYTES, b"x"))
+    store = open_store(disk)
+    append_entries(store, 1, 4)
+    flush_store(store)
+    assert store.durable_index == 0
+    store.repair_part(1, "data", b"1:1")
+    flush_store(store)
+    assert store.durable_index == 5
+
+
+def test_misdirected_record_is_not_taken_for_the_original():
+    disk, entries = create_committed_disk()
+    name = records.get_segment_name(4)
+    record_bytes = disk.get_size(name) // 3
+    disk.delete(records.get_index_name(4))
+    second_record = disk.read(name, record_bytes, record_bytes)
+    disk.damage_file(name, (0, second_record + bytes(record_bytes)))
+    store = open_store(disk)
+    with pytest.raises(EntryUnavailableError):
+        store.read_part(5, "data")
+    assert store.read_part(6, "data") == entries[5][0]
+
+
+@pytest.mark.parametrize("entry_count", [2, 3])
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_append_to_a_vanished_segment_never_becomes_durable(entry_count, is_truncated):
+    disk, store = create_store()
+    append_entries(store, 1, entry_count)
+    flush_store(store)
+    if is_truncated:
+        disk.damage_file(records.get_segment_name(1), (10, None))
+    else:
+        disk.lose_file(records.get_segment_name(1))
+    with pytest.raises(MissingFileError):
+        store.check_files()
+    append_entries(store, 1, 1)
+    with pytest.raises(MissingFileError):
+        flush_store(store)
+    assert store.durable_index == entry_count
+
+
+def test_start_reads_no_synced_data():
     disk, _ = create_committed_disk()
     reads, read_file = [], disk.read
     disk.read = lambda *arguments: reads.append(arguments) or read_file(*arguments)
     open_store(disk)
-    segment_reads = {(name, rest[1]) for name, *rest in reads if name.endswith(".segment")}
-    assert segment_reads == {(records.get_segment_name(7), records.RECORD_PREFIX_BYTES)}
+    assert {read_file(*read) for read in reads if read[0].endswith(".segment")} == {b""}
 
 
 def test_newer_format_is_refused():
     disk, store = create_store()
-    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=2))
-    with pytest.raises(StorageError, match="format version 2"):
+    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=3))
+    with pytest.raises(StorageError, match="format version 3"):
         open_store(disk)

@@ -6,8 +6,8 @@
   winner then has the highest (term, index) of a majority of intact logs.
 - Such an election counts only the replicas of the pre-vote. They all stored the candidate's crash
   vector and are still running, so a later incarnation of any voter must exceed the one that voted.
-- A slow disk delays an election but does not restart it. A voter does not campaign while it syncs
-  its vote, and a candidate keeps its votes until another pre-vote has succeeded.
+- A slow disk delays an election but does not restart it. While a replica syncs its vote, it
+  starts and grants no pre-vote. A candidate keeps its votes until another pre-vote has succeeded.
 """
 
 from fedauc.replication.messages import Message, VoteRequest, VoteResponse
@@ -25,7 +25,7 @@ class Election:
     def __init__(self, state: ReplicaState) -> None:
         self._state = state
         self._has_voted = True
-        self._is_syncing_vote = False
+        self._is_syncing_vote = self._is_leader_stalled = False
         self._pre_votes: dict[int, Trust] = {}  # Empty unless a pre-vote is open.
         self._votes: dict[int, Trust] = {}  # Empty unless a candidate.
         self._pre_voter_ids: set[int] = set()  # Of the pre-vote that led to `_votes`.
@@ -46,14 +46,14 @@ class Election:
 
     def postpone_campaign(self) -> None:
         """End any campaign and restart the election timer."""
-        self._votes = {}
+        self._votes, self._is_leader_stalled = {}, False
         self._leader_time = self._state.now
         self._restart_timer()
 
     def handle_heartbeat(self, is_leader_stalled: bool) -> None:
-        """A leader that commits nothing is replaced if a quorum no longer hears it."""
+        """A leader that commits nothing stays known, but no longer prevents an election."""
         if is_leader_stalled:
-            self._leader_time = self._state.now
+            self._leader_time, self._is_leader_stalled = self._state.now, True
         else:
             self.postpone_campaign()
 
@@ -100,8 +100,9 @@ class Election:
         own_position = state.store.get_last_position()
         is_granted = request.last_position >= own_position
         if request.is_pre_vote:
-            is_granted = is_granted and not self._has_live_leader()
+            is_granted = is_granted and (self._is_leader_stalled or not self._has_live_leader())
             is_outranked = (request.last_position, -peer_id) > (own_position, -state.replica_id)
+            is_granted = is_granted and not self._is_syncing_vote
             should_yield = (is_outranked or not self._pre_votes) and not self._has_yielded
             if is_granted and should_yield and not state.contacts[peer_id].is_impaired:
                 # Yielding avoids a split vote. It happens once, as the peer may be unable to win.

@@ -1,30 +1,43 @@
 """The file operations that the log needs, on one flat directory.
 
-File contents are durable only after `sync`, and file names only after `sync_directory`.
+File contents are durable only after `sync`, and file names only after a `sync` of `DIRECTORY`.
 Reads may come from any thread. All other operations come from one thread at a time.
 """
 
+import errno
 import fcntl
 import os
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Protocol
 
 from fedauc.errors import FedaucError
 
+DIRECTORY = "."
+
+_BLOCK_BYTES = 4096
 _MAX_PAGE_BYTES = 2 << 20
+_SYNC_THREAD_COUNT = 16
 
 
 class StorageError(FedaucError):
     """The log directory cannot be used, so the replica stops."""
 
 
+class MissingFileError(StorageError):
+    """A file of an open log was deleted or truncated, so the log must be opened again."""
+
+
 class FileSystem(Protocol):
     def list_files(self) -> list[str]: ...
 
+    def get_size(self, name: str) -> int | None:
+        """Return None if the file is missing."""
+
     def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
-        """Return up to `length` bytes. A missing file reads as empty."""
+        """Return up to `length` bytes. A missing file reads as empty, a bad sector as zeros."""
 
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         """Sync the file, and make the next read come from the disk. `length=0` means all."""
@@ -34,14 +47,16 @@ class FileSystem(Protocol):
 
     def truncate(self, name: str, size: int) -> None: ...
 
-    def sync(self, name: str) -> None: ...
+    def sync(self, *names: str) -> None:
+        """Sync the files concurrently, in no particular order."""
+
+    def start_sync(self, *names: str) -> None:
+        """Wait for the syncs of the previous call, then sync `names` in the background."""
 
     def rename(self, name: str, new_name: str) -> None: ...
 
     def delete(self, name: str) -> None:
         """Delete the file if it exists."""
-
-    def sync_directory(self) -> None: ...
 
 
 class LocalFileSystem:
@@ -49,17 +64,36 @@ class LocalFileSystem:
         self._directory = directory
         # A file stays open from its first write to its sync, which reports write-back errors.
         self._descriptors: dict[str, int] = {}
+        self._executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "log-sync")
+        self._background_syncs: list[Future[None]] = []
 
     def list_files(self) -> list[str]:
-        return [path.name for path in self._directory.iterdir()]
+        try:
+            return [path.name for path in self._directory.iterdir()]
+        except FileNotFoundError:
+            return []
+
+    def get_size(self, name: str) -> int | None:
+        try:
+            return (self._directory / name).stat().st_size
+        except FileNotFoundError:
+            return None
 
     def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         try:
-            with (self._directory / name).open("rb") as file:
-                file.seek(offset)
-                return file.read(length)
+            return self._read_range(name, offset, length)
         except FileNotFoundError:
             return b""
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+        # Bisection keeps the readable blocks.
+        size = self.get_size(name) or 0
+        end = size if length is None else min(size, offset + length)
+        middle = ((offset // _BLOCK_BYTES + (end - 1) // _BLOCK_BYTES) // 2 + 1) * _BLOCK_BYTES
+        if not offset < middle < end:
+            return bytes(max(end - offset, 0))
+        return self.read(name, offset, middle - offset) + self.read(name, middle, end - middle)
 
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         # The kernel drops only pages that lie wholly inside the range.
@@ -79,9 +113,16 @@ class LocalFileSystem:
     def truncate(self, name: str, size: int) -> None:
         os.ftruncate(self._get_descriptor(name), size)
 
-    def sync(self, name: str) -> None:
-        os.fdatasync(self._get_descriptor(name))
-        os.close(self._descriptors.pop(name))
+    def sync(self, *names: str) -> None:
+        futures = self._submit_syncs(names[1:])
+        _sync_descriptor(names[0], self._take_descriptor(names[0]))
+        for future in futures:
+            future.result()
+
+    def start_sync(self, *names: str) -> None:
+        for future in self._background_syncs:
+            future.result()
+        self._background_syncs = self._submit_syncs(names)
 
     def rename(self, name: str, new_name: str) -> None:
         (self._directory / name).replace(self._directory / new_name)
@@ -91,29 +132,54 @@ class LocalFileSystem:
             os.close(self._descriptors.pop(name))
         (self._directory / name).unlink(missing_ok=True)
 
-    def sync_directory(self) -> None:
-        descriptor = os.open(self._directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
-
     def close(self) -> None:
+        self._executor.shutdown()
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
+    def _read_range(self, name: str, offset: int, length: int | None) -> bytes:
+        with (self._directory / name).open("rb") as file:
+            file.seek(offset)
+            return file.read(length)
+
+    def _submit_syncs(self, names: Sequence[str]) -> list[Future[None]]:
+        submit = self._executor.submit
+        return [submit(_sync_descriptor, name, self._take_descriptor(name)) for name in names]
+
+    def _take_descriptor(self, name: str) -> int:
+        self._get_descriptor(name)
+        return self._descriptors.pop(name)
+
     def _get_descriptor(self, name: str) -> int:
         if name not in self._descriptors:
-            flags = os.O_WRONLY | os.O_CREAT
-            self._descriptors[name] = os.open(self._directory / name, flags, 0o600)
+            flags = os.O_RDONLY if name == DIRECTORY else os.O_WRONLY | os.O_CREAT
+            try:
+                self._descriptors[name] = os.open(self._directory / name, flags, 0o600)
+            except FileNotFoundError:
+                raise MissingFileError("the log directory was deleted") from None
         return self._descriptors[name]
+
+
+def _sync_descriptor(name: str, descriptor: int) -> None:
+    try:
+        (os.fsync if name == DIRECTORY else os.fdatasync)(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def require_file(filesystem: FileSystem, name: str, min_size: int = 0) -> None:
+    size = filesystem.get_size(name)
+    if size is None:
+        raise MissingFileError(f"{name} was deleted")
+    if size < min_size:
+        raise MissingFileError(f"{name} was truncated to {size} bytes; expected {min_size}")
 
 
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[LocalFileSystem]:
     """Create `directory` if it is missing, and hold an exclusive lock on it."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    LocalFileSystem(directory.parent).sync_directory()
+    LocalFileSystem(directory.parent).sync(DIRECTORY)
     descriptor = os.open(directory, os.O_RDONLY)
     filesystem = LocalFileSystem(directory)
     try:

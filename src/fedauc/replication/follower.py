@@ -24,21 +24,30 @@ class Follower:
 
     @property
     def is_leader_stalled(self) -> bool:
+        """Whether the leader has long neither committed what is stored here nor sent the rest."""
         return self._state.now - self._progress_time >= STALL_SECONDS
 
-    def handle_request(self, request: AppendRequest) -> None:
+    def handle_request(self, request: AppendRequest) -> int | None:
+        """Return the index of a conflicting entry if the gaps before it may conflict too."""
         store = self._store
         self._round_number = max(self._round_number, request.round_number)
         if request.recovery_index is not None:
             self.recovery_index = request.recovery_index
-        index = store.find_last_index(request.previous_index, request.previous_term)
-        term = store.get_term(index)
-        if (index, term) != (request.previous_index, request.previous_term):
-            self._state.send(self._leader_id, AppendRejection(index, term, request.rewind_count))
-            return
+        index, term = request.previous_index, request.previous_term
+        is_match = self._compare_entry(index, term)
+        if is_match is False or (is_match is None and not request.entries):
+            index = store.find_last_index(index, term)
+            rejection = AppendRejection(index, store.get_term(index), request.rewind_count)
+            self._state.send(self._leader_id, rejection)
+            return None
         for entry in request.entries:
             index += 1
-            if index <= store.last_index and store.get_term(index) != entry.term:
+            follows_match, is_match = is_match, self._compare_entry(index, entry.term)
+            if is_match is not False:
+                continue
+            if not follows_match:
+                return index
+            if index <= store.last_index:
                 if index <= store.commit_index:
                     raise StorageError(
                         f"committed log entry {index} differs from that of leader "
@@ -46,18 +55,20 @@ class Follower:
                         "Move this log directory away to rejoin the cluster"
                     )
                 store.truncate_log(index)
-            if index > store.last_index:
-                store.append_entry(entry.term, entry.data, entry.attachment)
-        self.matched_index = max(self.matched_index, index)
+            store.append_entry(entry.term, entry.data, entry.attachment)
+            is_match = True
+        if is_match:
+            self.matched_index = max(self.matched_index, index)
         commit_index = min(request.commit_index, self.matched_index)
-        is_idle = commit_index >= index and request.previous_term == store.metadata.term
-        if is_idle or commit_index > store.commit_index:
+        if commit_index > store.commit_index or not self._is_waiting_for_leader(request):
             self._progress_time = self._state.now
         store.commit_index = max(store.commit_index, commit_index)
         self._reported = None
+        return None
 
     def repeat_response(self) -> None:
         """Keep the leader's quorum check satisfied while its heartbeats are queued."""
+        self._progress_time = self._state.now
         if self._state.now - self._report_time > self._state.election_timeout_seconds / 4:
             self._reported = None
 
@@ -73,6 +84,25 @@ class Follower:
             self._reported, self._report_time = report, state.now
             response = AppendResponse(self.matched_index, durable_index, self._durable_round_number)
             state.send(self._leader_id, response)
+
+    def _is_waiting_for_leader(self, request: AppendRequest) -> bool:
+        store, durable_index = self._store, self._get_durable_index()
+        term = store.metadata.term
+        if durable_index > request.commit_index and store.get_term(durable_index) == term:
+            return True
+        is_idle = (request.previous_index, request.previous_term) == (request.commit_index, term)
+        return not (is_idle or request.entries or store.has_pending_writes)
+
+    def _compare_entry(self, index: int, term: int) -> bool | None:
+        """Return whether this log has the leader's entry, or None if a gap leaves that open."""
+        store = self._store
+        if index > store.last_index:
+            return False
+        if (stored_term := store.get_term(index)) == term or not store.is_gap(index):
+            return stored_term == term
+        if index <= store.commit_index:
+            return True
+        return None if term < stored_term else False
 
     def _get_durable_index(self) -> int:
         return min(self.matched_index, self._store.durable_index)

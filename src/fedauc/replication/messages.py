@@ -1,5 +1,7 @@
 """Messages between replicas. Any of them may be lost, duplicated, delayed or reordered."""
 
+from typing import Literal
+
 import msgspec
 
 from fedauc.replication.quorum import Trust
@@ -57,16 +59,21 @@ class Resignation(_Body):
     successor_id: int  # It campaigns at once.
 
 
-class RepairRequest(_Body):
+class RepairRequest(msgspec.Struct, array_like=True, tag=True, frozen=True):
     index: int
     term: int
     part: Part
+    is_committed: bool
+
+
+# A "damaged" copy is known to have been synced. Only an attachment can be "released".
+CopyState = Literal["intact", "released", "damaged", "possibly torn", "missing"]
 
 
 class RepairResponse(_Body):
     request: RepairRequest
-    has_entry: bool
-    content: bytes | None  # None for an entry that the sender has means a released attachment.
+    state: CopyState
+    content: bytes  # Empty unless the copy is intact.
 
 
 Body = (

@@ -29,6 +29,7 @@ from fedauc.replication.store import LogStore
 
 MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES  # Data and attachment together.
 _IDLE_SECONDS = 0.5  # After this time without a new entry, the commit index is stored.
+_FILE_CHECK_SECONDS = 1.0
 _HANDOVER_INTERVAL_SECONDS = 5.0  # Bounds the elections if no successor can win.
 
 
@@ -40,14 +41,27 @@ class ConsensusNode:
     """Implements `ReplicatedLog`."""
 
     def __init__(self, store: LogStore, election_timeout_seconds: float, random: Random) -> None:
+        self._previous_commit_index = 0  # Of the stores that `replace_store` has replaced.
+        self._start_replica(store, election_timeout_seconds, random)
+
+    def replace_store(self, store: LogStore) -> None:
+        """Start again on `store`, which the driver has opened after a `MissingFileError`."""
+        previous = self.state
+        self._previous_commit_index = max(self._previous_commit_index, previous.store.commit_index)
+        self._start_replica(store, previous.election_timeout_seconds, previous.random)
+        self.set_impairment(previous.host_impairment)
+
+    def _start_replica(
+        self, store: LogStore, election_timeout_seconds: float, random: Random
+    ) -> None:
         self.store = store
-        self.state = ReplicaState(store, election_timeout_seconds, random)
+        self.state: ReplicaState = ReplicaState(store, election_timeout_seconds, random)
         self.election = Election(self.state)
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self._repair = Repair(self.state)
         self._last_indexes = (store.last_index, store.commit_index)
-        self._change_time = self._next_handover_time = 0.0
+        self._change_time = self._next_handover_time = self._file_check_time = 0.0
         metadata = store.metadata
         is_single_replica = not self.state.peer_ids and not metadata.has_lost_data
         self._trusts_disk = metadata.skips_recovery or is_single_replica
@@ -107,18 +121,23 @@ class ConsensusNode:
         state.advance_time(elapsed_seconds)
         if self.leader is None:
             self.election.handle_tick()
+        elif index := self._repair.find_uncommitted_index():
+            self._discard_tail(index)
         elif self.leader.has_quorum(2 * self.election.timeout_seconds):
             self.leader.handle_tick()
             if state.impairment and state.now >= self._next_handover_time:
                 self._hand_over_leadership(self.leader)
         else:
             self._step_down()
-        self._repair.handle_tick()
+        self._repair.send_requests()
         if store.is_writing or self._last_indexes != (store.last_index, store.commit_index):
             self._last_indexes = (store.last_index, store.commit_index)
             self._change_time = state.now
         elif state.now - self._change_time >= _IDLE_SECONDS:
             store.save_commit_index()
+        if state.now >= self._file_check_time and not store.has_pending_writes:
+            self._file_check_time = state.now + _FILE_CHECK_SECONDS
+            store.check_files()
 
     def receive_message(self, peer_id: int, message: Message) -> None:
         state, body = self.state, message.body
@@ -142,8 +161,7 @@ class ConsensusNode:
         if isinstance(body, messages.RepairRequest):
             self._repair.handle_request(peer_id, body)
         elif isinstance(body, messages.RepairResponse):
-            if self._repair.handle_response(peer_id, message.trust, body) and self.leader:
-                self._discard_damaged_tail(body.request.index)
+            self._repair.handle_response(peer_id, message, body)
         elif message.term < metadata.term:
             self._send_notice(peer_id, message)
         else:
@@ -182,7 +200,9 @@ class ConsensusNode:
             if self.follower is None or state.leader_id is None:
                 state.leader_id = peer_id
                 self.follower = Follower(state, peer_id)
-            self.follower.handle_request(body)
+            if conflict_index := self.follower.handle_request(body):
+                self._discard_tail(conflict_index)
+                return
             if body.previous_term == message.term and body.commit_index >= body.previous_index:
                 self.election.handle_commit()
             self.election.handle_heartbeat(self.follower.is_leader_stalled)
@@ -236,11 +256,19 @@ class ConsensusNode:
         self._step_down()
         self.election.restart_campaign()
 
-    def _discard_damaged_tail(self, index: int) -> None:
-        self.store.truncate_log(index)
-        self.state.metadata.has_lost_data = True
-        self._trusts_disk = False
-        self._start_incarnation()
+    def _discard_tail(self, index: int) -> None:
+        """Delete the uncommitted entries from `index` on, and the gaps that they identify."""
+        store = self.store
+        last_index = max(store.skip_gaps(index - 1), store.commit_index)
+        if store.is_gap(index - 1):
+            # This replica may have acknowledged those entries, so it recovers as from a rollback.
+            if store.skip_gaps(index - 1) < store.durable_index:
+                self.state.metadata.has_lost_data, self._trusts_disk = True, False
+            self._start_incarnation()
+        else:
+            self._step_down()
+            self.election.restart_campaign()
+        store.truncate_log(last_index + 1)
 
     def _hand_over_leadership(self, leader: Leader) -> None:
         state = self.state
@@ -255,6 +283,8 @@ class ConsensusNode:
         self.election.postpone_campaign()
 
     def _require_committed(self, index: int) -> None:
+        if self.store.commit_index < index <= self._previous_commit_index:
+            raise EntryUnavailableError(f"log entry {index} is being recovered from a peer")
         if not 1 <= index <= self.store.commit_index:
             raise LogUsageError(
                 f"log entry {index} is not committed; the commit index is {self.store.commit_index}"

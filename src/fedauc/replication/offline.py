@@ -1,12 +1,13 @@
 """Reads a log directory without changing it or taking its lock."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
-from fedauc.replication import records
+from fedauc.replication import records, segments
 from fedauc.replication.filesystem import FileSystem, LocalFileSystem, StorageError
 from fedauc.replication.records import Record
-from fedauc.replication.startup import find_durable_index
+from fedauc.replication.startup import find_extent
 
 
 class ReadOnlyLog:
@@ -19,44 +20,53 @@ class ReadOnlyLog:
     def __init__(self, filesystem: FileSystem) -> None:
         self._filesystem = filesystem
         metadata = records.read_metadata(filesystem)
-        segments = records.list_files_by_index(filesystem, ".segment")
-        if metadata is None and not segments:
+        if metadata is None and not records.list_files_by_index(filesystem, ".segment"):
             raise StorageError("the directory holds no log")
         self._has_metadata = metadata is not None
         # Without metadata it is unknown which attachments are released, so none is required.
         self.metadata = metadata or records.create_metadata("", 0, 1)
-        self._first_indexes = [index for index, _ in segments] or [1]
-        first_index = self._first_indexes[-1]
-        self._active_records = records.scan_segment(filesystem, first_index)
-        self._durable_index = find_durable_index(first_index, self._active_records, self.metadata)
-        self.last_index = first_index + len(self._active_records) - 1
-        hints = [record.header.commit_index for record in self._active_records]
-        self.commit_index = max([self.metadata.commit_index, *hints])
+        self._extent = find_extent(filesystem, self.metadata)
+        self.last_index = self._extent.last_index
+        self.commit_index = self._extent.commit_index
         self.damage: list[str] = []
 
     def __iter__(self) -> Iterator[tuple[int, int, bytes]]:
-        self.damage = [] if self._has_metadata else ["metadata: missing or checksum mismatch"]
-        self._report_gap(1, self._first_indexes[0])
-        next_indexes = [*self._first_indexes[1:], self._durable_index + 1]
-        for first_index, next_index in zip(self._first_indexes, next_indexes, strict=True):
-            segment_records = self._load_records(first_index)
-            for record in segment_records:
+        filesystem, extent = self._filesystem, self._extent
+        is_format_1 = self.metadata.format_version == 1  # It has no slots and one metadata file.
+        self.damage = [
+            f"{name}: missing or checksum mismatch"
+            for name in records.METADATA_NAMES
+            if not is_format_1 and records.read_metadata_copy(filesystem, name) is None
+        ]
+        for first_index, next_index in pairwise([*extent.first_indexes, self.last_index + 1]):
+            segment_records = segments.read_records(filesystem, first_index, next_index)
+            if not is_format_1 and not self._is_index_intact(first_index, segment_records):
+                name = records.get_index_name(first_index)
+                self.damage.append(f"{name}: missing or checksum mismatch")
+            size = filesystem.get_size(records.get_segment_name(first_index)) or 0
+            expected_index = first_index
+            for index, record in enumerate(segment_records, first_index):
+                if record.is_gap or record.offset >= size:
+                    continue
+                self._report_gap(expected_index, index)
+                expected_index = index + 1
                 data, problems = self._verify_record(first_index, record)
-                if record.header.entry_index <= self._durable_index:
-                    self.damage += problems
-                elif data is None:
-                    return
+                self.damage += problems
                 if data is not None:
-                    yield record.header.entry_index, record.header.term, data
-            self._report_gap(first_index + len(segment_records), next_index)
+                    yield index, record.header.term, data
+            self._report_gap(expected_index, next_index)
+        self._report_gap(self.last_index + 1, extent.durable_index + 1)
 
-    def _load_records(self, first_index: int) -> list[Record]:
-        if first_index == self._first_indexes[-1]:
-            return self._active_records
-        if sealed_records := records.read_index(self._filesystem, first_index):
-            return sealed_records
-        self.damage.append(f"{records.get_index_name(first_index)}: missing or checksum mismatch")
-        return records.scan_segment(self._filesystem, first_index)
+    def _is_index_intact(self, first_index: int, segment_records: list[Record]) -> bool:
+        # A slot is written after its record, so the newest ones may be absent.
+        size = self._filesystem.get_size(records.get_index_name(first_index)) or 0
+        slot_count = max(
+            size // records.INDEX_SLOT_BYTES, self._extent.durable_index + 1 - first_index
+        )
+        return all(
+            records.is_slot_intact(self._filesystem, first_index, record)
+            for record in segment_records[:slot_count]
+        )
 
     def _verify_record(self, first_index: int, record: Record) -> tuple[bytes | None, list[str]]:
         filesystem, header = self._filesystem, record.header

@@ -1,8 +1,8 @@
 """The on-disk format. Every stored byte is covered by a checksum.
 
-metadata                    term, crash vector and flags; replaced atomically
+metadata, metadata.1 to .3  term, crash vector and flags; written to the two pairs in turn
 <first index>.segment       records: two copies of the header, then the entry's data
-<first index>.index         the headers of a sealed segment; can be rebuilt from the segment
+<first index>.index         one slot per record, with its header and offset
 <index>-<digest>.attachment
 """
 
@@ -12,16 +12,19 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_digest, xxh3_128_digest
 
-from fedauc.replication.filesystem import FileSystem, StorageError
+from fedauc.replication.filesystem import DIRECTORY, FileSystem, StorageError
 
-FORMAT_VERSION = 1
-METADATA_NAME = "metadata"
+FORMAT_VERSION = 2
+METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
 NO_ATTACHMENT = bytes(16)
 
 _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct("<QQQQI16s16s")
 _HEADER_COPY_BYTES = _HEADER.size + _CHECKSUM_BYTES
 RECORD_PREFIX_BYTES = 2 * _HEADER_COPY_BYTES
+_INDEX_SLOT = struct.Struct(_HEADER.format + "Q")
+INDEX_SLOT_BYTES = _INDEX_SLOT.size + _CHECKSUM_BYTES
+_UNKNOWN_OFFSET = -1
 MIN_OVERRIDE_TERM_STEP = 10**9
 
 # (start count, random number). The random number separates two starts from the same disk state.
@@ -33,6 +36,7 @@ class Metadata(msgspec.Struct, kw_only=True):
     cluster_id: str
     replica_id: int
     incarnations: tuple[Incarnation, ...]  # The crash vector, by replica ID.
+    sequence_number: int = 0  # The intact copy with the highest number is current.
     term: int = 0
     commit_index: int = 0  # A lower bound; entries up to it are durable here.
     released_index: int = 0
@@ -68,6 +72,15 @@ class Record(NamedTuple):
     def end_offset(self) -> int:
         return self.offset + RECORD_PREFIX_BYTES + self.header.data_bytes
 
+    @property
+    def is_gap(self) -> bool:
+        return self.offset == _UNKNOWN_OFFSET
+
+
+def create_gap(index: int, term: int) -> Record:
+    """Return the placeholder of an entry that has no intact header."""
+    return Record(Header(index, term, 0, 0, 0, b"", NO_ATTACHMENT), _UNKNOWN_OFFSET)
+
 
 def create_metadata(cluster_id: str, replica_id: int, replica_count: int) -> Metadata:
     if replica_count not in (1, 3, 5) or not 0 <= replica_id < replica_count:
@@ -83,14 +96,14 @@ def compute_digest(content: bytes) -> bytes:
     return xxh3_128_digest(content)
 
 
-def add_checksum(content: bytes) -> bytes:
-    return content + xxh3_64_digest(content)
+def add_checksum(content: bytes, seed: int = 0) -> bytes:
+    return content + xxh3_64_digest(content, seed)
 
 
-def strip_checksum(stored: bytes) -> bytes | None:
+def strip_checksum(stored: bytes, seed: int = 0) -> bytes | None:
     """Return the content of `stored`, or None if its checksum does not match."""
     content = stored[:-_CHECKSUM_BYTES]
-    return content if xxh3_64_digest(content) == stored[-_CHECKSUM_BYTES:] else None
+    return content if xxh3_64_digest(content, seed) == stored[-_CHECKSUM_BYTES:] else None
 
 
 def get_segment_name(first_index: int) -> str:
@@ -105,52 +118,72 @@ def get_attachment_name(header: Header) -> str:
     return f"{header.entry_index:016d}-{header.attachment_digest.hex()}.attachment"
 
 
-def list_files_by_index(filesystem: FileSystem, suffix: str) -> list[tuple[int, str]]:
+def list_files_by_index(
+    filesystem: FileSystem, suffix: str | tuple[str, ...]
+) -> list[tuple[int, str]]:
     names = filesystem.list_files()
     return sorted(
         (int(name[:16]), name) for name in names if name.endswith(suffix) and name[:16].isdigit()
     )
 
 
-def encode_record_prefix(header: Header) -> bytes:
-    return add_checksum(_HEADER.pack(*header)) * 2
+def encode_header(header: Header) -> bytes:
+    return _HEADER.pack(*header)
 
 
-def encode_index(records: list[Record]) -> bytes:
-    return add_checksum(b"".join(_HEADER.pack(*record.header) for record in records))
+def decode_header(content: bytes) -> Header:
+    return Header(*_HEADER.unpack(content))
 
 
-def count_indexed_records(filesystem: FileSystem, first_index: int) -> int:
-    content = strip_checksum(filesystem.read(get_index_name(first_index)))
-    return len(content or b"") // _HEADER.size
+def encode_record_prefix(record: Record) -> bytes:
+    """The offset seeds the checksum, so that a misdirected write is not a valid record."""
+    return add_checksum(encode_header(record.header), record.offset + 1) * 2
 
 
-def read_index(filesystem: FileSystem, first_index: int) -> list[Record]:
-    """Return a sealed segment's records, or none if its index file is damaged."""
-    content = strip_checksum(filesystem.read(get_index_name(first_index)))
-    records: list[Record] = []
-    for fields in _HEADER.iter_unpack(content or b""):
-        records.append(Record(Header(*fields), get_end_offset(records)))
-    return records
+def decode_record_prefix(prefix: bytes, offset: int) -> Record | None:
+    """Return the record that starts with `prefix`, or None if both header copies are damaged."""
+    for stored in (prefix[:_HEADER_COPY_BYTES], prefix[_HEADER_COPY_BYTES:]):
+        # Records of format 1 have no seed.
+        if content := strip_checksum(stored, offset + 1) or strip_checksum(stored):
+            return Record(decode_header(content), offset)
+    return None
 
 
-def scan_segment(filesystem: FileSystem, first_index: int) -> list[Record]:
-    """Return the segment's records up to the first one with no intact header copy."""
-    records: list[Record] = []
-    while True:
-        offset = get_end_offset(records)
-        prefix = filesystem.read(get_segment_name(first_index), offset, RECORD_PREFIX_BYTES)
-        if len(prefix) < RECORD_PREFIX_BYTES:
-            return records
-        content = strip_checksum(prefix[:_HEADER_COPY_BYTES]) or strip_checksum(
-            prefix[_HEADER_COPY_BYTES:]
-        )
-        if content is None:
-            return records
-        header = Header(*_HEADER.unpack(content))
-        if header.entry_index != first_index + len(records):
-            return records
-        records.append(Record(header, offset))
+def encode_index_slot(record: Record) -> bytes:
+    if record.is_gap:
+        return bytes(INDEX_SLOT_BYTES)
+    return add_checksum(_INDEX_SLOT.pack(*record.header, record.offset))
+
+
+def decode_index_slot(slot: bytes) -> Record | None:
+    if len(slot) != INDEX_SLOT_BYTES or (content := strip_checksum(slot)) is None:
+        return None
+    *fields, offset = _INDEX_SLOT.unpack(content)
+    return Record(Header(*fields), offset)
+
+
+def get_slot_offset(first_index: int, record: Record) -> int:
+    return (record.header.entry_index - first_index) * INDEX_SLOT_BYTES
+
+
+def read_index(filesystem: FileSystem, first_index: int) -> dict[int, Record]:
+    """Return the records of the intact slots, by index."""
+    content = filesystem.read(get_index_name(first_index))
+    indexed = {}
+    for index, offset in enumerate(range(0, len(content), INDEX_SLOT_BYTES), first_index):
+        record = decode_index_slot(content[offset : offset + INDEX_SLOT_BYTES])
+        if record and record.header.entry_index == index:
+            indexed[index] = record
+    return indexed or _decode_format_1_index(content)
+
+
+def _decode_format_1_index(content: bytes) -> dict[int, Record]:
+    headers = strip_checksum(content) or b""
+    indexed, offset = {}, 0
+    for fields in _HEADER.iter_unpack(b"" if len(headers) % _HEADER.size else headers):
+        record = Record(Header(*fields), offset)
+        indexed[record.header.entry_index], offset = record, record.end_offset
+    return indexed
 
 
 def get_end_offset(records: list[Record]) -> int:
@@ -159,7 +192,14 @@ def get_end_offset(records: list[Record]) -> int:
 
 def is_prefix_intact(filesystem: FileSystem, first_index: int, record: Record) -> bool:
     prefix = filesystem.read(get_segment_name(first_index), record.offset, RECORD_PREFIX_BYTES)
-    return prefix == encode_record_prefix(record.header)
+    has_equal_copies = prefix[:_HEADER_COPY_BYTES] == prefix[_HEADER_COPY_BYTES:]
+    return has_equal_copies and decode_record_prefix(prefix, record.offset) == record
+
+
+def is_slot_intact(filesystem: FileSystem, first_index: int, record: Record) -> bool:
+    offset = get_slot_offset(first_index, record)
+    slot = filesystem.read(get_index_name(first_index), offset, INDEX_SLOT_BYTES)
+    return slot == encode_index_slot(record)
 
 
 def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes | None:
@@ -180,44 +220,43 @@ def has_attachment(header: Header, metadata: Metadata) -> bool:
     return header.attachment_digest != NO_ATTACHMENT and not is_released
 
 
-def read_metadata(filesystem: FileSystem) -> Metadata | None:
-    """Return None if the metadata file is missing or damaged."""
-    content = strip_checksum(filesystem.read(METADATA_NAME))
+def read_metadata_copy(filesystem: FileSystem, name: str) -> Metadata | None:
+    """Return None if the file is missing or damaged."""
+    content = strip_checksum(filesystem.read(name))
     if content is None:
         return None
     fields = msgspec.msgpack.decode(content)
-    if fields["format_version"] != FORMAT_VERSION:
+    if fields["format_version"] > FORMAT_VERSION:
         raise StorageError(
             f"the log has format version {fields['format_version']}; "
-            f"this release reads version {FORMAT_VERSION}"
+            f"this release reads versions up to {FORMAT_VERSION}"
         )
     return msgspec.convert(fields, Metadata)
 
 
+def read_metadata(filesystem: FileSystem) -> Metadata | None:
+    """Return the newest intact copy, if any."""
+    copies = filter(None, (read_metadata_copy(filesystem, name) for name in METADATA_NAMES))
+    return max(copies, key=lambda metadata: metadata.sequence_number, default=None)
+
+
+def encode_next_metadata(metadata: Metadata) -> tuple[tuple[str, ...], bytes]:
+    """Increment the sequence number. Return the pair of files to overwrite, and their content."""
+    metadata.sequence_number += 1
+    names = METADATA_NAMES[metadata.sequence_number % 2 :: 2]
+    return names, add_checksum(msgspec.msgpack.encode(metadata))
+
+
 def write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
-    temporary_name = f"{METADATA_NAME}.new"
-    write_file(filesystem, temporary_name, add_checksum(msgspec.msgpack.encode(metadata)))
-    filesystem.rename(temporary_name, METADATA_NAME)
-    filesystem.sync_directory()
+    """Durably write every copy. One is synced first, so that a power loss cannot tear them all."""
+    (first_name, _), content = encode_next_metadata(metadata)
+    for names in ([first_name], [name for name in METADATA_NAMES if name != first_name]):
+        for name in names:
+            write_file(filesystem, name, content)
+        filesystem.sync(*names, DIRECTORY)
 
 
 def write_file(filesystem: FileSystem, name: str, content: bytes) -> None:
-    """Make `content` the file's durable content. The caller syncs the directory."""
+    """Replace the file's content in place. The caller syncs it."""
     filesystem.write(name, 0, [content])
     filesystem.truncate(name, len(content))
-    filesystem.sync(name)
-
-
-def delete_segment(filesystem: FileSystem, first_index: int) -> None:
-    # One directory sync per segment, newest first, so that a crash cannot leave a gap.
-    filesystem.delete(get_index_name(first_index))
-    filesystem.delete(get_segment_name(first_index))
-    filesystem.sync_directory()
-
-
-def truncate_segment(filesystem: FileSystem, first_index: int, size: int) -> None:
-    """Make the segment the active one, with `size` bytes, before anything overwrites its tail."""
-    filesystem.delete(get_index_name(first_index))
-    filesystem.sync_directory()
-    filesystem.truncate(get_segment_name(first_index), size)
-    filesystem.sync(get_segment_name(first_index))

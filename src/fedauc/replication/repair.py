@@ -1,16 +1,16 @@
-"""Replaces damaged entries and attachments with a peer's copy of the same (index, term).
+"""Replaces damaged headers, entries and attachments with any peer's copy. It needs no leader.
 
-An uncommitted entry may have no other copy. It would block a leader forever, so the leader gives
-it up once enough peers lack it, and then recovers like a replica that lost its disk.
+An uncommitted entry may have no intact copy. It would block a leader forever, so the leader
+discards it once its peers' answers show that a majority cannot have acknowledged it. This follows
+Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
 """
 
 from itertools import islice
 
 from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.messages import RepairRequest, RepairResponse
-from fedauc.replication.quorum import Trust, is_quorum
+from fedauc.replication.messages import CopyState, Message, RepairRequest, RepairResponse
+from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
-from fedauc.replication.store import Part
 
 _MAX_CONCURRENT_REPAIRS = 4
 
@@ -20,58 +20,98 @@ class Repair:
         self._state = state
         self._store = state.store
         self._retry_time = 0.0
-        self._requested_parts: list[tuple[int, Part]] = []
-        # By (index, term) of the current requests: the peers that lack the entry.
-        self._peers_without_entry: dict[tuple[int, int], dict[int, Trust]] = {}
+        # By current request and peer: the answers that had no content.
+        self._answers: dict[RepairRequest, dict[int, tuple[Message, CopyState]]] = {}
 
-    def handle_tick(self) -> None:
+    def send_requests(self) -> None:
         state, store = self._state, self._store
         if not store.damaged_parts:
             return
-        is_waiting = any(key in store.damaged_parts for key in self._requested_parts)
-        if is_waiting and state.now < self._retry_time:
+        if state.now < self._retry_time and any(map(self._is_open, self._answers)):
             return
         self._retry_time = state.now + state.election_timeout_seconds
-        self._peers_without_entry = {}
-        self._requested_parts = list(islice(store.damaged_parts, _MAX_CONCURRENT_REPAIRS))
-        for index, part in self._requested_parts:
+        self._answers = {}
+        for index, part in list(islice(store.damaged_parts, _MAX_CONCURRENT_REPAIRS)):
             # Moved to the end, so that a part with no copy does not block the others.
             store.damaged_parts[index, part] = store.damaged_parts.pop((index, part))
-            request = RepairRequest(index, store.get_term(index), part)
-            self._peers_without_entry[index, request.term] = {}
+            request = RepairRequest(index, store.get_term(index), part, index <= store.commit_index)
+            self._answers[request] = {}
             for peer_id in state.peer_ids:
                 state.send(peer_id, request)
 
     def handle_request(self, peer_id: int, request: RepairRequest) -> None:
-        store = self._store
-        has_entry = self._has_entry(request)
-        content = None
-        if has_entry and (request.part == "data" or store.has_attachment(request.index)):
-            try:
-                content = store.read_part(request.index, request.part)
-            except EntryUnavailableError:
-                return
-        self._state.send(peer_id, RepairResponse(request, has_entry, content))
+        self._state.send(peer_id, RepairResponse(request, *self._read_copy(request)))
 
-    def handle_response(self, peer_id: int, trust: Trust, response: RepairResponse) -> bool:
-        """Return True if the damaged entry is not known to be committed and has no other copy."""
-        state, store, request = self._state, self._store, response.request
-        if (request.index, request.part) not in store.damaged_parts or not self._has_entry(request):
-            return False
-        if response.content is not None:
+    def handle_response(self, peer_id: int, message: Message, response: RepairResponse) -> None:
+        store, request = self._store, response.request
+        if not self._is_open(request):
+            return
+        if response.state == "intact":
             store.repair_part(request.index, request.part, response.content)
-            return False
-        if response.has_entry:
+            self.send_requests()
+        elif response.state == "released":
             # Only the attachment of a committed entry is ever released.
             store.commit_index = max(store.commit_index, request.index)
             store.release_attachments(request.index)
-            return False
-        peers = self._peers_without_entry.get((request.index, request.term), {})
-        peers[peer_id] = trust
-        have_all_answered = len(peers) == len(state.peer_ids) and Trust.LOST not in peers.values()
-        is_only_copy = have_all_answered or is_quorum(peers.values(), state.replica_count)
-        return is_only_copy and request.index > store.commit_index
+        elif request in self._answers:
+            self._answers[request][peer_id] = message, response.state
 
-    def _has_entry(self, request: RepairRequest) -> bool:
+    def find_uncommitted_index(self) -> int | None:
+        """Return an entry that cannot be repaired or have been committed. For a leader only."""
         store = self._store
-        return request.index <= store.last_index and store.get_term(request.index) == request.term
+        for request in filter(self._is_open, self._answers):
+            # The answers about a gap refer to the next intact header, whose term it has.
+            index = request.index
+            while index < store.last_index and store.is_gap(index):
+                index += 1
+            if index > store.commit_index and self._lacks_majority(request, index):
+                return index
+        return None
+
+    def _lacks_majority(self, request: RepairRequest, index: int) -> bool:
+        state, metadata = self._state, self._state.metadata
+        # A peer that has reached this term acknowledges nothing more to an earlier leader.
+        answers = [
+            (message.trust, copy_state)
+            for message, copy_state in self._answers[request].values()
+            if (message.term, message.incarnations) == (metadata.term, metadata.incarnations)
+        ]
+        missing = [trust for trust, copy_state in answers if copy_state == "missing"]
+        if is_quorum(missing, state.replica_count):
+            return True
+        # A power loss can tear an entry on every replica. Only when it is certain that no intact
+        # copy exists, a possibly torn copy counts as never acknowledged.
+        answers.append((Trust.ACTIVE, self._classify_damage(index)))
+        acknowledgement_count = sum(
+            trust is Trust.LOST or copy_state == "damaged" for trust, copy_state in answers
+        )
+        have_all_answered = len(answers) == state.replica_count
+        return have_all_answered and acknowledgement_count < count_majority(state.replica_count)
+
+    def _read_copy(self, request: RepairRequest) -> tuple[CopyState, bytes]:
+        store, index = self._store, request.index
+        if index > store.last_index:
+            return "missing", b""
+        if store.is_gap(index):
+            return self._classify_damage(index), b""
+        # Two logs that both have an entry of one term at or after `index` agree up to `index`.
+        later_index = max(index, store.find_last_index(store.last_index, request.term))
+        is_committed = request.is_committed and index <= store.commit_index
+        if store.get_term(later_index) != request.term and not is_committed:
+            if later_index < store.last_index and store.is_gap(later_index + 1):
+                return self._classify_damage(later_index + 1), b""  # It may have that term.
+            return "missing", b""
+        if request.part == "attachment" and not store.has_attachment(index):
+            return "released", b""
+        try:
+            return "intact", store.read_part(index, request.part)
+        except EntryUnavailableError:
+            return self._classify_damage(index), b""
+
+    def _classify_damage(self, index: int) -> CopyState:
+        return "damaged" if index <= self._store.durable_index else "possibly torn"
+
+    def _is_open(self, request: RepairRequest) -> bool:
+        store = self._store
+        is_damaged = (request.index, request.part) in store.damaged_parts
+        return is_damaged and store.get_term(request.index) == request.term

@@ -14,10 +14,12 @@ _PASS_INTERVAL_SECONDS = 600.0
 
 async def scrub_log(store: LogStore) -> None:
     while True:
+        for name in records.METADATA_NAMES:
+            await asyncio.to_thread(store.filesystem.drop_cache, name)
+        store.scrub_metadata()
         for index in range(store.durable_index, 0, -1):  # Recent entries are needed first.
             if index > store.durable_index:
                 continue
-            store.scrub_index_file(index)
             first_index, record = store.locate_record(index)
             size = await asyncio.to_thread(
                 verify_record, store.filesystem, first_index, record, store.has_attachment(index)
@@ -33,9 +35,12 @@ def verify_record(
     filesystem: FileSystem, first_index: int, record: Record, has_attachment: bool
 ) -> int | None:
     """Return the number of bytes read, or None if any of them are damaged."""
+    if record.is_gap:
+        return None
     # After an interrupted repair, the page cache can hold good bytes where the disk has bad ones.
     size = record.end_offset - record.offset
     filesystem.drop_cache(records.get_segment_name(first_index), record.offset, size)
+    filesystem.drop_cache(records.get_index_name(first_index))
     if has_attachment:
         filesystem.drop_cache(records.get_attachment_name(record.header))
     data = records.read_data(filesystem, first_index, record)
@@ -43,4 +48,5 @@ def verify_record(
     if data is None or attachment is None:
         return None
     is_intact = records.is_prefix_intact(filesystem, first_index, record)
+    is_intact = is_intact and records.is_slot_intact(filesystem, first_index, record)
     return len(data) + len(attachment) if is_intact else None

@@ -1,27 +1,30 @@
 """Runs the consensus core on an asyncio event loop, with one thread for disk writes.
 
 A proposal reaches the writer thread and the peers before `propose_entry` returns. After a failed
-write or sync no batch completes, so nothing more is acknowledged, and `run` raises.
+write or sync no batch completes, so nothing more is acknowledged, and `run` raises. If files
+vanish, the log is opened again and recovers as after a restart.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from copy import copy
+from functools import partial
 from pathlib import Path
 from random import Random
 
 import msgspec
 
 from fedauc.replication import records
-from fedauc.replication.filesystem import StorageError, lock_directory
+from fedauc.replication.filesystem import MissingFileError, StorageError, lock_directory
 from fedauc.replication.fragments import Assembler, FragmentError, Splitter
-from fedauc.replication.interface import LogStatus
+from fedauc.replication.interface import EntryUnavailableError, LogStatus
 from fedauc.replication.messages import Message
 from fedauc.replication.node import ConsensusNode
+from fedauc.replication.records import Metadata
 from fedauc.replication.scrub import scrub_log
 from fedauc.replication.store import LogStore, Operation, StoreLimits
 
@@ -43,9 +46,24 @@ def override_recovery(directory: Path, cluster_id: str, replica_id: int, replica
     initial = records.create_metadata(cluster_id, replica_id, replica_count)
     with lock_directory(directory) as filesystem:
         store = LogStore(filesystem, initial, StoreLimits())
+        # A copy of a running replica's directory can hold headers whose entries it does not hold.
+        last_index = store.last_index
+        while last_index > store.metadata.commit_index and not _is_readable(store, last_index):
+            last_index -= 1
+        store.truncate_log(last_index + 1)
+        for operation in store.take_batch():
+            operation()
         store.metadata.override_recovery(time.time())
         records.write_metadata(filesystem, store.metadata)
         return store.last_index
+
+
+def _is_readable(store: LogStore, index: int) -> bool:
+    try:
+        store.read_part(index, "data")
+    except EntryUnavailableError:
+        return False
+    return True
 
 
 class LogService:
@@ -65,17 +83,14 @@ class LogService:
         on_change: Callable[[], None],
         election_timeout_seconds: float = 0.4,
     ) -> None:
-        initial = records.create_metadata(cluster_id, replica_id, replica_count)
-        with ExitStack() as resources:
-            filesystem = resources.enter_context(lock_directory(directory))
-            self._writer = resources.enter_context(ThreadPoolExecutor(1, "log-writer"))
-            try:
-                self._store = LogStore(filesystem, initial, StoreLimits())
-            except OSError as error:
-                raise StorageError(f"{directory}: {error}; this replica cannot start") from error
-            self._resources = resources.pop_all()
-        self._node = ConsensusNode(self._store, election_timeout_seconds, Random())
         self._directory = directory
+        self._directory_lock = ExitStack()
+        self._store = self._open_store(
+            records.create_metadata(cluster_id, replica_id, replica_count)
+        )
+        self._node = ConsensusNode(self._store, election_timeout_seconds, Random())
+        self._writer = ThreadPoolExecutor(1, "log-writer")
+        self._tasks: list[asyncio.Task[None]] = []
         self._send = send
         self._on_change = on_change
         self._encoder = msgspec.msgpack.Encoder()
@@ -130,11 +145,9 @@ class LogService:
     async def run(self) -> None:
         """Serve until cancelled. Raise `StorageError` if the disk fails."""
         self._failure = asyncio.get_running_loop().create_future()
-        tasks = [asyncio.create_task(task) for task in (self._run_ticks(), scrub_log(self._store))]
+        self._start_tasks()
         try:
-            awaited = [self._failure, *tasks]
-            done, _ = await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
-            done.pop().result()
+            await asyncio.shield(self._failure)
         except asyncio.CancelledError:
             if not self._failure.done():
                 self._store.save_commit_index()
@@ -144,17 +157,47 @@ class LogService:
         except OSError as error:
             raise StorageError(f"{self._directory}: {error}; this replica stops") from error
         finally:
-            for future in (self._failure, *tasks):
+            for future in (self._failure, *self._tasks):
                 future.cancel()
-            self._resources.close()
+            self._writer.shutdown()
+            self._directory_lock.close()
+
+    def _open_store(self, initial: Metadata, previous: LogStore | None = None) -> LogStore:
+        self._directory_lock.close()
+        with ExitStack() as stack:
+            filesystem = stack.enter_context(lock_directory(self._directory))
+            try:
+                store = LogStore(filesystem, initial, StoreLimits(), previous)
+            except OSError as error:
+                raise StorageError(
+                    f"{self._directory}: {error}; this replica cannot start"
+                ) from error
+            self._directory_lock = stack.pop_all()
+        return store
+
+    def _reopen_store(self) -> None:
+        self._store = self._open_store(self._store.metadata, self._store)
+        self._node.replace_store(self._store)
+        self._start_tasks()
+
+    def _start_tasks(self) -> None:
+        async def run_task(start_task: Callable[[], Awaitable[None]]) -> None:
+            try:
+                await start_task()
+            except Exception as error:
+                self._handle_failure(error)
+
+        for task in self._tasks:
+            task.cancel()
+        functions = self._run_ticks, partial(scrub_log, self._store)
+        self._tasks = [asyncio.create_task(run_task(function)) for function in functions]
 
     async def _run_ticks(self) -> None:
         interval_seconds = self._node.state.election_timeout_seconds / _TICKS_PER_TIMEOUT
         previous_time = time.monotonic()
         while True:
             now = time.monotonic()
-            self._node.handle_tick(now - previous_time)
-            self._advance_node()
+            self._advance_node(partial(self._node.handle_tick, now - previous_time))
             previous_time = now
             await asyncio.sleep(interval_seconds)
 
@@ -171,7 +214,7 @@ class LogService:
                 self._writer.submit(self._execute_batch, operations, loop)
         except Exception as error:
             # The core may be inconsistent, so it must take no further input.
-            self._report_failure(error)
+            self._handle_failure(error)
             return
         for peer_id, message in messages:
             for fragment in self._splitter.split_message(self._encoder.encode(message)):
@@ -201,10 +244,15 @@ class LogService:
             for operation in operations:
                 operation()
         except Exception as error:
-            loop.call_soon_threadsafe(self._report_failure, error)
+            loop.call_soon_threadsafe(self._handle_failure, error)
         else:
             loop.call_soon_threadsafe(self._advance_node, self._store.complete_batch)
 
-    def _report_failure(self, error: Exception) -> None:
-        if self._failure is not None and not self._failure.done():
+    def _handle_failure(self, error: Exception) -> None:
+        if self._failure is None or self._failure.done():
+            return
+        if isinstance(error, MissingFileError):
+            _logger.error("%s: %s; this replica recovers from its peers", self._directory, error)
+            self._advance_node(self._reopen_store)
+        else:
             self._failure.set_exception(error)

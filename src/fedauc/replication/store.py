@@ -1,25 +1,28 @@
 """The local log: changes take effect in memory at once and reach the disk in batches.
 
 The driver calls `take_batch`, executes the operations in order (on any thread), and then calls
-`complete_batch`. One batch is in flight at a time. Metadata is written before entries, so a
-durable entry implies a durable term. Memory holds two bounded caches and one integer per segment.
+`complete_batch`. One batch is in flight at a time. Its files are synced concurrently, so it costs
+the time of one sync, and nothing waits for the index files. Memory holds two bounded caches and one
+integer per segment.
+
+Before a batch writes to a file, it checks that the earlier bytes are still there. A replica whose
+log was deleted therefore acknowledges nothing more.
 """
 
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections.abc import Callable
-from copy import copy
 from functools import partial
 from typing import Literal, NamedTuple
 
-from fedauc.replication import records
+from fedauc.replication import records, segments
 from fedauc.replication.cache import WriteBackCache
-from fedauc.replication.filesystem import FileSystem, StorageError
+from fedauc.replication.filesystem import DIRECTORY, FileSystem, MissingFileError, require_file
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.records import Header, Metadata, Record
-from fedauc.replication.startup import load_log
+from fedauc.replication.startup import load_metadata, restore_log
 
 Operation = Callable[[], None]
-Part = Literal["data", "attachment"]
+Part = Literal["header", "data", "attachment"]
 
 ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that limits in bytes also bound entry counts.
 
@@ -32,32 +35,50 @@ class StoreLimits(NamedTuple):
 
 
 class LogStore:
-    def __init__(self, filesystem: FileSystem, initial: Metadata, limits: StoreLimits) -> None:
+    def __init__(
+        self,
+        filesystem: FileSystem,
+        initial: Metadata,
+        limits: StoreLimits,
+        previous: "LogStore | None" = None,
+    ) -> None:
+        """`previous` is the store that raised `MissingFileError`. It knows what was durable."""
         self.filesystem = filesystem
-        self.metadata, self._first_indexes, self._active_records = load_log(filesystem, initial)
-        self.last_index = self._first_indexes[-1] + len(self._active_records) - 1
-        self.durable_index = self.last_index
+        self.metadata: Metadata = load_metadata(filesystem, initial)
+        if previous:
+            self.metadata = previous.metadata
+        extent, damaged_indexes = restore_log(
+            filesystem, self.metadata, previous.durable_index if previous else 0
+        )
+        self._first_indexes = extent.first_indexes
+        self._active_records = extent.tail[extent.first_indexes[-1]]
+        self.last_index = extent.last_index
+        self.commit_index = min(extent.commit_index, self.last_index)
+        # An entry that may be torn counts in elections, but is acknowledged only once repaired.
+        self.durable_index: int = min(
+            (index - 1 for index in damaged_indexes if index > extent.durable_index),
+            default=self.last_index,
+        )
         self.damaged_parts: dict[tuple[int, Part], None] = {}  # An ordered set.
         self._limits = limits
         self._contents = WriteBackCache[tuple[int, Part], bytes](limits.cache_bytes)
         self._sealed_records = WriteBackCache[int, list[Record]](limits.cached_segment_count)
+        self._sealed_records_with_gaps: dict[int, list[Record]] = {}
         self._attachments = records.list_files_by_index(filesystem, ".attachment")
         self._requested_release_index = 0
 
         self._operations: list[Operation] = []
         self._unsynced_names: dict[str, None] = {}
-        self._has_new_files = False
+        self._unsynced_index_names: dict[str, None] = {}
         self._next_batch_number = 1
         self.completed_batch_number = 0
         self._batch_last_index = 0
         self._metadata_batch_number = 0  # The batch that writes the current metadata.
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
 
-        self.commit_index = self.metadata.commit_index
-        if self.last_index:
-            last_header = self.locate_record(self.last_index)[1].header
-            self.commit_index = max(self.commit_index, last_header.commit_index)
-            self.metadata.term = max(self.metadata.term, last_header.term)
+        for index in reversed(damaged_indexes):  # A gap takes its term from later entries.
+            self.scrub_entry(index)
+        self.damaged_parts = dict.fromkeys(sorted(self.damaged_parts))
 
     @property
     def is_metadata_durable(self) -> bool:
@@ -67,6 +88,10 @@ class LogStore:
     @property
     def is_writing(self) -> bool:
         return self.completed_batch_number + 1 < self._next_batch_number
+
+    @property
+    def has_pending_writes(self) -> bool:
+        return self.is_writing or bool(self._operations)
 
     def save_metadata(self) -> None:
         self._metadata_batch_number = self._promise_batch_number = self._next_batch_number
@@ -83,7 +108,18 @@ class LogStore:
 
     def get_last_position(self) -> tuple[int, int]:
         """Return (term, index) of the last entry, by which elections compare logs."""
-        return self.get_term(self.last_index), self.last_index
+        index = self.skip_gaps(self.last_index)
+        return self.get_term(index), index
+
+    def is_gap(self, index: int) -> bool:
+        """Return whether the entry has no intact header, so that its term is an upper bound."""
+        return index > 0 and self.locate_record(index)[1].is_gap
+
+    def skip_gaps(self, index: int) -> int:
+        """Return the last index up to `index` that is not a gap."""
+        while self.is_gap(index):
+            index -= 1
+        return index
 
     def find_last_index(self, max_index: int, max_term: int) -> int:
         """Return the last index up to `max_index` whose term is at most `max_term`."""
@@ -106,6 +142,11 @@ class LogStore:
 
     def read_part(self, index: int, part: Part) -> bytes:
         """Return verified content, or queue it for repair and raise `EntryUnavailableError`."""
+        record = self.locate_record(index)[1]
+        if record.is_gap:
+            raise EntryUnavailableError(f"the header of log entry {index} is damaged")
+        if part == "header":
+            return records.encode_header(record.header)
         content = self._contents.get_value((index, part))
         if content is None and (index, part) not in self.damaged_parts:
             content = self._read_from_disk(index, part)
@@ -115,11 +156,15 @@ class LogStore:
         return content
 
     def scrub_entry(self, index: int) -> None:
-        """Verify a durable entry on disk. Rewrite it from memory, or queue it for repair."""
+        """Verify a written entry on disk. Rewrite it from memory, or queue it for repair."""
         first_index, record = self.locate_record(index)
+        if record.is_gap:
+            self._queue_header_repair(first_index, index)
+            return
         if not records.is_prefix_intact(self.filesystem, first_index, record):
-            prefix = records.encode_record_prefix(record.header)
-            self._queue_write(records.get_segment_name(first_index), record.offset, [prefix])
+            self._write_record(first_index, record, b"")
+        if not records.is_slot_intact(self.filesystem, first_index, record):
+            self._write_slot(first_index, record)
         parts: list[Part] = ["data", "attachment"] if self.has_attachment(index) else ["data"]
         for part in parts:
             if self._read_from_disk(index, part) is None:
@@ -127,24 +172,41 @@ class LogStore:
                 if (content := self._contents.get_value((index, part))) is not None:
                     self.repair_part(index, part, content)
 
-    def scrub_index_file(self, index: int) -> None:
-        """If the durable entry `index` follows a sealed segment, verify that segment's index."""
-        position = bisect_right(self._first_indexes, index) - 1
-        if position and self._first_indexes[position] == index:
-            first_index = self._first_indexes[position - 1]
-            self.filesystem.drop_cache(records.get_index_name(first_index))
-            if not records.count_indexed_records(self.filesystem, first_index):
-                self._write_index(first_index, self._load_sealed_records(position - 1))
+    def scrub_metadata(self) -> bool:
+        """Rewrite both pairs of metadata files if one is damaged. Return whether all are intact."""
+        if all(
+            records.read_metadata_copy(self.filesystem, name) for name in records.METADATA_NAMES
+        ):
+            return True
+        for _ in range(2):
+            self._write_metadata()
+            self._queue_syncs()
+        return False
+
+    def check_files(self) -> None:
+        """Raise `MissingFileError` if a file has vanished. No write may be pending."""
+        expected_names = {*records.METADATA_NAMES, *(name for _, name in self._attachments)}
+        for get_name in (records.get_segment_name, records.get_index_name):
+            expected_names.update(map(get_name, self._first_indexes))
+        if missing_names := expected_names.difference(self.filesystem.list_files()):
+            raise MissingFileError(f"{min(missing_names)} was deleted")
+        if not self.is_gap(self.last_index):
+            name = records.get_segment_name(self._first_indexes[-1])
+            require_file(self.filesystem, name, records.get_end_offset(self._active_records))
 
     def repair_part(self, index: int, part: Part, content: bytes) -> None:
         """Overwrite a damaged part in place if `content` has the digest in its header."""
         first_index, record = self.locate_record(index)
+        if part == "header":
+            self._fill_gap(first_index, records.decode_header(content))
+            return
         header = record.header
         expected_digest = header.data_digest if part == "data" else header.attachment_digest
         if records.compute_digest(content) != expected_digest:
             return
         if part == "data":
             self._write_record(first_index, record, content)
+            self._cache_content((index, "data"), content)
         else:
             self._write_attachment(header, content)
         del self.damaged_parts[index, part]
@@ -153,6 +215,7 @@ class LogStore:
         if (
             records.get_end_offset(self._active_records) >= self._limits.segment_bytes
             or len(self._active_records) >= self._limits.segment_entry_count
+            or self.is_gap(self.last_index)  # The next offset is unknown.
         ):
             self._seal_segment()
         self.last_index += 1
@@ -166,22 +229,32 @@ class LogStore:
             records.NO_ATTACHMENT if attachment is None else records.compute_digest(attachment),
         )
         if attachment is not None:
-            self._attachments.append((self.last_index, records.get_attachment_name(header)))
             self._write_attachment(header, attachment)
         record = Record(header, records.get_end_offset(self._active_records))
         self._active_records.append(record)
         self._write_record(self._first_indexes[-1], record, data)
+        self._write_slot(self._first_indexes[-1], record)
+        self._cache_content((self.last_index, "data"), data)
 
     def truncate_log(self, index: int) -> None:
         """Delete the uncommitted entries from `index` on."""
+        if not self.is_metadata_durable:
+            self._write_metadata()  # A known loss is recorded before its evidence is deleted.
         self._queue_syncs()
-        while self._first_indexes[-1] > index:
+        while self._first_indexes[-1] >= max(index, 2):
             self._active_records = self._load_sealed_records(len(self._first_indexes) - 2)
-            self._queue_operation(records.delete_segment, self._first_indexes.pop())
+            self._queue_operation(segments.delete_segment, self._first_indexes.pop())
             self._sealed_records.discard_value(self._first_indexes[-1])
-        del self._active_records[index - self._first_indexes[-1] :]
-        size = records.get_end_offset(self._active_records)
-        self._queue_operation(records.truncate_segment, self._first_indexes[-1], size)
+            self._sealed_records_with_gaps.pop(self._first_indexes[-1], None)
+        record_count = index - self._first_indexes[-1]
+        deleted_records = self._active_records[record_count:]
+        del self._active_records[record_count:]
+        size: int | None = records.get_end_offset(self._active_records)
+        if self.is_gap(index - 1):
+            size = next((record.offset for record in deleted_records if not record.is_gap), None)
+        self._queue_operation(
+            segments.truncate_segment, self._first_indexes[-1], record_count, size
+        )
         self.last_index = index - 1
         self.durable_index = min(self.durable_index, self.last_index)
         self._batch_last_index = min(self._batch_last_index, self.last_index)
@@ -196,15 +269,19 @@ class LogStore:
         """Return the pending operations, or none while a batch is in flight."""
         if self.is_writing:
             return []
-        self._queue_syncs()
-        self._apply_release()
-        operations, self._operations = self._operations, []
+        has_released = self._advance_released_index()
         if self._metadata_batch_number == self._next_batch_number:
-            metadata = copy(self.metadata)
-            operations.insert(0, partial(records.write_metadata, self.filesystem, metadata))
+            self._write_metadata()
+        self._queue_syncs()
+        if has_released:
+            self._delete_attachments(lambda index: index <= self.metadata.released_index)
+        operations, self._operations = self._operations, []
         if operations:
             self._next_batch_number += 1
-            self._batch_last_index = self.last_index
+            self._batch_last_index = min(
+                (index - 1 for index, _ in self.damaged_parts if index > self.durable_index),
+                default=self.last_index,
+            )
         return operations
 
     def complete_batch(self) -> None:
@@ -212,19 +289,20 @@ class LogStore:
         self.durable_index = self._batch_last_index
         self._contents.evict_values(self.completed_batch_number)
 
-    def _apply_release(self) -> None:
-        index = min(self._requested_release_index, self.durable_index)
+    def _advance_released_index(self) -> bool:
+        index = self._requested_release_index
         if index <= self.metadata.released_index:
-            return
+            return False
         has_files = bool(self._attachments) and self._attachments[0][0] <= index
-        if has_files or any(part == "attachment" for _, part in self.damaged_parts):
-            self.save_commit_index()
-            self.metadata.released_index = index
-            self._metadata_batch_number = self._next_batch_number
-            self._delete_attachments(lambda attachment_index: attachment_index <= index)
-            self.damaged_parts = {
-                key: None for key in self.damaged_parts if key[1] == "data" or key[0] > index
-            }
+        if not has_files and all(part != "attachment" for _, part in self.damaged_parts):
+            return False
+        self.save_commit_index()
+        self.metadata.released_index = index
+        self._metadata_batch_number = self._next_batch_number
+        self.damaged_parts = {
+            key: None for key in self.damaged_parts if key[1] != "attachment" or key[0] > index
+        }
+        return True
 
     def _delete_attachments(self, is_selected: Callable[[int], bool]) -> None:
         for index, name in self._attachments:
@@ -241,64 +319,111 @@ class LogStore:
 
     def _load_sealed_records(self, position: int) -> list[Record]:
         first_index, next_index = self._first_indexes[position : position + 2]
-        if (sealed_records := self._sealed_records.get_value(first_index)) is not None:
+        sealed_records = self._sealed_records_with_gaps.get(first_index)
+        if sealed_records := sealed_records or self._sealed_records.get_value(first_index):
             return sealed_records
-        sealed_records = records.read_index(self.filesystem, first_index)
-        if sealed_records:
-            self._cache_sealed_records(first_index, sealed_records, batch_number=0)
-            return sealed_records
-        sealed_records = records.scan_segment(self.filesystem, first_index)
-        if len(sealed_records) != next_index - first_index:
-            raise StorageError(
-                f"{records.get_segment_name(first_index)} and its index file are both damaged; "
-                "restart this replica, and it will fetch the entries from its peers"
+        sealed_records = segments.read_records(self.filesystem, first_index, next_index)
+        if sealed_records[-1].is_gap:
+            next_term = self.get_term(next_index)
+            sealed_records = segments.read_records(
+                self.filesystem, first_index, next_index, next_term
             )
-        self._write_index(first_index, sealed_records)
+        self._cache_sealed_records(first_index, sealed_records, batch_number=0)
+        for index, record in enumerate(sealed_records, first_index):
+            if record.is_gap:
+                self._queue_header_repair(first_index, index)
         return sealed_records
 
     def _cache_sealed_records(
         self, first_index: int, items: list[Record], batch_number: int
     ) -> None:
-        self._sealed_records.evict_values(self.completed_batch_number)
-        self._sealed_records.put_value(first_index, items, 1, batch_number)
+        if any(record.is_gap for record in items):
+            self._sealed_records_with_gaps[first_index] = items
+        else:
+            self._sealed_records_with_gaps.pop(first_index, None)
+            self._sealed_records.evict_values(self.completed_batch_number)
+            self._sealed_records.put_value(first_index, items, 1, batch_number)
+
+    def _queue_header_repair(self, first_index: int, index: int) -> None:
+        # Consecutive gaps are filled in order, because each record starts where the last one ends.
+        if index == first_index or not self.is_gap(index - 1):
+            self.damaged_parts[index, "header"] = None
+
+    def _fill_gap(self, first_index: int, header: Header) -> None:
+        index = header.entry_index
+        segment_records = self._sealed_records_with_gaps.get(first_index, self._active_records)
+        offset = records.get_end_offset(segment_records[: index - first_index])
+        record = Record(header._replace(commit_index=0, durable_index=0), offset)
+        segment_records[index - first_index] = record
+        if segment_records is not self._active_records:
+            self._cache_sealed_records(first_index, segment_records, self._next_batch_number)
+        del self.damaged_parts[index, "header"]
+        self._queue_operation(require_file, records.get_segment_name(first_index))
+        self._queue_operation(segments.extend_segment, first_index, record.end_offset)
+        self._write_slot(first_index, record)
+        self.scrub_entry(index)
+        if record is not segment_records[-1] and self.is_gap(index + 1):
+            self._queue_header_repair(first_index, index + 1)
 
     def _seal_segment(self) -> None:
-        # A segment is durable before its successor exists, so only the last one can be torn.
-        self._queue_syncs()
-        self._write_index(self._first_indexes[-1], self._active_records)
+        first_index = self._first_indexes[-1]
+        size = 0 if self.is_gap(self.last_index) else records.get_end_offset(self._active_records)
+        self._queue_operation(require_file, records.get_segment_name(first_index), size)
+        self._cache_sealed_records(first_index, self._active_records, self._next_batch_number)
         self._first_indexes.append(self.last_index + 1)
         self._active_records = []
+        # The first write creates each file.
+        self._unsynced_names[records.get_segment_name(self.last_index + 1)] = None
+        self._unsynced_index_names[records.get_index_name(self.last_index + 1)] = None
+        self._unsynced_names[DIRECTORY] = None
 
-    def _write_index(self, first_index: int, sealed_records: list[Record]) -> None:
-        content = records.encode_index(sealed_records)
-        self._queue_operation(records.write_file, records.get_index_name(first_index), content)
-        self._has_new_files = True
-        self._cache_sealed_records(first_index, sealed_records, self._next_batch_number)
+    def _write_metadata(self) -> None:
+        names, content = records.encode_next_metadata(self.metadata)
+        for name in names:
+            self._prepare_write(self._unsynced_names, name, 0)
+            self._queue_operation(records.write_file, name, content)
 
     def _write_record(self, first_index: int, record: Record, data: bytes) -> None:
-        buffers = [records.encode_record_prefix(record.header), data]
-        self._queue_write(records.get_segment_name(first_index), record.offset, buffers)
-        self._cache_content((record.header.entry_index, "data"), data)
+        name, buffers = (
+            records.get_segment_name(first_index),
+            [records.encode_record_prefix(record), data],
+        )
+        self._prepare_write(self._unsynced_names, name, record.offset)
+        self._operations.append(partial(self.filesystem.write, name, record.offset, buffers))
+
+    def _write_slot(self, first_index: int, record: Record) -> None:
+        name, offset = (
+            records.get_index_name(first_index),
+            records.get_slot_offset(first_index, record),
+        )
+        self._prepare_write(self._unsynced_index_names, name, offset)
+        slot = records.encode_index_slot(record)
+        self._operations.append(partial(self.filesystem.write, name, offset, [slot]))
 
     def _write_attachment(self, header: Header, attachment: bytes) -> None:
-        self._queue_operation(records.write_file, records.get_attachment_name(header), attachment)
-        self._has_new_files = True
+        name = records.get_attachment_name(header)
+        insort(self._attachments, (header.entry_index, name))
+        self._queue_operation(records.write_file, name, attachment)
+        self._unsynced_names |= {name: None, DIRECTORY: None}
         self._cache_content((header.entry_index, "attachment"), attachment)
+
+    def _prepare_write(self, unsynced_names: dict[str, None], name: str, offset: int) -> None:
+        if name not in unsynced_names:
+            unsynced_names[name] = None
+            self._queue_operation(require_file, name, offset)
 
     def _cache_content(self, key: tuple[int, Part], content: bytes) -> None:
         size = len(content) + ENTRY_OVERHEAD_BYTES
         self._contents.put_value(key, content, size, self._next_batch_number)
 
-    def _queue_write(self, name: str, offset: int, buffers: list[bytes]) -> None:
-        self._operations.append(partial(self.filesystem.write, name, offset, buffers))
-        self._unsynced_names[name] = None
-
     def _queue_operation(self, function: Callable[..., None], *arguments: object) -> None:
         self._operations.append(partial(function, self.filesystem, *arguments))
 
     def _queue_syncs(self) -> None:
-        self._operations += [partial(self.filesystem.sync, name) for name in self._unsynced_names]
-        self._unsynced_names.clear()
-        if self._has_new_files:
-            self._operations.append(self.filesystem.sync_directory)
-            self._has_new_files = False
+        for sync, names in (
+            (self.filesystem.sync, self._unsynced_names),
+            (self.filesystem.start_sync, self._unsynced_index_names),
+        ):
+            if names:
+                self._operations.append(partial(sync, *names))
+                names.clear()

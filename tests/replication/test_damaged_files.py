@@ -1,0 +1,139 @@
+"""Faults on real files, under `LogService`."""
+
+import asyncio
+import errno
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from fedauc.replication.filesystem import LocalFileSystem, StorageError
+from fedauc.replication.offline import open_log_read_only
+from fedauc.replication.records import RECORD_PREFIX_BYTES
+from fedauc.replication.service import override_recovery
+from tests.replication.test_service import run_cluster
+from tests.support import wait_until_async
+
+VERSIONS = [b"version %02d " % number * 100 for number in range(1, 61)]
+
+
+async def commit_versions(cluster):
+    leader = await wait_until_async(cluster.find_leader)
+    await cluster.wait_for_commit(max(map(leader.propose_entry, VERSIONS)))
+    await wait_for_intact_logs(cluster.directories)
+
+
+async def wait_for_intact_logs(directories):
+    def is_intact(directory):
+        with suppress(StorageError):
+            log = open_log_read_only(directory)
+            committed = [data for index, _, data in log if data and index <= log.commit_index]
+            return committed[: len(VERSIONS)] == VERSIONS and not log.damage
+
+    await wait_until_async(lambda: all(map(is_intact, directories)))
+
+
+def zero_header_sector(directory, version):
+    (segment,) = directory.glob("*.segment")
+    content = bytearray(segment.read_bytes())
+    offset = content.index(VERSIONS[version - 1]) - RECORD_PREFIX_BYTES
+    content[offset : offset + 512] = bytes(512)
+    segment.write_bytes(content)
+
+
+def delete_files(directory, pattern):
+    for path in list(directory.glob(pattern)):
+        path.unlink()
+
+
+@pytest.mark.parametrize(
+    ("zeroed_versions", "deleted_patterns"),
+    [
+        ([5, 10, 15], []),
+        ([5, 10, 15], ["*.index"] * 3),
+        ([60, 60], []),
+        ([], ["*.segment"] * 2),
+        ([], ["metadata"] * 3),
+    ],
+)
+def test_damage_on_several_stopped_replicas_is_repaired(
+    tmp_path, zeroed_versions, deleted_patterns
+):
+    async def run_test():
+        async with run_cluster(tmp_path, 3) as cluster:
+            await commit_versions(cluster)
+            for replica_id in range(3):
+                await cluster.stop_replica(replica_id)
+            for directory, version in zip(cluster.directories, zeroed_versions, strict=False):
+                zero_header_sector(directory, version)
+            for directory, pattern in zip(cluster.directories, deleted_patterns, strict=False):
+                delete_files(directory, pattern)
+            for replica_id in range(3):
+                cluster.start_replica(replica_id)
+            await wait_for_intact_logs(cluster.directories)
+            await cluster.commit_entry(b"later")
+
+    asyncio.run(run_test())
+
+
+def test_follower_whose_log_is_deleted_acknowledges_nothing_until_it_has_recovered(tmp_path):
+    async def run_test():
+        async with run_cluster(tmp_path, 3) as cluster:
+            await commit_versions(cluster)
+            leader = await wait_until_async(cluster.find_leader)
+            stopped_id, emptied_id = (
+                key for key in range(3) if cluster.services[key] is not leader
+            )
+            await cluster.stop_replica(stopped_id)
+            delete_files(cluster.directories[emptied_id], "*")
+            index = leader.propose_entry(b"on one disk")
+            emptied = cluster.services[emptied_id]
+            await wait_until_async(
+                lambda: (
+                    emptied.get_status().role == "recovering"
+                    or leader.get_status().commit_index >= index
+                )
+            )
+            assert leader.get_status().commit_index < index
+            cluster.start_replica(stopped_id)
+            await wait_for_intact_logs(cluster.directories)
+
+    asyncio.run(run_test())
+
+
+def test_idle_leader_restores_its_deleted_log_directory(tmp_path):
+    async def run_test():
+        async with run_cluster(tmp_path, 3) as cluster:
+            await commit_versions(cluster)
+            leader = await wait_until_async(cluster.find_leader)
+            shutil.rmtree(cluster.directories[leader.get_status().leader_id])
+            await wait_for_intact_logs(cluster.directories)
+
+    asyncio.run(run_test())
+
+
+def test_recover_accepts_a_backup_whose_index_is_newer_than_its_segment(tmp_path):
+    async def run_test():
+        async with run_cluster(tmp_path, 1) as cluster:
+            await commit_versions(cluster)
+            shutil.copytree(tmp_path / "0", tmp_path / "backup")
+            for _ in range(3):
+                await cluster.commit_entry(b"later")
+            shutil.copy(*(tmp_path / "0").glob("*.index"), tmp_path / "backup")
+
+    asyncio.run(run_test())
+    assert override_recovery(tmp_path / "backup", "test", 0, 1) == 1 + len(VERSIONS)
+    asyncio.run(wait_for_intact_logs([tmp_path / "backup"]))
+
+
+def test_unreadable_block_reads_as_zeros(tmp_path, monkeypatch):
+    (tmp_path / "file").write_bytes(b"x" * 20_000)
+    read_range = LocalFileSystem._read_range
+
+    def fail_on_second_block(filesystem, name, offset, length):
+        if offset < 8192 and (length is None or offset + length > 4096):
+            raise OSError(errno.EIO, "bad sector")
+        return read_range(filesystem, name, offset, length)
+
+    monkeypatch.setattr(LocalFileSystem, "_read_range", fail_on_second_block)
+    assert LocalFileSystem(tmp_path).read("file", 96) == b"x" * 4000 + bytes(4096) + b"x" * 11_808
