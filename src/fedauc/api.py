@@ -7,7 +7,8 @@ from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.errors import FedaucError
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
+from fedauc.protocol.job_report import JobReport, MemberOutcome
+from fedauc.protocol.operator_messages import Job, JobStatus, Progress, Promotion, VersionSummary
 
 __all__ = [
     "Cluster",
@@ -16,10 +17,13 @@ __all__ = [
     "FedaucError",
     "Job",
     "JobError",
+    "JobReport",
     "JobSpec",
     "JobStatus",
+    "MemberOutcome",
     "Predictor",
     "Progress",
+    "Promotion",
     "TrainedModel",
     "VersionSummary",
     "compare_models",

@@ -24,9 +24,7 @@ def export_model(
     operator: Annotated[
         Path | None, typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory.")
     ] = None,
-    version: Annotated[
-        int | None, typer.Option(help="Default: the last version of the newest finished job.")
-    ] = None,
+    version: Annotated[int | None, typer.Option(help="Default: the promoted version.")] = None,
     model_format: Annotated[
         ModelFormat | None,
         typer.Option(
@@ -53,6 +51,10 @@ def export_model(
     elif model_file is None and operator is not None:
         with open_cluster(operator) as cluster:
             model = cluster.get_model(version)
+            job = cluster.list_jobs()[-1]
+        if version is None and job.state != "running" and job.start_version >= model.version:
+            outcome = "was not promoted" if job.state == "finished" else "did not finish"
+            typer.echo(f"note: the newest job, {job.job_id}, {outcome}", err=True)
     else:
         raise FedaucError("name either a model file, or --operator with an optional --version")
     if is_onnx:

@@ -1,4 +1,4 @@
-"""`fedauc job submit | status | list | cancel`."""
+"""`fedauc job submit | status | report | list | cancel`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -23,7 +23,10 @@ def submit_job(
     operator: OperatorDirectory,
     wait: Annotated[bool, typer.Option(help="Show the progress until the job ends.")] = True,
     request_id: Annotated[
-        str | None, typer.Option(help="Submitting the same ID again starts no second job.")
+        str | None,
+        typer.Option(
+            help="Submitting the same ID again starts no second job, unless the first failed."
+        ),
     ] = None,
     is_json_output: JsonOutput = False,
 ) -> None:
@@ -42,6 +45,23 @@ def show_job_status(
     """Show a job's state and what it waits for. Exits with 3 if it failed and 4 if cancelled."""
     with open_cluster(operator) as cluster:
         _report_job(cluster, cluster.get_job_status(job_id).job.job_id, wait, is_json_output)
+
+
+@app.command("report")
+def show_job_report(
+    operator: OperatorDirectory,
+    job_id: Annotated[int | None, typer.Argument(help="Default: the newest job.")] = None,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """Show a job's lineage, its promotion decision, and each member's data and outcome."""
+    from fedauc.cli.job_report import print_job_report
+
+    with open_cluster(operator) as cluster:
+        report = cluster.get_job_report(job_id)
+    if is_json_output:
+        print_json(report)
+    else:
+        print_job_report(report)
 
 
 @app.command("list")
@@ -101,12 +121,21 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
     """Include the newest version, by which a reader or a scheduler decides whether to ship."""
     from msgspec.structs import asdict
 
-    from fedauc.cli.progress import describe_job, describe_version
+    from fedauc.cli.job_report import summarize_member_problems
+    from fedauc.cli.progress import describe_job, describe_promotion, describe_version
 
     job, summary = status.job, None
     if job.last_version > job.start_version:
         summary = cluster.get_version_summary(job.job_id, job.last_version)
+    members = cluster.get_job_report(job.job_id).members
     if is_json_output:
-        print_json({**asdict(status), "newest_version": summary})
-    else:
-        print(*describe_job(status), *([describe_version(summary)] if summary else []), sep="\n")
+        problems = [member for member in members if member.detail or member.data_findings]
+        print_json({**asdict(status), "newest_version": summary, "member_problems": problems})
+        return
+    lines = [
+        *describe_job(status),
+        *summarize_member_problems(members, f"`fedauc job report {job.job_id}`"),
+        *describe_promotion(job),
+        *([describe_version(summary)] if summary else []),
+    ]
+    print(*dict.fromkeys(lines), sep="\n")  # A decline is in both the status and the report.

@@ -2,14 +2,17 @@
 
 import os
 import sys
+from typing import Annotated
 
 import typer
 
+from fedauc import __version__
 from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
+from fedauc.cli.promote import promote_version
 from fedauc.cli.recover import recover_replica
 from fedauc.cli.revoke import revoke_identity
 from fedauc.cli.simulate import simulate_job
@@ -37,7 +40,23 @@ app.command("status")(status.show_status)
 app.command("history")(history.show_history)
 app.command("verify")(verify.verify_directory)
 app.command("export")(export.export_model)
+app.command("promote")(promote_version)
 app.command("recover")(recover_replica)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"fedauc {__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def declare_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

@@ -8,7 +8,7 @@ from rich.progress import BarColumn, MofNCompleteColumn, TextColumn, TimeElapsed
 from rich.progress import Progress as ProgressBar
 
 from fedauc.errors import escape_text
-from fedauc.protocol.operator_messages import JobStatus, Progress, VersionSummary
+from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
 
 MAX_LISTED_MEMBERS = 10
 LINES_PER_JOB = 10
@@ -79,6 +79,15 @@ def describe_job(status: JobStatus) -> list[str]:
     if status.waiting_reason:
         lines.append(describe_wait(status))
     return lines + describe_declines(status)
+
+
+def describe_promotion(job: Job) -> list[str]:
+    if job.promotion is None:
+        return []
+    version, reason = job.last_version, escape_text(job.promotion.reason)
+    if job.promotion.is_promoted:
+        return [f"version {version} was promoted: {reason}"]
+    return [f"version {version} was not promoted: {reason}; `fedauc promote {version}` overrides"]
 
 
 def describe_version(summary: VersionSummary) -> str:

@@ -1,21 +1,22 @@
 """The operator's operations, for asyncio. `Cluster` is the blocking form."""
 
 import asyncio
+import sys
 import uuid
 from collections.abc import AsyncIterator
-from functools import partial
 from pathlib import Path
 from types import NoneType
 
 import msgspec
 
-from fedauc.client.connection import ClusterConnection
+from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.job import JobFileError, JobSpec
-from fedauc.rounds.records import compute_digest
+from fedauc.protocol.job import JobFileError, JobSpec, validate_job_spec
+from fedauc.protocol.job_report import JobReport
+from fedauc.protocol.stored_model import StoredModel
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 STATUS_TIMEOUT_SECONDS = 2.0
@@ -28,7 +29,6 @@ class AsyncCluster:
     ) -> None:
         """`timeout_seconds` bounds how long one request waits for a leader."""
         self._connection = ClusterConnection(load_operator_config(Path(directory)), timeout_seconds)
-        self._call_leader = self._connection.call_leader
 
     def close(self) -> None:
         self._connection.close()
@@ -52,12 +52,22 @@ class AsyncCluster:
         await self._call_leader(api.Revoke(serials), NoneType)
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
-        """Start a job. A repeated `request_id` returns the job that it started the first time."""
-        if spec.holdout is None:
+        """Start a job, or return the running or finished job with this `request_id`.
+
+        The leader refuses a `request_id` whose job has other settings or tables.
+        """
+        # Imported here because PyArrow would slow the start of every other command.
+        from fedauc.client.submission import prepare_submission
+
+        spec, request_id = validate_job_spec(spec), request_id or uuid.uuid4().hex
+        if not spec.holdout:
             raise JobFileError("the job has no `holdout`: the path of the held-out table")
-        parent = await self.get_model(spec.warm_start_version) if spec.warm_start_version else None
+        promoted_version = await self.get_promoted_version()
+        parent = promoted = await self.get_model(promoted_version) if promoted_version else None
+        if (parent_version := spec.warm_start_version) != "latest":
+            parent = await self.get_model(parent_version) if parent_version else None
         (request, chunks), _ = await asyncio.gather(
-            asyncio.to_thread(_prepare_submission, spec, request_id or uuid.uuid4().hex, parent),
+            asyncio.to_thread(prepare_submission, spec, request_id, parent, promoted),
             self.publish_roster(),
         )
         slots = asyncio.Semaphore(UPLOAD_CONCURRENCY)
@@ -95,8 +105,17 @@ class AsyncCluster:
             if after_version >= job.last_version and not (wait and job.state == "running"):
                 return
 
+    async def get_job_report(self, job_id: int | None = None) -> JobReport:
+        return await self._call_leader(api.GetJobReport(job_id), JobReport)
+
+    async def get_promoted_version(self) -> int | None:
+        return await self._call_leader(api.GetPromotedVersion(), int) or None
+
+    async def promote_version(self, version: int) -> None:
+        await self._call_leader(api.PromoteVersion(version, uuid.uuid4().hex), NoneType)
+
     async def get_model(self, version: int | None = None) -> TrainedModel:
-        stored = await self._call_leader(api.GetModel(version), api.StoredModel)
+        stored = await self._call_leader(api.GetModel(version), StoredModel)
         return TrainedModel(**msgspec.structs.asdict(stored))
 
     async def iterate_records(self, first_index: int = 1) -> AsyncIterator[bytes]:
@@ -106,33 +125,15 @@ class AsyncCluster:
             for entry in entries:
                 yield entry
 
-
-def _prepare_submission(
-    spec: JobSpec, request_id: str, parent: TrainedModel | None
-) -> tuple[api.SubmitJob, dict[bytes, bytes]]:
-    # Imported here because PyArrow would slow the start of every other command.
-    from fedauc.data.loading import read_holdout
-    from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
-
-    assert spec.holdout is not None
-    read_table = partial(
-        read_holdout,
-        label=spec.label,
-        feature_settings=spec.features,
-        split_column=spec.split_column,
-    )
-    if parent and parent.model_settings.module:  # A module's weights cannot take new inputs.
-        holdout = read_table(Path(spec.holdout), spec=parent.feature_spec)
-    else:
-        holdout = read_table(
-            Path(spec.holdout), parent_spec=parent.feature_spec if parent else None
-        )
-    reference = None
-    if spec.reference:
-        table = read_table(Path(spec.reference), spec=holdout.spec)
-        reference = LabelledRows(table.features, table.labels, table.row_hashes)
-    rows = LabelledRows(holdout.features, holdout.labels, holdout.row_hashes)
-    chunks, probe_rows = encode_holdout(*split_holdout(rows, spec.reference_fraction, reference))
-    digests = [compute_digest(chunk) for chunk in chunks]
-    request = api.SubmitJob(request_id, spec, holdout.spec, probe_rows, digests)
-    return request, dict(zip(digests, chunks, strict=True))
+    async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
+        """A replica closes the connection on an oversized message, so the client refuses it."""
+        try:
+            byte_count = len(msgspec.msgpack.encode(api.Call(sys.maxsize, request)))
+        except (OverflowError, UnicodeEncodeError) as error:
+            raise RequestError(f"invalid request: {error}") from error
+        if byte_count > api.MAX_CONTROL_MESSAGE_BYTES:
+            raise RequestError(
+                f"the request has {byte_count:,} bytes; "
+                f"the limit is {api.MAX_CONTROL_MESSAGE_BYTES:,}"
+            )
+        return await self._connection.call_leader(request, result_type)

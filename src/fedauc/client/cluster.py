@@ -20,6 +20,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, load_job_spec
+from fedauc.protocol.job_report import JobReport
 
 Result = TypeVar("Result")
 
@@ -69,22 +70,26 @@ class Cluster:
         self._run_coroutine(self._cluster.revoke(serials))
 
     def submit_job(self, job: JobSpec | str | Path, request_id: str | None = None) -> api.Job:
-        """Start a job from its spec or its file. A repeated `request_id` starts nothing new."""
+        """Start a job from its spec or its file. `AsyncCluster.submit_job` explains the ID."""
         spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
         return self._run_coroutine(self._cluster.submit_job(spec, request_id))
 
     def wait_for_job(
         self, job_id: int, on_progress: Callable[[api.Progress], None] | None = None
     ) -> api.Job:
-        """Return the finished job, or raise `JobError`. `on_progress` sees each version once."""
+        """Return the finished job, or raise `JobError`.
 
-        async def watch_job() -> api.Job:
-            async for progress in self._cluster.watch_job(job_id):
-                if on_progress:
-                    on_progress(progress)
-            return progress.status.job
+        `on_progress` sees each version once. It runs in the calling thread and may use this object.
+        """
+        pages = self._cluster.watch_job(job_id)
 
-        job = self._run_coroutine(watch_job())
+        async def fetch_next_page() -> api.Progress | None:
+            return await anext(pages, None)
+
+        while progress := self._run_coroutine(fetch_next_page()):
+            job = progress.status.job
+            if on_progress:
+                on_progress(progress)
         if job.state != "finished":
             raise JobError(f"job {job.job_id} {job.state}: {job.reason}")
         return job
@@ -96,10 +101,13 @@ class Cluster:
         return self._run_coroutine(self._cluster.list_jobs())
 
     def get_job_status(self, job_id: int | None = None) -> api.JobStatus:
-        """`job_id=None` selects the newest job, here and in `list_versions`."""
+        """`job_id=None` selects the newest job, here and in the next two methods."""
         return self._run_coroutine(
             self._cluster.get_progress(job_id, after_version=sys.maxsize)
         ).status
+
+    def get_job_report(self, job_id: int | None = None) -> JobReport:
+        return self._run_coroutine(self._cluster.get_job_report(job_id))
 
     def list_versions(self, job_id: int | None = None) -> list[api.VersionSummary]:
         async def collect_versions() -> list[api.VersionSummary]:
@@ -115,13 +123,17 @@ class Cluster:
         return versions[0]
 
     def get_model(self, version: int | None = None) -> TrainedModel:
-        """Return any committed version, by default the last one of the newest finished job."""
-        if version is None:
-            finished_jobs = [job for job in self.list_jobs() if job.state == "finished"]
-            if not finished_jobs:
-                raise JobError("no job has finished; name a version")
-            version = finished_jobs[-1].last_version
+        """Return any committed version, by default the promoted one."""
+        if version is None and (version := self.get_promoted_version()) is None:
+            raise JobError("no job has finished, so no version is promoted; name a version")
         return self._run_coroutine(self._cluster.get_model(version))
+
+    def get_promoted_version(self) -> int | None:
+        return self._run_coroutine(self._cluster.get_promoted_version())
+
+    def promote_version(self, version: int) -> None:
+        """Override a job's promotion decision, or roll back."""
+        self._run_coroutine(self._cluster.promote_version(version))
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)

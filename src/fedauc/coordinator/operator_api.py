@@ -8,9 +8,11 @@ from contextlib import suppress
 
 import msgspec
 
+from fedauc.coordinator.job_reports import JobReports
 from fedauc.errors import FedaucError, describe_error
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.member_messages import PROTOCOL_VERSION
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.records import (
@@ -18,9 +20,10 @@ from fedauc.rounds.records import (
     ChunkStored,
     MembersEnrolled,
     Record,
+    VersionPromoted,
     compute_digest,
 )
-from fedauc.rounds.submission import SubmissionError, create_job_record
+from fedauc.rounds.submission import SubmissionError, create_job_record, find_submitted_job
 from fedauc.training.interface import Engine
 from fedauc.transport.endpoints import Connection
 
@@ -30,7 +33,30 @@ PROGRESS_WAIT_SECONDS = 0.5
 MAX_RECORD_PAGE_BYTES = 4 << 20
 MAX_CONCURRENT_CALLS = 256
 
-_decode_call = msgspec.msgpack.Decoder(api.Call).decode
+
+class _CallEnvelope(msgspec.Struct):
+    """An `api.Call` whose request is not decoded yet, so that an invalid one gets an answer."""
+
+    call_id: int
+    request: msgspec.Raw
+    protocol_version: int = 1  # A client of protocol 1 does not send it.
+
+    def decode_request(self) -> api.OperatorRequest:
+        if self.protocol_version != PROTOCOL_VERSION:
+            raise FedaucError(
+                f"the replica uses protocol {PROTOCOL_VERSION} and the client uses protocol "
+                f"{self.protocol_version}; install the same release of fedauc"
+            )
+        try:
+            return _request_decoder.decode(self.request)
+        except msgspec.ValidationError as error:
+            raise FedaucError(f"invalid request: {error}") from error
+
+
+_decode_call = msgspec.msgpack.Decoder(_CallEnvelope).decode
+_request_decoder: msgspec.msgpack.Decoder[api.OperatorRequest] = msgspec.msgpack.Decoder(
+    api.OperatorRequest
+)
 
 
 class NotLeaderError(FedaucError):
@@ -50,6 +76,7 @@ class OperatorApi:
     ) -> None:
         self._coordinator = coordinator
         self._state = coordinator.state
+        self._reports = JobReports(coordinator.archive, coordinator.state)
         self._log = log
         self._engine = engine
         self._allowed_modules = allowed_modules
@@ -72,7 +99,7 @@ class OperatorApi:
             if not future.done() and (term != self._coordinator.serving_term or condition()):
                 future.set_result(None)
 
-    async def _answer_call(self, connection: Connection, call: api.Call) -> None:
+    async def _answer_call(self, connection: Connection, call: _CallEnvelope) -> None:
         def send_response(outcome: api.Outcome, body: object) -> None:
             response = api.Response(
                 call.call_id, outcome, msgspec.Raw(msgspec.msgpack.encode(body))
@@ -80,13 +107,14 @@ class OperatorApi:
             connection.send(msgspec.msgpack.encode(response))
 
         try:
-            if isinstance(call.request, api.GetStatus):
+            request = call.decode_request()
+            if isinstance(request, api.GetStatus):
                 send_response("ok", self._get_status())
                 return
             await self._wait_for_linearizable_read()
             if connection.identity.serial in self._state.revoked_serials:
                 raise FedaucError("this operator certificate is revoked")
-            send_response("ok", await self._execute_request(call.request))
+            send_response("ok", await self._execute_request(request, connection.identity.name))
         except (NotLeaderError, EntryUnavailableError) as error:
             send_response("unavailable", str(error))
         except Exception as error:
@@ -94,7 +122,7 @@ class OperatorApi:
                 logger.exception("an operator request failed")
             send_response("error", describe_error(error))
 
-    async def _execute_request(self, request: api.OperatorRequest) -> object:
+    async def _execute_request(self, request: api.OperatorRequest, operator: str) -> object:
         state, archive = self._state, self._coordinator.archive
         match request:
             case api.Enroll():
@@ -120,6 +148,15 @@ class OperatorApi:
                 return await self._get_progress(request)
             case api.GetModel(version):
                 return archive.read_model(state.version if version is None else version)
+            case api.GetJobReport(job_id):
+                return await self._reports.get_report(job_id)
+            case api.GetPromotedVersion():
+                return state.promoted_version
+            case api.PromoteVersion(version, attempt_id):
+                archive.read_version(version)
+                if all(item.attempt_id != attempt_id for item in state.manual_promotions):
+                    promotion = api.ManualPromotion(version, operator, time.time(), attempt_id)
+                    await self._commit_record(VersionPromoted(promotion))
             case api.GetRecords():
                 return self._read_records(request.first_index)
         return None
@@ -132,19 +169,23 @@ class OperatorApi:
     async def _submit_job(self, request: api.SubmitJob) -> api.Submission:
         state = self._state
         while True:
-            for job in state.jobs:
-                if job.request_id == request.request_id:
-                    return api.Submission(job)
+            if job := find_submitted_job(request, state.jobs):
+                return api.Submission(job)
             if running_job := state.get_running_job():
                 raise SubmissionError(
                     f"job {running_job.job_id} is running; wait for it or run `fedauc job cancel`"
+                )
+            if state.promoted_version != (request.baseline.version if request.baseline else 0):
+                raise SubmissionError(
+                    f"version {state.promoted_version} was promoted during the submission; "
+                    "submit it again"
                 )
             module = request.spec.model.module
             if module and module not in self._allowed_modules:
                 raise SubmissionError(
                     f"model.module={module!r} is not in the replica's allowed_modules"
                 )
-            if missing := [d for d in request.chunk_digests if d not in state.chunk_indexes]:
+            if missing := [d for d in request.list_chunk_digests() if d not in state.chunk_indexes]:
                 return api.Submission(None, missing)
             archive = self._coordinator.archive
             await self._commit_record(
@@ -164,12 +205,24 @@ class OperatorApi:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._wait_until(has_new_progress), PROGRESS_WAIT_SECONDS)
         job = archive.get_job(job_id)
-        status, summaries = self._coordinator.get_job_status(job), []
+        status, summaries = await self._get_job_status(job), []
         versions = range(max(request.after_version, job.start_version) + 1, job.last_version + 1)
         for version in versions[: api.MAX_PAGE_SIZE]:
             summaries.append(self._get_summary(version))
             await asyncio.sleep(0)  # Reading old versions must not delay a round.
         return api.Progress(status, summaries)
+
+    async def _get_job_status(self, job: api.Job) -> api.JobStatus:
+        if job.state == "running":
+            return self._coordinator.get_job_status(job)
+        members = (await self._reports.get_report(job.job_id)).members
+        return api.JobStatus(
+            job,
+            missing_members=[member.name for member in members if not member.update_count],
+            declined_members={
+                member.name: member.detail for member in members if member.status == "declined"
+            },
+        )
 
     def _read_records(self, first_index: int) -> list[bytes]:
         entries, byte_count = [], 0

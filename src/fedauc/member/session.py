@@ -12,6 +12,7 @@ from fedauc.errors import FedaucError
 from fedauc.protocol.member_messages import (
     MAX_REASON_LENGTH,
     Assignment,
+    DataReport,
     Decline,
     Leadership,
     MemberMessage,
@@ -38,11 +39,13 @@ class MemberSession:
         self.model: Model | None = None  # The newest model that this member has seen.
         self.assignment: Assignment | None = None  # Set while the job of `model` runs.
         self.leader_id: int | None = None
+        self.promoted_version = 0  # The caller sets it when it has stored a `PromotedModel`.
         self._send = send
         self._terms: dict[int, int] = {}
         self._leader_term = 0
         self._update: Update | None = None
         self._decline: Decline | None = None
+        self._report: DataReport | None = None
         self._last_update_id = (0, 0)
 
     def get_task(self) -> Model | None:
@@ -58,6 +61,11 @@ class MemberSession:
         self._update, self._decline = Update(model.job_id, model.version, payload), None
         if self.leader_id is not None:
             self._send(self.leader_id, self._update)
+
+    def report_data(self, report: DataReport) -> None:
+        if report != self._report and self.leader_id is not None:
+            self._send(self.leader_id, report)
+        self._report = report
 
     def decline_job(self, job_id: int, reason: str) -> None:
         decline = Decline(job_id, reason[:MAX_REASON_LENGTH])
@@ -89,7 +97,10 @@ class MemberSession:
         self._leader_term, self.leader_id = term, replica_id if term else None
         if term:
             newest = self.model.position if self.model else None
-            self._send(replica_id, Subscribe(newest, self._update, self._decline))
+            self._send(
+                replica_id,
+                Subscribe(newest, self._update, self._decline, self._report, self.promoted_version),
+            )
 
     def _handle_receipt(self, receipt: Receipt) -> None:
         if self._update and (receipt.job_id, receipt.base_version) == self._last_update_id:

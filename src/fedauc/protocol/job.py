@@ -4,11 +4,13 @@ Only `load_job_spec` refuses unknown keys. The settings structs ignore them, bec
 decoded from log records and messages that another release wrote.
 """
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
+import numpy as np
 
 from fedauc.data.spec import FeatureSettings
 from fedauc.errors import FedaucError
@@ -38,7 +40,9 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     holdout: str | None = None
     reference: str | None = None  # A table of trusted rows, in place of a share of `holdout`.
     split_column: Name | None = None  # Rows with the same value are in the same held-out part.
-    warm_start_version: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    warm_start_version: (
+        Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | Literal["latest"] | None
+    ) = None
     features: FeatureSettings = msgspec.field(default_factory=FeatureSettings)
 
     quorum_fraction: Fraction = 2 / 3
@@ -48,6 +52,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     straggler_timeout_seconds: Seconds = 0.25
     slow_member_timeout_seconds: Seconds = 6.0
     receipt_delay_seconds: Seconds = 2.0
+    round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0, le=30 * 86_400)] = 6 * 3600.0
 
     def get_training_settings(self) -> TrainingSettings:
         names = TrainingSettings.__struct_fields__
@@ -72,6 +77,22 @@ def load_job_spec(path: Path) -> JobSpec:
         name and str(path.parent / name) for name in (spec.holdout, spec.reference)
     )
     return msgspec.structs.replace(spec, holdout=holdout, reference=reference)
+
+
+def validate_job_spec(spec: JobSpec) -> JobSpec:
+    """Apply the job file's types and limits, which constructing a `JobSpec` does not."""
+
+    def convert_value(value: object) -> object:
+        if isinstance(value, np.generic):
+            return value.item()
+        if isinstance(value, os.PathLike):
+            return os.fspath(value)
+        raise TypeError(f"a value has the unsupported type {type(value).__name__}")
+
+    try:
+        return msgspec.convert(msgspec.to_builtins(spec, enc_hook=convert_value), JobSpec)
+    except (msgspec.ValidationError, TypeError) as error:
+        raise JobFileError(f"invalid JobSpec: {error}") from error
 
 
 def _find_unknown_keys(fields: Any, decoded: object, prefix: str = "") -> Iterator[str]:

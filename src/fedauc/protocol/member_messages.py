@@ -13,13 +13,17 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.msgpack import Decoder
 
+from fedauc import __version__
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
+from fedauc.protocol.stored_model import StoredModel
 from fedauc.training.interface import MemberPlan
 
 PROTOCOL_VERSION = 2
 MAX_UPDATE_BYTES = 4 << 20
 MAX_REASON_LENGTH = 1000
+MAX_FINDING_COUNT = 32
+MAX_FINDING_LENGTH = 500
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 # (job_id, version, whether the job has ended): the order in which models are published.
@@ -50,12 +54,32 @@ class Decline(Message, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
 
 
+class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
+    kind: Annotated[str, msgspec.Meta(max_length=40)]
+    column: Annotated[str, msgspec.Meta(max_length=256)] = ""
+    text: Annotated[str, msgspec.Meta(max_length=MAX_FINDING_LENGTH)]  # Holds no cell value.
+    is_fault: bool = False  # Whether it keeps the member out of the job.
+
+
+class DataReport(Message, frozen=True, kw_only=True):
+    """Sent when the member has read its files, and stored in the job's record."""
+
+    job_id: Number
+    row_counts: tuple[Number, Number]  # Fraud rows, legitimate rows.
+    data_digest: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Keyed with a member's secret.
+    findings: Annotated[list[DataFinding], msgspec.Meta(max_length=MAX_FINDING_COUNT)] = []
+    has_new_data: bool = False  # The member had a previous job, with other data.
+    software_version: Annotated[str, msgspec.Meta(max_length=40)] = __version__
+
+
 class Subscribe(Message, frozen=True):
     """Opens work with a leader. `newest=None` asks for a linearizable read."""
 
     newest: Position | None
     update: Update | None = None  # The update that has no receipt yet.
     decline: Decline | None = None
+    report: DataReport | None = None
+    promoted_version: Number = 0  # Of the `PromotedModel` that the member holds.
     protocol_version: int = PROTOCOL_VERSION
 
 
@@ -96,6 +120,7 @@ class Model(Message, frozen=True):
     digest: bytes
     parent_digest: bytes
     broadcast: bytes | None  # None once the job has ended.
+    is_new_data_expected: bool = False  # Most members reported `has_new_data` before this version.
 
     @property
     def position(self) -> Position:
@@ -120,14 +145,20 @@ class Reply(Message, frozen=True):
     model: Model | None
 
 
+class PromotedModel(Message, frozen=True):
+    """Sent by the leader to a member that holds another version."""
+
+    model: StoredModel
+
+
 class Notice(Message, frozen=True):
     """Tells the member's engineer why no work arrives."""
 
     text: str
 
 
-MemberMessage = Subscribe | Update | Decline | GetSchema
-ReplicaMessage = Leadership | Reply | Notice | Schema
+MemberMessage = Subscribe | Update | Decline | DataReport | GetSchema
+ReplicaMessage = Leadership | Reply | PromotedModel | Notice | Schema
 
 
 class _Envelope(msgspec.Struct, gc=False):

@@ -8,11 +8,12 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec, Name
+from fedauc.protocol.member_messages import PROTOCOL_VERSION
 from fedauc.replication.interface import LogStatus
 
 MAX_MEMBER_COUNT = 20_000
@@ -22,6 +23,23 @@ MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
 JobState = Literal["running", "finished", "failed", "cancelled"]
 Outcome = Literal["ok", "error", "unavailable"]
+
+
+class Promotion(msgspec.Struct, frozen=True):
+    """Whether a finished job's last version became the promoted one."""
+
+    is_promoted: bool
+    reason: str
+    baseline_version: int | None = None  # The version that was promoted when the job started.
+    baseline_auc: float | None = None  # On this job's report rows.
+    auc_difference: Estimate | None = None  # The last version's AUC minus `baseline_auc`.
+
+
+class ManualPromotion(msgspec.Struct, frozen=True):
+    version: int
+    operator: str
+    promoted_at: float
+    attempt_id: str
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,12 +59,22 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1  # Of the record that started the job.
     state: JobState = "running"
     reason: str = ""  # Why the job failed or was cancelled.
+    attempt_id: str = ""  # This and the next two are from `SubmitJob`.
+    request_digest: str = ""
+    table_digests: dict[str, str] = {}
+    parent_version: int | None = None  # Of a warm start.
+    last_index: int = 0  # The log index of the job's newest record.
+    advanced_at: float = 0.0  # When `last_version` was created, or else `submitted_at`.
+    round_deadline_seconds: float = 0.0  # The job fails this long after `advanced_at`.
+    holdout_auc: float | None = None  # Of `last_version`.
+    is_new_data_expected: bool = False  # See `member_messages.Model`.
+    promotion: Promotion | None = None  # Set when the job finishes.
 
 
 class JobStatus(msgspec.Struct, frozen=True):
     job: Job
     waiting_reason: str = ""  # Why the open round has not closed, once it is overdue.
-    missing_members: list[str] = []
+    missing_members: list[str] = []  # From that round, or from every round of a job that has ended.
     declined_members: dict[str, str] = {}  # The reason that each member gave.
 
 
@@ -86,16 +114,6 @@ class Progress(msgspec.Struct, frozen=True):
     versions: list[VersionSummary]
 
 
-class StoredModel(msgspec.Struct, frozen=True):
-    version: int
-    job_name: str
-    label: str
-    feature_spec: FeatureSpec
-    model_settings: ModelSettings
-    weights: bytes
-    metrics: Metrics
-
-
 class Submission(msgspec.Struct, frozen=True):
     """Holds the job, or the held-out chunks to upload before the request is repeated."""
 
@@ -123,14 +141,29 @@ class PutChunk(Request, frozen=True):
     data: bytes
 
 
+class Baseline(msgspec.Struct, frozen=True):
+    """The promoted version's float32 scores of the report rows: by class, then in table order."""
+
+    version: int
+    chunk_digests: list[bytes] = []
+    error: str = ""  # Why that version cannot score the table.
+
+
 class SubmitJob(Request, frozen=True):
-    """Returns `Submission`. A known `request_id` returns the job that it started."""
+    """Returns `Submission`. `rounds.submission.find_submitted_job` recognizes a repetition."""
 
     request_id: Name
     spec: JobSpec
     feature_spec: FeatureSpec
     probe_rows: bytes
     chunk_digests: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_CHUNK_COUNT)]
+    attempt_id: str = ""  # Random, and the same in the retries of one call.
+    request_digest: str = ""  # Of the job file's settings and `table_digests`.
+    table_digests: dict[str, str] = {}  # The SHA-256 of each table, by its key in the job file.
+    baseline: Baseline | None = None
+
+    def list_chunk_digests(self) -> list[bytes]:
+        return self.chunk_digests + (self.baseline.chunk_digests if self.baseline else [])
 
 
 class CancelJob(Request, frozen=True):
@@ -160,6 +193,21 @@ class GetModel(Request, frozen=True):
     version: int | None  # None selects the newest version.
 
 
+class GetJobReport(Request, frozen=True):
+    """Returns `JobReport`."""
+
+    job_id: int | None  # None selects the newest job.
+
+
+class GetPromotedVersion(Request, frozen=True):
+    """Returns `int`: 0 if no version is promoted."""
+
+
+class PromoteVersion(Request, frozen=True):
+    version: int
+    attempt_id: Name  # Keeps a retry from undoing a later promotion.
+
+
 class GetRecords(Request, frozen=True):
     """Returns `list[bytes]`: some committed log entries from `first_index`, empty at the end."""
 
@@ -176,6 +224,9 @@ OperatorRequest = (
     | ListJobs
     | GetProgress
     | GetModel
+    | GetJobReport
+    | GetPromotedVersion
+    | PromoteVersion
     | GetRecords
 )
 
@@ -183,6 +234,7 @@ OperatorRequest = (
 class Call(msgspec.Struct, frozen=True):
     call_id: int
     request: OperatorRequest
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class Response(msgspec.Struct, frozen=True):

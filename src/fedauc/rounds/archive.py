@@ -6,7 +6,8 @@ from typing import TypeVar
 import msgspec
 
 from fedauc.errors import FedaucError
-from fedauc.protocol.operator_messages import Job, MemberFinding, StoredModel, VersionSummary
+from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
+from fedauc.protocol.stored_model import StoredModel
 from fedauc.replication.interface import ReplicatedLog
 from fedauc.rounds.records import (
     RECORD_FORMAT_VERSION,
@@ -47,8 +48,11 @@ class Archive:
             raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {len(jobs)}")
         return jobs[-1 if job_id is None else job_id - 1]
 
+    def read_record(self, index: int) -> DecodedRecord | None:
+        return decode_record(self._log.read_entry(index))
+
     def read_description(self, job: Job) -> JobDescription:
-        return self._read_record(job.start_index, JobDescription)
+        return self._read_typed_record(job.start_index, JobDescription)
 
     def read_job(self, job: Job) -> JobStarted:
         """Raises `TrainingError` for a job of an earlier record format."""
@@ -57,10 +61,10 @@ class Archive:
                 f"fedauc was upgraded during the job, from record format {job.format_version} to "
                 f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"
             )
-        return self._read_record(job.start_index, JobStarted)
+        return self._read_typed_record(job.start_index, JobStarted)
 
     def read_chunk(self, index: int) -> bytes:
-        return self._read_record(index, ChunkStored).data
+        return self._read_typed_record(index, ChunkStored).data
 
     def read_stored_updates(self, index: int) -> list[StoredUpdate]:
         return msgspec.msgpack.decode(self._log.read_attachment(index), type=list[StoredUpdate])
@@ -71,7 +75,7 @@ class Archive:
     def read_snapshot(self, index: int) -> Snapshot:
         if self._cached_snapshot and self._cached_snapshot[0] == index:
             return self._cached_snapshot[1]
-        record = decode_record(self._log.read_entry(index))
+        record = self.read_record(index)
         if not isinstance(record, JobStarted | VersionCommitted):
             raise RecordError(f"entry {index} holds no snapshot")
         return record.snapshot
@@ -135,8 +139,8 @@ class Archive:
             phase_seconds=record.phase_seconds,
         )
 
-    def _read_record(self, index: int, record_type: type[RecordType]) -> RecordType:
-        record = decode_record(self._log.read_entry(index))
+    def _read_typed_record(self, index: int, record_type: type[RecordType]) -> RecordType:
+        record = self.read_record(index)
         if not isinstance(record, record_type):
             raise RecordError(f"entry {index} is not a {record_type.__name__} record")
         return record

@@ -9,15 +9,17 @@ import itertools
 import logging
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Literal
 
 from fedauc.errors import FedaucError, describe_error
-from fedauc.protocol.member_messages import Decline, Model
+from fedauc.protocol.member_messages import DataReport, Decline, Model
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.leader import JobLeader
+from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
     CertificatesRevoked,
     DecodedRecord,
@@ -32,23 +34,28 @@ from fedauc.rounds.records import (
     decode_record,
     encode_record,
 )
+from fedauc.rounds.report_collector import ReportCollector
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import (
     ConfirmRead,
     Failure,
     LoadJob,
+    MemberReport,
     Presence,
     Publish,
     RequestRead,
+    SetPromotedModel,
     SetRoster,
     SetTerm,
     WorkerMessage,
 )
+from fedauc.training.interface import TrainingError
 
 logger = logging.getLogger(__name__)
 
 MAX_ENTRIES_PER_ADVANCE = 32  # Keeps a replica responsive while it catches up.
 REPAIR_RETRY_SECONDS = 0.1
+MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
 
 AbortState = Literal["failed", "cancelled"]
 
@@ -79,6 +86,8 @@ class Coordinator:
         self._worker_start_counts = [0 for _ in workers]
         self._subscribers: list[dict[str, Decline | None]] = [{} for _ in workers]
 
+        self._reports = ReportCollector(0)
+        self._published_promotion = 0  # The promoted version that every worker holds.
         self._elected_term = 0
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: JobLeader | None = None
@@ -106,6 +115,8 @@ class Coordinator:
 
     def propose_record(self, record: Record, attachment: bytes | None = None) -> int:
         """Return the record's log index. It is committed once applied in the same serving term."""
+        if isinstance(record, VersionCommitted | JobAborted):
+            self._propose_reports()
         entry = encode_record(record)
         index = self._log.propose_entry(entry, attachment)
         self._proposals[index] = record, entry
@@ -142,6 +153,10 @@ class Coordinator:
         match message:
             case Presence():
                 self._set_presence(worker_index, message)
+            case MemberReport(name, report):
+                self._collect_report(name, report)
+                if self._leader:
+                    self._leader.record_rows_loaded(name, report.job_id)
             case RequestRead(read_id):
                 self._read_for_worker(worker_index, read_id)
             case Failure():
@@ -203,6 +218,7 @@ class Coordinator:
         self._abort, self._unpublished, self._proposals, self._reads = None, None, {}, []
         self._workers_without_term = set()
         self._subscribers = [{} for _ in self._subscribers]
+        self._reports = ReportCollector(0)
         self._stop_rounds()
 
     def _stop_rounds(self) -> None:
@@ -260,10 +276,16 @@ class Coordinator:
             publication = self._create_publication(list(state.accepted.values()))
             environment.send(sorted(self._workers_without_term), SetTerm(self.serving_term))
             environment.send(sorted(self._workers_without_term), publication)
-            self._workers_without_term = set()
+            self._workers_without_term, self._published_promotion = set(), 0
         if self.serving_term and self._unpublished is not None:
             environment.broadcast_message(self._create_publication(self._unpublished))
             self._unpublished = None
+        if self.serving_term and self._published_promotion != state.promoted_version:
+            # An old version that waits for a repair must not stop the running job.
+            with suppress(EntryUnavailableError):
+                model = self.archive.read_model(state.promoted_version)
+                environment.broadcast_message(SetPromotedModel(model))
+                self._published_promotion = model.version
 
         reads, self._reads = self._reads, []
         for commit_index, callback in reads:
@@ -287,11 +309,16 @@ class Coordinator:
     def _create_publication(self, accepted: list[UpdateRecord]) -> Publish:
         state, model = self.state, None
         if state.is_newest_job_loadable():
-            broadcast = None
+            job, broadcast = state.jobs[-1], None
             if state.get_running_job():
                 broadcast = self.archive.read_snapshot(state.snapshot_index).broadcast
             model = Model(
-                state.jobs[-1].job_id, state.version, state.digest, state.parent_digest, broadcast
+                job.job_id,
+                state.version,
+                state.digest,
+                state.parent_digest,
+                broadcast,
+                job.is_new_data_expected,
             )
         receipted_members = {update.member_index for update in state.list_receipts()}
         deferred_members = self._leader.list_deferred_members() if self._leader else set()
@@ -325,6 +352,7 @@ class Coordinator:
             elif committed_version:
                 self._leader.handle_commit(committed_version)
             self._leader.advance_state()
+            self._check_deadlines(job)
         except EntryUnavailableError:
             raise
         except Exception as error:
@@ -334,7 +362,32 @@ class Coordinator:
             self.abort_job(job.job_id, "failed", describe_error(error))
             self._deadline = -math.inf
 
+    def _check_deadlines(self, job: Job) -> None:
+        now = self._environment.get_monotonic_time()
+        if self._get_reports().deadline <= now:
+            self._propose_reports()
+        # The wall clock keeps a failover from restarting the round's deadline.
+        open_seconds = self._environment.get_wall_time() - job.advanced_at
+        if open_seconds >= job.round_deadline_seconds:
+            raise TrainingError(describe_missed_deadline(self.get_job_status(job)))
+        round_deadline = now + max(job.round_deadline_seconds - open_seconds, MIN_TIMER_SECONDS)
+        self._deadline = min(self._deadline, self._get_reports().deadline, round_deadline)
+
+    def _get_reports(self) -> ReportCollector:
+        if self._reports.job_id != len(self.state.jobs):
+            self._reports = ReportCollector(len(self.state.jobs))
+        return self._reports
+
+    def _collect_report(self, name: str, message: DataReport | Decline) -> None:
+        self._get_reports().add_message(name, message, self._environment.get_monotonic_time())
+
+    def _propose_reports(self) -> None:
+        if record := self._get_reports().create_record(itertools.chain(*self._subscribers)):
+            self.propose_record(record)
+
     def _set_presence(self, worker_index: int, message: Presence) -> None:
+        if message.decline:
+            self._collect_report(message.name, message.decline)
         if message.is_subscribed:
             self._subscribers[worker_index][message.name] = message.decline
         else:

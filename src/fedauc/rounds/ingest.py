@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from fedauc.errors import FedaucError
 from fedauc.protocol.member_messages import (
     Assignment,
+    DataReport,
     Decline,
     GetSchema,
     Leadership,
@@ -18,6 +19,7 @@ from fedauc.protocol.member_messages import (
     Model,
     Notice,
     Position,
+    PromotedModel,
     Receipt,
     ReceiptStatus,
     ReplicaMessage,
@@ -34,10 +36,12 @@ from fedauc.rounds.worker_messages import (
     CoordinatorMessage,
     InviteMembers,
     LoadJob,
+    MemberReport,
     OpenRound,
     Presence,
     Publish,
     RequestRead,
+    SetPromotedModel,
     SetRoster,
     SetTerm,
     WorkerMessage,
@@ -69,6 +73,7 @@ class MemberLink:
     update: HeldUpdate | None = None  # The update that has no answer yet.
     noticed_job_id: int = 0
     has_declined: bool = False
+    promoted_version: int = 0
     message_allowance: int = MESSAGES_PER_MODEL
 
 
@@ -85,6 +90,7 @@ class Ingest:
         self._revoked_serials: set[int] = set()
         self._term = 0
         self._model: Model | None = None
+        self._promoted: PromotedModel | None = None
         self._accepted: dict[int, UpdateRecord] = {}
         self._receipted_members: set[int] = set()
         self._deferred_members: set[int] = set()
@@ -120,6 +126,8 @@ class Ingest:
             self._handle_subscription(link, message)
         elif not link.is_subscribed:
             return  # Sent to an earlier term. The member repeats it in its next `Subscribe`.
+        elif isinstance(message, DataReport):
+            self._send(MemberReport(link.name, message))
         elif isinstance(message, Decline):
             self._report_presence(link, message)
         else:
@@ -137,6 +145,10 @@ class Ingest:
                 self._serve_subscribers()
             case SetTerm():
                 self._set_term(message.term)
+            case SetPromotedModel():
+                self._promoted = PromotedModel(message.model)
+                for link in list(self._subscribers.values()):
+                    self._send_promoted_model(link)
             case SetRoster():
                 self._set_roster(message)
             case LoadJob():
@@ -189,7 +201,7 @@ class Ingest:
 
     def _set_term(self, term: int) -> None:
         self._term, self._model, self._accepted = term, None, {}
-        self._subscribers, self._unoffered = {}, {}
+        self._subscribers, self._unoffered, self._promoted = {}, {}, None
         if self.shard:
             self.shard.end_round()
         for link in list(self._links):
@@ -219,8 +231,17 @@ class Ingest:
             self._requested_read_id = link.read_id = self._requested_read_id + 1
             self._send(RequestRead(link.read_id))
         self._report_presence(link, message.decline)
+        link.promoted_version = message.promoted_version
+        self._send_promoted_model(link)
+        if message.report:
+            self._send(MemberReport(link.name, message.report))
         if message.update:
             self._hold_update(link, message.update)
+
+    def _send_promoted_model(self, link: MemberLink) -> None:
+        if self._promoted and link.promoted_version != self._promoted.model.version:
+            link.promoted_version = self._promoted.model.version
+            link.send(self._promoted)
 
     def _report_presence(self, link: MemberLink, decline: Decline | None) -> None:
         link.has_declined = decline is not None

@@ -21,6 +21,7 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.promotion import decide_promotion
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.records import Record, UpdateRecord, UpdatesAccepted, VersionCommitted
 from fedauc.rounds.state import ReplicatedState
@@ -76,6 +77,7 @@ class JobLeader:
     ) -> None:
         self._environment = environment
         self._state = state
+        self._archive = archive
         self._round_ids = round_ids
         self._propose_record = propose_record
         self._job = job = archive.read_job(state.jobs[-1])
@@ -92,7 +94,7 @@ class JobLeader:
 
         member_count = len(job.plan.row_ceilings)
         now = environment.get_monotonic_time()
-        self._quorum = Quorum(job.spec, job.plan.row_ceilings)
+        self._quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)
         is_job_start = state.version == job.plan.start_version
         self._timer = RoundTimer(job.spec, self._quorum, is_job_start, now)
         self._row_counts: dict[int, tuple[int, int]] = {}
@@ -132,6 +134,11 @@ class JobLeader:
             self._declines[member_index] = decline.reason
         elif is_connected:
             self._declines.pop(member_index, None)
+
+    def record_rows_loaded(self, name: str, job_id: int) -> None:
+        if job_id == self._job.job_id and name in self._job.members:
+            now = self._environment.get_monotonic_time()
+            self._timer.record_rows_loaded(self._job.members[name], now)
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         current = self._round
@@ -322,6 +329,11 @@ class JobLeader:
         assert current.snapshot is not None
         self._record_phase("evaluate")
         metrics = environment.engine.compute_metrics(shard_scores)
+        promotion = None
+        if current.snapshot.is_final:
+            promotion = decide_promotion(
+                self._job, self._archive, self._state.promoted_version, shard_scores, metrics.auc
+            )
         self._record_phase("metrics")
         current.phase = "commit"
         self._timer.select_deferred_members(
@@ -342,6 +354,7 @@ class JobLeader:
             ],
             snapshot=current.snapshot,
             metrics=metrics,
+            promotion=promotion,
             phase_seconds=current.phase_seconds | {"parent_commit": self._commit_seconds},
         )
         self._propose_record(record, None)

@@ -1,24 +1,47 @@
-"""The member quorum: a share of the job's members that holds a share of each class's weight."""
+"""The member quorum: a share of the job's members that holds a share of each class's weight.
+
+A member is *depleted* in a class if it declares a small part of its expected rows, as with an empty
+or truncated file. Its expected weight then counts as missing, whether or not it reports.
+"""
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import JobStatus
 from fedauc.screening.admission import compute_class_weights
 
 CLASS_NAMES = ("fraud", "legitimate")
+DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
+MAX_NAMED_MEMBERS = 10
 
 
 class Quorum:
     """Arrays are indexed by member index."""
 
-    def __init__(self, spec: JobSpec, row_ceilings: list[tuple[int, int] | None]) -> None:
+    def __init__(
+        self,
+        spec: JobSpec,
+        row_ceilings: list[tuple[int, int] | None],
+        member_indexes: Mapping[str, int],
+        usual_row_counts: Mapping[int, tuple[int, int]],
+    ) -> None:
+        """`usual_row_counts` holds declarations of earlier jobs, for members without ceilings."""
+        self._names = {index: name for name, index in member_indexes.items()}
         self._spec = spec
         self._row_ceilings = np.array(
             [ceilings or (np.nan, np.nan) for ceilings in row_ceilings], np.float64
         )
+        self._has_ceilings = ~np.isnan(self._row_ceilings[:, 0])
+        usual_rows = [
+            ceilings or usual_row_counts.get(index, (0, 0))
+            for index, ceilings in enumerate(row_ceilings)
+        ]
+        self._usual_rows = np.array(usual_rows, np.float64)
+        self._depleted_weights: NDArray[np.float64] | None = None
         self._row_counts = np.zeros_like(self._row_ceilings)
         self._has_declared = np.zeros(len(row_ceilings), np.bool_)
         self._weights: NDArray[np.float64] | None = None
@@ -37,7 +60,7 @@ class Quorum:
     def declare_row_counts(self, member_index: int, row_counts: tuple[int, int]) -> None:
         self._row_counts[member_index] = row_counts
         self._has_declared[member_index] = True
-        self._weights = None
+        self._weights = self._depleted_weights = None
 
     def find_shortfall(self, has_reported: NDArray[np.bool_]) -> str | None:
         """Return why the members in `has_reported` are not a quorum, or None if they are."""
@@ -46,13 +69,18 @@ class Quorum:
             return f"{count} of {self.member_count} members; {self.required_count} are required"
         weights = self._get_weights()
         required = self._spec.quorum_weight_fraction
-        for name, reported, missing in zip(
-            CLASS_NAMES, has_reported @ weights, ~has_reported @ weights, strict=True
+        depleted_weights = self._get_depleted_weights() * self.is_member[:, None]
+        totals = np.maximum(weights, depleted_weights).sum(axis=0)
+        for name, class_weights, depleted, total in zip(
+            CLASS_NAMES, weights.T, depleted_weights.T, totals, strict=True
         ):
-            if reported == 0:
+            if not class_weights[has_reported].any():
                 return f"no member with {name} rows (a member sends none below its min_class_rows)"
-            if (share := reported / (reported + missing)) < required:
-                return f"members with {share:.1%} of the {name} rows; {required:.0%} is required"
+            if (share := class_weights[has_reported & (depleted == 0)].sum() / total) < required:
+                return (
+                    f"members with {share:.1%} of the {name} rows; {required:.0%} is required"
+                    + self._describe_depletion(depleted * self._has_declared)
+                )
         return None
 
     def compute_share(self, is_selected: NDArray[np.bool_]) -> float:
@@ -60,6 +88,31 @@ class Quorum:
         weights = self._get_weights()
         class_shares = (is_selected @ weights) / weights.sum(axis=0)
         return float(max(np.count_nonzero(is_selected) / self.member_count, *class_shares))
+
+    def _describe_depletion(self, weights: NDArray[np.float64]) -> str:
+        indexes = np.argsort(-weights, kind="stable")[: np.count_nonzero(weights)]
+        if not len(indexes):
+            return ""
+        return (
+            f" ({join_names([self._names[index] for index in indexes])} sent far fewer such rows "
+            "than their ceilings or earlier jobs imply; check their files and min_class_rows)"
+        )
+
+    def _get_depleted_weights(self) -> NDArray[np.float64]:
+        """Return the expected weight of a member that is depleted or has not declared, else 0."""
+        if self._depleted_weights is None:
+            # Ceilings are generous and volumes vary, so the median member's fill sets the scale.
+            fills, has_rows = np.ones_like(self._usual_rows), self._row_counts.any(axis=1)
+            for is_in_group in (self._has_ceilings, ~self._has_ceilings):
+                for fill, usual, declared in zip(
+                    fills.T, self._usual_rows.T, self._row_counts.T, strict=True
+                ):
+                    if (is_known := is_in_group & has_rows & (usual > 0)).any():
+                        fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
+            is_depleted = self._row_counts < DEPLETED_SHARE * fills * self._usual_rows
+            usual_weights = compute_class_weights(self._usual_rows, self._row_ceilings)
+            self._depleted_weights = is_depleted * fills * usual_weights
+        return self._depleted_weights
 
     def _get_weights(self) -> NDArray[np.float64]:
         if self._weights is None:
@@ -76,3 +129,21 @@ class Quorum:
             weights[~self._has_declared] = ceilings[~self._has_declared] * fill
             self._weights = weights * self.is_member[:, None]
         return self._weights
+
+
+def describe_missed_deadline(status: JobStatus) -> str:
+    job = status.job
+    reason = (
+        f"version {job.last_version + 1} was not committed within "
+        f"round_deadline_seconds={job.round_deadline_seconds:g}"
+    )
+    if status.waiting_reason:
+        reason += f"; {status.waiting_reason}; missing: {join_names(status.missing_members)}"
+    return reason
+
+
+def join_names(names: list[str]) -> str:
+    unlisted_count = len(names) - MAX_NAMED_MEMBERS
+    return ", ".join(names[:MAX_NAMED_MEMBERS]) + f" and {unlisted_count} more" * (
+        unlisted_count > 0
+    )

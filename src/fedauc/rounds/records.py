@@ -11,13 +11,16 @@ from typing import Any, Literal
 
 import msgspec
 
+from fedauc import __version__
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.member_messages import DataReport
 from fedauc.protocol.model_format_1 import upgrade_feature_spec, upgrade_model_settings
+from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
 from fedauc.rounds import records_format_1 as format_1
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import Snapshot, TrainingPlan
@@ -72,19 +75,38 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     feature_spec: FeatureSpec
     model_settings: ModelSettings
     members: dict[str, int]  # The roster index of each member of the job.
+    row_ceilings: list[tuple[int, int] | None]  # By roster index.
+    software_version: str = __version__
+    attempt_id: str = ""  # This and the next two are from `SubmitJob`.
+    request_digest: str = ""
+    table_digests: dict[str, str] = {}
 
 
 class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
     """Has no effect if a job is running or `job_id` is not the next one."""
 
     plan: TrainingPlan
-    chunk_indexes: dict[bytes, int]  # The log index of each held-out chunk, by digest.
+    chunk_indexes: dict[bytes, int]  # The log index of each held-out or baseline chunk..
     chunk_digests: list[bytes]
     snapshot: Snapshot
+    baseline: Baseline | None = None
 
     @cached_property
     def spec(self) -> JobSpec:
         return msgspec.convert(self.settings, JobSpec)
+
+
+class MembersReported(BaseRecord, frozen=True):
+    """What members have told the leader since the job's previous record of this type."""
+
+    job_id: int
+    connected_members: list[str]
+    reports: dict[str, DataReport]
+    declines: dict[str, str]
+
+
+class VersionPromoted(BaseRecord, frozen=True):
+    promotion: ManualPromotion
 
 
 class UpdatesAccepted(BaseRecord, frozen=True):
@@ -108,6 +130,7 @@ class _VersionHeader(BaseRecord, frozen=True, kw_only=True):
 class VersionCommitted(_VersionHeader, frozen=True, kw_only=True):
     refusals: list[Finding]  # Members whose update failed admission in this round.
     snapshot: Snapshot
+    promotion: Promotion | None = None  # Set in a job's last version.
 
 
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
@@ -134,6 +157,8 @@ Record = (
     | UpdatesAccepted
     | VersionCommitted
     | JobAborted
+    | MembersReported
+    | VersionPromoted
 )
 DecodedRecord = Record | JobDescription | ArchivedVersion
 VersionRecord = VersionCommitted | ArchivedVersion
@@ -185,6 +210,8 @@ def _upgrade_job(record: format_1.JobStarted) -> JobDescription:
         feature_spec=upgrade_feature_spec(record.feature_spec),
         model_settings=upgrade_model_settings(record.spec["model"]),
         members=record.members,
+        row_ceilings=record.plan.row_ceilings,
+        software_version="0.1.0",
     )
 
 

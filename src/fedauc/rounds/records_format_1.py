@@ -9,6 +9,10 @@ from typing import Any
 import msgspec
 
 
+class TrainingPlan(msgspec.Struct, frozen=True):
+    row_ceilings: list[tuple[int, int] | None]
+
+
 class JobStarted(msgspec.Struct, frozen=True):
     job_id: int
     request_id: str
@@ -16,7 +20,7 @@ class JobStarted(msgspec.Struct, frozen=True):
     spec: dict[str, Any]
     feature_spec: dict[str, Any]
     members: dict[str, int]
-    chunk_digests: list[bytes]
+    plan: TrainingPlan
 
 
 class Finding(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +33,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     weights: bytes
     pool_size: int
     pool_mean_age: float
+    coefficients: bytes
     findings: list[Finding]
     is_final: bool
 

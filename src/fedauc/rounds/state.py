@@ -7,7 +7,7 @@ of versions.
 import msgspec
 
 from fedauc.pki.identity import Enrollment
-from fedauc.protocol.operator_messages import Job
+from fedauc.protocol.operator_messages import Job, ManualPromotion, Promotion
 from fedauc.rounds.records import (
     GENESIS_DIGEST,
     RECORD_FORMAT_VERSION,
@@ -19,13 +19,17 @@ from fedauc.rounds.records import (
     JobDescription,
     JobStarted,
     MembersEnrolled,
+    MembersReported,
     RecordError,
     UpdateRecord,
     UpdatesAccepted,
     VersionCommitted,
+    VersionPromoted,
     VersionRecord,
     compute_digest,
 )
+
+_UNCOMPARED_PROMOTION = Promotion(True, "fedauc 0.1.0 exported the newest finished job")
 
 
 class ReplicatedState(msgspec.Struct):
@@ -44,6 +48,12 @@ class ReplicatedState(msgspec.Struct):
 
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
     receipts: dict[int, list[UpdateRecord]] = {}  # Accepted but not yet applied, by log index.
+
+    promoted_version: int = 0  # 0 until a version is promoted.
+    manual_promotions: list[ManualPromotion] = []
+    members_with_new_data: set[str] = set()  # In the newest job.
+    # Each member's newest declaration in a finished job, unless it was empty.
+    usual_row_counts: dict[int, tuple[int, int]] = {}
 
     def get_running_job(self) -> Job | None:
         return self.jobs[-1] if self.jobs and self.jobs[-1].state == "running" else None
@@ -76,6 +86,16 @@ class ReplicatedState(msgspec.Struct):
                 self.chunk_indexes[compute_digest(record.data)] = self.applied_index
             case JobDescription():
                 self._start_job(record)
+            case MembersReported() if (
+                job := self.get_running_job()
+            ) and job.job_id == record.job_id:
+                self.members_with_new_data.update(
+                    name for name, report in record.reports.items() if report.has_new_data
+                )
+                self._update_job()
+            case VersionPromoted():
+                self.promoted_version = record.promotion.version
+                self.manual_promotions.append(record.promotion)
             case UpdatesAccepted():
                 self.receipts[self.applied_index] = record.updates
                 self._accept_updates(record.updates)
@@ -100,9 +120,17 @@ class ReplicatedState(msgspec.Struct):
             last_version=self.version,
             submitted_at=record.submitted_at,
             format_version=record.format_version,
+            attempt_id=record.attempt_id,
+            request_digest=record.request_digest,
+            table_digests=record.table_digests,
+            parent_version=record.settings["warm_start_version"],
+            last_index=self.applied_index,
+            advanced_at=record.submitted_at,
+            round_deadline_seconds=record.settings.get("round_deadline_seconds", 0.0),
             ignored_columns=record.feature_spec.ignored_columns,
         )
         self.jobs.append(job)
+        self.members_with_new_data = set()
         self.chunk_indexes = dict(record.chunk_indexes) if isinstance(record, JobStarted) else {}
         self.snapshot_index = self.applied_index
         self.pool_indexes = {}
@@ -122,8 +150,25 @@ class ReplicatedState(msgspec.Struct):
             self.pool_indexes = {
                 version: self.pool_indexes[version] for version in record.snapshot.pool_versions
             }
-        state = "finished" if record.snapshot.is_final else "running"
-        self._update_job(last_version=record.version, state=state)
+        self._update_job(
+            last_version=record.version,
+            advanced_at=record.created_at,
+            holdout_auc=record.metrics.auc,
+            is_new_data_expected=2 * len(self.members_with_new_data) > record.member_count,
+        )
+        if record.snapshot.is_final:
+            self._finish_job(record)
+
+    def _finish_job(self, record: VersionRecord) -> None:
+        promotion = (
+            record.promotion if isinstance(record, VersionCommitted) else _UNCOMPARED_PROMOTION
+        )
+        self._update_job(state="finished", promotion=promotion)
+        if promotion and promotion.is_promoted:
+            self.promoted_version = record.version
+        for member_index, update in self.accepted.items():
+            if update.job_id == record.job_id and any(update.row_counts):
+                self.usual_row_counts[member_index] = update.row_counts
 
     def _resolve_receipts(self, job_id: int, outcomes: list[UpdateRecord]) -> None:
         job = self.get_running_job()
@@ -137,4 +182,6 @@ class ReplicatedState(msgspec.Struct):
         self.accepted.update({update.member_index: update for update in updates})
 
     def _update_job(self, **changes: object) -> None:
-        self.jobs[-1] = msgspec.structs.replace(self.jobs[-1], **changes)
+        self.jobs[-1] = msgspec.structs.replace(
+            self.jobs[-1], last_index=self.applied_index, **changes
+        )

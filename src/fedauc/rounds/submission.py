@@ -5,7 +5,7 @@ import msgspec
 from fedauc.algorithms.factory import transfer_weights
 from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.errors import FedaucError
-from fedauc.protocol.operator_messages import SubmitJob
+from fedauc.protocol.operator_messages import Job, SubmitJob
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.records import JobStarted
 from fedauc.rounds.state import ReplicatedState
@@ -16,6 +16,26 @@ class SubmissionError(FedaucError):
     """The job cannot start."""
 
 
+def find_submitted_job(request: SubmitJob, jobs: list[Job]) -> Job | None:
+    """Return the job that `request` repeats. A failed or cancelled job releases its request ID."""
+    for job in jobs:
+        if job.request_id != request.request_id:
+            continue
+        if job.attempt_id == request.attempt_id:
+            return job
+        if job.state in ("running", "finished"):
+            if job.request_digest == request.request_digest:
+                return job
+            difference = (
+                "settings" if job.table_digests in ({}, request.table_digests) else "tables"
+            )
+            raise SubmissionError(
+                f"request ID {request.request_id!r} conflicts with job {job.job_id}, which is "
+                f"{job.state} and has other {difference}; use a new request ID"
+            )
+    return None
+
+
 def create_job_record(
     request: SubmitJob, state: ReplicatedState, archive: Archive, engine: Engine, wall_time: float
 ) -> JobStarted:
@@ -24,6 +44,7 @@ def create_job_record(
     if not members:
         raise SubmissionError("no member is enrolled; run `fedauc enroll` first")
     spec, weights = request.spec, None
+    assert spec.warm_start_version != "latest", "the client resolves warm_start_version"
     if spec.warm_start_version is not None:
         parent = archive.read_model(spec.warm_start_version)
         if parent.model_settings != spec.model:
@@ -52,7 +73,14 @@ def create_job_record(
         model_settings=plan.settings.model,
         plan=plan,
         members=members,
-        chunk_indexes={digest: state.chunk_indexes[digest] for digest in request.chunk_digests},
+        row_ceilings=plan.row_ceilings,
+        attempt_id=request.attempt_id,
+        request_digest=request.request_digest,
+        table_digests=request.table_digests,
+        baseline=request.baseline,
+        chunk_indexes={
+            digest: state.chunk_indexes[digest] for digest in request.list_chunk_digests()
+        },
         chunk_digests=request.chunk_digests,
         snapshot=engine.create_initial_snapshot(plan, weights, chunks),
     )

@@ -7,7 +7,8 @@ message that belongs to an abandoned round is recognized and dropped.
 import msgspec
 
 from fedauc.data.spec import FeatureSpec
-from fedauc.protocol.member_messages import Decline, Model
+from fedauc.protocol.member_messages import DataReport, Decline, Model
+from fedauc.protocol.stored_model import StoredModel
 from fedauc.rounds.records import StoredUpdate, UpdateRecord
 from fedauc.training.interface import TrainingPlan
 
@@ -50,6 +51,10 @@ class InviteMembers(Message, frozen=True):
     """Sends the published model to the deferred members too."""
 
 
+class SetPromotedModel(Message, frozen=True):
+    model: StoredModel
+
+
 class ConfirmRead(Message, frozen=True):
     read_id: int
 
@@ -83,6 +88,11 @@ class Presence(Message, frozen=True):
     name: str
     is_subscribed: bool
     decline: Decline | None
+
+
+class MemberReport(Message, frozen=True):
+    name: str
+    report: DataReport
 
 
 class RequestRead(Message, frozen=True):
@@ -128,6 +138,7 @@ CoordinatorMessage = (
     | SetTerm
     | Publish
     | InviteMembers
+    | SetPromotedModel
     | ConfirmRead
     | OpenRound
     | RestoreUpdates
@@ -137,6 +148,7 @@ CoordinatorMessage = (
 )
 WorkerMessage = (
     Presence
+    | MemberReport
     | RequestRead
     | Failure
     | Arrivals

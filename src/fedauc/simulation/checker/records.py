@@ -69,6 +69,14 @@ class ChunkStored(BaseRecord):
     pass
 
 
+class MembersReported(BaseRecord):
+    pass
+
+
+class VersionPromoted(BaseRecord):
+    pass
+
+
 class JobStarted(BaseRecord):
     job_id: int
     spec: JobSpec
@@ -103,6 +111,8 @@ Record = (
     | UpdatesAccepted
     | VersionCommitted
     | JobAborted
+    | MembersReported
+    | VersionPromoted
 )
 
 _decoder = msgspec.msgpack.Decoder(Record)

@@ -1,0 +1,100 @@
+"""Formats a job report, and the lines about members with which a job's output ends."""
+
+import json
+from collections import Counter
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from typing import Any
+
+from fedauc.cli.options import print_table
+from fedauc.cli.progress import MAX_LISTED_MEMBERS, describe_job, describe_promotion
+from fedauc.errors import escape_text
+from fedauc.protocol.job_report import JobReport, MemberOutcome
+from fedauc.protocol.operator_messages import JobStatus
+
+DIGEST_PREFIX_LENGTH = 8
+
+
+def print_job_report(report: JobReport) -> None:
+    print(*describe_job(JobStatus(report.job)), *describe_promotion(report.job), sep="\n")
+    print(*map(escape_text, _describe_lineage(report)), "", sep="\n")
+    rows: list[list[object]] = [
+        [
+            member.name,
+            member.status,
+            *([f"{count:,}" for count in member.row_counts] if member.row_counts else ["", ""]),
+            member.update_count,
+            "{:.2%}/{:.2%}".format(*member.class_weights),
+            member.data_digest[:DIGEST_PREFIX_LENGTH],
+        ]
+        for member in report.members
+    ]
+    print_table(["member", "status", "fraud", "legitimate", "rounds", "weights", "digest"], rows)
+    lines = [line for member in report.members for _, line in _describe_problems(member)]
+    lines += [
+        f"{member.name}: {finding.action} in {finding.version_count} of the versions "
+        f"{finding.first_version} to {finding.last_version}: {finding.reason}"
+        for member in report.members
+        for finding in member.screening_findings
+    ]
+    if lines:
+        print("", *map(escape_text, lines), sep="\n")
+
+
+def summarize_member_problems(members: list[MemberOutcome], full_list: str) -> list[str]:
+    """Return up to `MAX_LISTED_MEMBERS` lines per kind. `full_list` says where the others are."""
+    counts: Counter[str] = Counter()
+    lines = []
+    for member in members:
+        for kind, line in _describe_problems(member):
+            counts[kind] += 1
+            if counts[kind] <= MAX_LISTED_MEMBERS:
+                lines.append(escape_text(line))
+    return lines + [
+        f"{kind}: {count - MAX_LISTED_MEMBERS} more in {full_list}"
+        for kind, count in counts.items()
+        if count > MAX_LISTED_MEMBERS
+    ]
+
+
+def _describe_problems(member: MemberOutcome) -> Iterator[tuple[str, str]]:
+    """Yield each problem's kind and description."""
+    if member.status == "declined":
+        yield member.status, f"{member.name} cannot take part: {member.detail}"
+    elif member.detail:
+        yield member.status, f"{member.name} {member.detail}"
+    for finding in member.data_findings:
+        if finding.text not in member.detail:
+            yield "data findings", f"{member.name}: {finding.text}"
+
+
+def _describe_lineage(report: JobReport) -> Iterator[str]:
+    job = report.job
+    for promotion in report.manual_promotions:
+        yield (
+            f"operator {promotion.operator} promoted version {promotion.version} "
+            f"at {_format_time(promotion.promoted_at)}"
+        )
+    yield f"promoted version now: {report.promoted_version or 'none'}"
+    if job.holdout_auc is not None:
+        yield f"held-out AUC: {job.holdout_auc:.4f}"
+    yield f"submitted: {_format_time(job.submitted_at)}, request ID {job.request_id}"
+    yield f"software: fedauc {report.software_version}"
+    yield f"warm start: {f'version {job.parent_version}' if job.parent_version else 'none'}"
+    for key, digest in job.table_digests.items():
+        yield f"{key} SHA-256: {digest}"
+    yield f"margin: {report.margin}"
+    yield f"features: {', '.join(report.feature_columns)}"
+    yield f"settings: {', '.join(_flatten_settings(report.settings))}"
+
+
+def _flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[str]:
+    for key, value in settings.items():
+        if isinstance(value, dict):
+            yield from _flatten_settings(value, f"{prefix}{key}.")
+        elif value not in (None, []):
+            yield f"{prefix}{key}={json.dumps(value, ensure_ascii=False)}"
+
+
+def _format_time(timestamp: float) -> str:
+    return f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M} UTC"

@@ -1,0 +1,23 @@
+"""`fedauc promote`."""
+
+from typing import Annotated
+
+import typer
+
+from fedauc.cli.options import OperatorDirectory, open_cluster
+
+
+def promote_version(
+    version: Annotated[int, typer.Argument(help="Any committed version.")],
+    operator: OperatorDirectory,
+) -> None:
+    """Select the version that `export` writes and members receive, for example to roll back."""
+    with open_cluster(operator) as cluster:
+        previous_version = cluster.get_promoted_version()
+        cluster.promote_version(version)
+    suffix = (
+        f" in place of version {previous_version}"
+        if previous_version not in (None, version)
+        else ""
+    )
+    print(f"version {version} is promoted{suffix}")

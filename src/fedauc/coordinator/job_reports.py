@@ -1,0 +1,67 @@
+"""Builds job reports from the log, so the replicated state holds nothing per member and job."""
+
+import asyncio
+from functools import lru_cache
+
+from fedauc.protocol.job_report import JobReport
+from fedauc.rounds.archive import Archive
+from fedauc.rounds.member_outcomes import MemberOutcomes
+from fedauc.rounds.records import MembersReported, VersionCommitted, VersionRecord
+from fedauc.rounds.state import ReplicatedState
+from fedauc.screening.margin import describe_margin
+
+CACHED_JOB_COUNT = 4
+
+
+class _JobReader:
+    """What the job's log entries up to `index` say."""
+
+    def __init__(self, archive: Archive, job_id: int) -> None:
+        job = archive.get_job(job_id)
+        self._archive = archive
+        self.index = job.start_index
+        self.description = archive.read_description(job)
+        self.outcomes = MemberOutcomes(self.description, job.start_version)
+        self.reference_fraud_row_count = 0
+
+    def read_next_entry(self) -> None:
+        record = self._archive.read_record(self.index + 1)
+        self.index += 1
+        if isinstance(record, MembersReported):
+            self.outcomes.add_reports(record)
+        elif isinstance(record, VersionRecord):
+            self.outcomes.add_version(record)
+        if isinstance(record, VersionCommitted) and (validation := record.snapshot.validation):
+            self.reference_fraud_row_count = validation.reference_positive_count
+
+
+class JobReports:
+    def __init__(self, archive: Archive, state: ReplicatedState) -> None:
+        self._archive, self._state = archive, state
+        self._get_reader = lru_cache(CACHED_JOB_COUNT)(_JobReader)
+
+    async def get_report(self, job_id: int | None) -> JobReport:
+        """`job_id=None` selects the newest job. May raise `EntryUnavailableError`."""
+        job_id = self._archive.get_job(job_id).job_id
+        reader, state = self._get_reader(self._archive, job_id), self._state
+        while reader.index < (job := self._archive.get_job(job_id)).last_index:
+            reader.read_next_entry()
+            await asyncio.sleep(0)  # Reading old versions must not delay a round.
+        description = reader.description
+        return JobReport(
+            job=job,
+            software_version=description.software_version,
+            settings=description.settings,
+            feature_columns=description.feature_spec.column_names,
+            reference_fraud_row_count=reader.reference_fraud_row_count,
+            margin=describe_margin(
+                reader.reference_fraud_row_count, description.settings["screening"]["enabled"]
+            ),
+            promoted_version=state.promoted_version or None,
+            manual_promotions=[
+                promotion
+                for promotion in state.manual_promotions
+                if job.start_version < promotion.version <= job.last_version
+            ],
+            members=reader.outcomes.list_outcomes(job.state == "running", job.is_new_data_expected),
+        )

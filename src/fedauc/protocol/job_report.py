@@ -1,0 +1,59 @@
+"""A job's lineage and the outcome for each of its members. docs/jobs.md describes the fields.
+
+Wherever a value is given per class, fraud comes first.
+"""
+
+from typing import Any, Literal
+
+import msgspec
+
+from fedauc.protocol.member_messages import DataFinding
+from fedauc.protocol.operator_messages import Job, ManualPromotion
+
+MemberStatus = Literal[
+    "participated",
+    "pending",
+    "declined",
+    "missing",
+    "too_slow",
+    "stopped",
+    "empty",
+    "withheld",
+    "excluded",
+]
+
+
+class ScreeningFinding(msgspec.Struct, frozen=True):
+    """The versions in which screening took one action against one member."""
+
+    action: str
+    reason: str  # Of `first_version`.
+    first_version: int
+    last_version: int
+    version_count: int
+
+
+class MemberOutcome(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    status: MemberStatus
+    detail: str  # Explains the status; empty if it needs no attention.
+    row_counts: tuple[int, int] | None
+    row_ceilings: tuple[int, int] | None
+    data_digest: str
+    software_version: str
+    update_count: int  # The versions that hold an update of this member.
+    class_weights: tuple[float, float]  # The mean share of each class's sum, over all versions.
+    data_findings: list[DataFinding]
+    screening_findings: list[ScreeningFinding]
+
+
+class JobReport(msgspec.Struct, frozen=True, kw_only=True):
+    job: Job
+    software_version: str  # Of the leader that started the job.
+    settings: dict[str, Any]
+    feature_columns: list[str]
+    reference_fraud_row_count: int
+    margin: str  # A sentence about the AUC margin that applies with hostile members.
+    promoted_version: int | None  # The cluster's promoted version at the time of the report.
+    manual_promotions: list[ManualPromotion]  # Of this job's versions.
+    members: list[MemberOutcome]

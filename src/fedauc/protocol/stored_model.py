@@ -1,0 +1,17 @@
+"""A committed version with everything that scoring needs, as operators and members receive it."""
+
+import msgspec
+
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import ModelSettings
+from fedauc.data.spec import FeatureSpec
+
+
+class StoredModel(msgspec.Struct, frozen=True):
+    version: int
+    job_name: str
+    label: str
+    feature_spec: FeatureSpec
+    model_settings: ModelSettings
+    weights: bytes
+    metrics: Metrics

@@ -1,0 +1,53 @@
+"""Collects what members tell the leader about the running job, until it is in the log.
+
+The leader proposes the collected changes before each version and before a job's abort, so they add
+no commit to a round. A member repeats its report and its decline to each new leader.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+from fedauc.protocol.member_messages import DataReport, Decline
+from fedauc.rounds.records import MembersReported
+
+MAX_DELAY_SECONDS = 5.0  # Until a change is proposed in a round that stays open.
+MAX_RECORDED_MESSAGES = 8  # Per member, message type and leader. Bounds a member's use of the log.
+
+_Key = tuple[str, type]  # The member's name and the message type.
+
+
+class ReportCollector:
+    def __init__(self, job_id: int) -> None:
+        self.job_id = job_id
+        self.deadline = math.inf  # When `create_record` is due, on the monotonic clock.
+        self._connected_members: set[str] = set()
+        self._newest: dict[_Key, DataReport | Decline] = {}
+        self._unrecorded: dict[_Key, DataReport | Decline] = {}
+        self._recorded_counts: Counter[_Key] = Counter()
+
+    def add_message(self, name: str, message: DataReport | Decline, now: float) -> None:
+        key = name, type(message)
+        if (
+            message.job_id == self.job_id
+            and message != self._newest.get(key)
+            and self._recorded_counts[key] < MAX_RECORDED_MESSAGES
+        ):
+            self._newest[key] = self._unrecorded[key] = message
+            self.deadline = min(self.deadline, now + MAX_DELAY_SECONDS)
+
+    def create_record(self, subscribers: Iterable[str]) -> MembersReported | None:
+        """Return the changes since the previous call, if there are any."""
+        connected_members = set(subscribers) - self._connected_members
+        self._connected_members |= connected_members
+        self._recorded_counts.update(self._unrecorded.keys())
+        messages = [(name, message) for (name, _), message in self._unrecorded.items()]
+        self._unrecorded, self.deadline = {}, math.inf
+        if not (connected_members or messages):
+            return None
+        return MembersReported(
+            self.job_id,
+            sorted(connected_members),
+            {name: item for name, item in messages if isinstance(item, DataReport)},
+            {name: item.reason for name, item in messages if isinstance(item, Decline)},
+        )

@@ -1,0 +1,184 @@
+"""Request IDs, limits, promotion and reports, on a running cluster."""
+
+import hashlib
+import json
+from pathlib import Path
+from types import NoneType
+
+import numpy as np
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+import uvloop
+
+from fedauc import __version__
+from fedauc.api import FedaucError, JobError, JobSpec, load_model
+from fedauc.client.connection import ClusterConnection
+from fedauc.deployment.config import load_operator_config
+from fedauc.pki.identity import Enrollment
+from fedauc.protocol import operator_messages as api
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("jobs"), ["absent_bank"]) as cluster:
+        yield cluster
+
+
+def run_job(cluster, request_id=None, **settings):
+    settings = {"holdout": cluster.holdout, "connect_timeout_seconds": 0, "rounds": 1} | settings
+    return cluster.client.wait_for_job(
+        cluster.client.submit_job(JobSpec(**settings), request_id).job_id
+    )
+
+
+@pytest.fixture(scope="module", autouse=True)
+def first_job(cluster):
+    return run_job(cluster, rounds=12, warm_start_version="latest")
+
+
+@pytest.fixture(autouse=True)
+def restore_promotion(cluster, first_job):
+    cluster.client.promote_version(first_job.last_version)
+
+
+def test_first_job_starts_cold_with_latest_and_is_promoted(first_job):
+    assert first_job.parent_version is None
+    assert first_job.promotion.is_promoted
+
+
+def test_request_id_repeats_only_the_same_content(cluster, tmp_path):
+    job = run_job(cluster, "monday", warm_start_version="latest")
+    copy_path = tmp_path / "copy.parquet"
+    copy_path.write_bytes(Path(cluster.holdout).read_bytes())
+    assert run_job(cluster, "monday", warm_start_version="latest", holdout=copy_path) == job
+    with pytest.raises(FedaucError, match=f"conflicts with job {job.job_id}.*other settings"):
+        run_job(cluster, "monday", warm_start_version="latest", seed=1)
+    pq.write_table(pq.read_table(copy_path)[1:], copy_path)
+    with pytest.raises(FedaucError, match=f"conflicts with job {job.job_id}.*other tables"):
+        run_job(cluster, "monday", warm_start_version="latest", holdout=copy_path)
+
+
+def test_request_id_of_a_failed_job_starts_a_new_job(cluster):
+    job_count = len(cluster.client.list_jobs())
+    for attempt in (1, 2):
+        with pytest.raises(JobError, match=f"job {job_count + attempt} failed.*deadline"):
+            run_job(cluster, "tuesday", quorum_fraction=1, round_deadline_seconds=0.1)
+    assert run_job(cluster, "tuesday").job_id == job_count + 3
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"rounds": 0}, "rounds"),
+        ({"seed": 1 << 70}, "seed"),
+        ({"objective": "hinge"}, "objective"),
+        ({"warm_start_version": "newest"}, "warm_start_version"),
+        ({"name": object()}, "unsupported type object"),
+        ({"model": {"hidden_sizes": [4096] * 8}}, "parameters; the limit is"),
+        ({"request_id": "x" * 201}, "request_id"),
+        ({"request_id": "x" * (33 << 20)}, "the limit is 33,554,432"),
+    ],
+)
+def test_invalid_submission_is_refused_with_its_cause(cluster, settings, cause):
+    with pytest.raises(FedaucError, match=cause) as error:
+        run_job(cluster, **settings)
+    assert "no leader answered" not in str(error.value)
+
+
+def test_replica_answers_a_request_past_a_limit(cluster):
+    async def enroll_members():
+        config = load_operator_config(cluster.directory / "operator")
+        connection = ClusterConnection(config, TIMEOUT_SECONDS)
+        roster = [Enrollment(str(index), 1, None) for index in range(api.MAX_MEMBER_COUNT + 1)]
+        try:
+            await connection.call_leader(api.Enroll(roster), NoneType)
+        finally:
+            connection.close()
+
+    with pytest.raises(FedaucError, match=r"^invalid request.*20000.*enrollments"):
+        uvloop.run(enroll_members())
+
+
+def test_on_progress_may_call_the_cluster(cluster):
+    client, job = cluster.client, cluster.submit_job(rounds=np.int64(100_000))
+    with pytest.raises(JobError, match="cancelled"):
+        client.wait_for_job(job.job_id, lambda progress: client.cancel_job(job.job_id))
+
+
+def test_worse_model_is_committed_but_exported_only_after_promote(cluster, first_job, tmp_path):
+    job_path, model_path = tmp_path / "job.toml", tmp_path / "model.safetensors"
+    ignored_columns = cluster.client.get_model().feature_spec.column_names[1:]
+    job_path.write_text(
+        f"holdout = '{cluster.holdout}'\nrounds = 1\nconnect_timeout_seconds = 0\n"
+        f"features.ignore = {ignored_columns}"
+    )
+    result = cluster.run_command("job", "submit", job_path)
+    job = cluster.client.list_jobs()[-1]
+    assert result.returncode == 0
+    assert f"version {job.last_version} was not promoted" in result.stdout
+    assert "absent_bank was missing for the whole job" in result.stdout
+    assert job.promotion.auc_difference.high < 0
+
+    assert "was not promoted" in cluster.run_command("export", "--output", model_path).stderr
+    assert load_model(model_path).version == first_job.last_version
+    assert run_job(cluster, warm_start_version="latest").parent_version == first_job.last_version
+    assert cluster.run_command("promote", job.last_version).returncode == 0
+    assert cluster.client.get_model().version == job.last_version
+    assert cluster.client.get_job_report(job.job_id).manual_promotions[0].operator == "admin"
+    with pytest.raises(FedaucError, match="version 99999 does not exist"):
+        cluster.client.promote_version(99_999)
+
+
+def test_promoted_model_is_paired_with_the_new_one_row_by_row(cluster, first_job, tmp_path):
+    """An unchanged model differs by nothing, also over several chunks and workers."""
+    table = pq.read_table(cluster.holdout)
+    order = np.random.default_rng(0).permutation(12 * len(table)) % len(table)
+    pq.write_table(table.take(order), tmp_path / "holdout.parquet")
+    job = run_job(
+        cluster,
+        holdout=tmp_path / "holdout.parquet",
+        warm_start_version="latest",
+        learning_rate=1e-9,
+    )
+    assert job.promotion.is_promoted
+    assert job.promotion.baseline_auc == pytest.approx(first_job.holdout_auc, abs=1e-4)
+    assert job.promotion.auc_difference.standard_error < 1e-4
+
+
+def test_promoted_model_is_scored_on_the_new_table(cluster, first_job, tmp_path):
+    """A harder table lowers both models' AUC, and does not prevent the promotion."""
+    table = pq.read_table(cluster.holdout)
+    is_flipped = np.random.default_rng(0).random(len(table)) < 0.2
+    labels = pc.xor(table["label"].cast("bool"), is_flipped)
+    pq.write_table(table.drop("label").append_column("label", labels), tmp_path / "hard.parquet")
+    job = run_job(
+        cluster, holdout=tmp_path / "hard.parquet", warm_start_version="latest", learning_rate=1e-9
+    )
+    assert max(job.holdout_auc, job.promotion.baseline_auc) < first_job.holdout_auc - 0.1
+    assert job.promotion.is_promoted
+
+
+def test_model_that_cannot_score_the_new_table_is_replaced(cluster, tmp_path):
+    column = cluster.client.get_model().feature_spec.column_names[0]
+    pq.write_table(pq.read_table(cluster.holdout).drop(column), tmp_path / "holdout.parquet")
+    promotion = run_job(cluster, holdout=tmp_path / "holdout.parquet").promotion
+    assert promotion.is_promoted
+    assert "cannot score this held-out table" in promotion.reason
+    assert column in promotion.reason
+
+
+def test_report_gives_the_lineage_of_a_past_job(cluster, first_job):
+    report = json.loads(cluster.run_command("job", "report", 1, "--json").stdout)
+    digest = hashlib.sha256(Path(cluster.holdout).read_bytes()).hexdigest()
+    assert report["job"]["table_digests"] == {"holdout": digest}
+    assert (report["software_version"], report["settings"]["rounds"]) == (__version__, 12)
+    absent, *members = report["members"]
+    assert absent["status"] == "missing"
+    assert sum(sum(member["row_counts"]) for member in members) == 20_000
+    assert cluster.client.get_job_status(1).missing_members == ["absent_bank"]
+    text = cluster.run_command("job", "report", 1).stdout
+    assert f"holdout SHA-256: {digest}" in text
+    assert f"margin: {report['margin']}" in text
+    assert cluster.run_command("--version").stdout == f"fedauc {__version__}\n"

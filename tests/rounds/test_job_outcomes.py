@@ -1,0 +1,165 @@
+"""A job that lacks rows or members fails, or names them in its report."""
+
+import asyncio
+
+import pytest
+
+from fedauc.coordinator.job_reports import JobReports
+from fedauc.data.rows import MemberRows
+from fedauc.pki.identity import Enrollment
+from fedauc.protocol.member_messages import DataFinding, DataReport, PromotedModel
+from fedauc.protocol.operator_messages import ManualPromotion
+from fedauc.rounds.records import MembersEnrolled, MembersReported, VersionPromoted
+from fedauc.rounds.report_collector import MAX_RECORDED_MESSAGES
+from tests.rounds.harness import System, generate_rows
+
+UNEVEN_ROW_COUNTS = [(1500, 3000)] * 3 + [(20, 40)] * 7
+
+
+def set_row_counts(member, row_counts):
+    positive, negative = generate_rows(1, row_counts[0], 1), generate_rows(2, row_counts[1], 0)
+    member.rows = MemberRows(positive, negative, row_counts)
+
+
+def set_ceilings(system, row_ceilings):
+    roster = [Enrollment(member.name, member.index + 1, row_ceilings) for member in system.members]
+    system.coordinator.propose_record(MembersEnrolled(roster))
+
+
+def report_data(member, **fields):
+    job_id = member.session.assignment.job_id
+    member.session.report_data(
+        DataReport(job_id=job_id, row_counts=member.rows.row_counts, **fields)
+    )
+
+
+def finish_job(system, member_indexes):
+    while system.get_status().job.state == "running":
+        system.send_updates([i for i in member_indexes if system.members[i].session.get_task()])
+        system.run_until_idle(1)
+
+
+def get_outcomes(system):
+    reports = JobReports(system.coordinator.archive, system.coordinator.state)
+    return asyncio.run(reports.get_report(None)).members
+
+
+@pytest.mark.parametrize("has_ceilings", [True, False])
+@pytest.mark.parametrize("row_counts", [(0, 0), (20, 40), (0, 4500), (7, 3000), (1500, 0)])
+def test_job_fails_if_the_holders_of_most_rows_send_few_of_them(row_counts, has_ceilings):
+    system = System(UNEVEN_ROW_COUNTS)
+    if not has_ceilings:
+        set_ceilings(system, None)
+        system.start_job(rounds=1)
+        system.send_updates()
+    for member in system.members[:3]:
+        set_row_counts(member, row_counts)
+    system.start_job(rounds=1)
+    system.send_updates()
+    job = system.get_status().job
+    assert (job.state, job.last_version) == ("failed", job.start_version)
+    assert "(bank_0, bank_1, bank_2 sent far fewer" in job.reason
+
+
+@pytest.mark.parametrize(
+    "row_counts",
+    [UNEVEN_ROW_COUNTS, [(500, 0)] * 2 + [(0, 900)] * 8, [(50, 200)] * 7 + [(0, 0)] * 3],
+)
+def test_equal_generous_ceilings_do_not_make_small_members_look_depleted(row_counts):
+    system = System(row_counts)
+    set_ceilings(system, (100_000, 1_000_000))
+    system.start_job(rounds=1)
+    system.send_updates()
+    assert system.get_status().job.state == "finished"
+
+
+def test_job_without_a_quorum_fails_at_its_deadline_despite_a_failover():
+    system = System()
+    system.start_job(rounds=1)
+    system.run_until_idle(5 * 3600)
+    system.restart()
+    for member in system.members[:3]:
+        member.connect()
+    system.send_updates([0, 1, 2])
+    system.run_until_idle(3599)
+    assert system.get_status().job.state == "running"
+    assert system.coordinator.get_deadline() <= system.now + 1
+    system.run_until_idle(1)
+    job = system.get_status().job
+    assert job.state == "failed"
+    assert "round_deadline_seconds=21600; no quorum" in job.reason
+    assert job.reason.endswith("missing: bank_3, bank_4, bank_5")
+
+
+def test_report_names_each_members_problem_after_a_restart():
+    system = System([(50, 200)] * 12)
+    system.members[0].disconnect()
+    system.start_job(rounds=20, quorum_fraction=0.5, quorum_weight_fraction=0.3)
+    system.members[1].session.decline_job(1, "column 'a' is missing")
+    set_row_counts(system.members[4], (0, 0))
+    set_row_counts(system.members[6], (80, 200))
+    finding = DataFinding(kind="scale", column="a", text="column 'a' is 100 times larger")
+    report_data(system.members[7], findings=[finding], data_digest="ab12")
+    report_data(system.members[5])
+    set_row_counts(system.members[5], (0, 0))
+    system.send_updates(range(3, 12))
+    finish_job(system, range(4, 12))
+    system.restart()
+
+    outcomes = {int(outcome.name[5:]): outcome for outcome in get_outcomes(system)}
+    assert [outcomes[index].status for index in range(8)] == [
+        *("missing", "declined", "too_slow", "too_slow", "empty", "withheld"),
+        *["participated"] * 2,
+    ]
+    assert outcomes[1].detail == "column 'a' is missing"
+    assert "80 fraud rows exceed the enrolled ceiling of 50" in outcomes[6].data_findings[0].text
+    assert (outcomes[7].data_findings, outcomes[7].data_digest) == ([finding], "ab12")
+    assert (outcomes[7].row_counts, outcomes[7].update_count) == ((50, 200), 20)
+    assert sum(outcome.class_weights[0] for outcome in outcomes.values()) == pytest.approx(1, 0.01)
+
+
+@pytest.mark.parametrize(("new_data_count", "is_expected"), [(3, False), (4, True)])
+def test_unchanged_files_are_a_finding_only_if_most_members_have_new_data(
+    new_data_count, is_expected
+):
+    system = System()
+    system.start_job(rounds=2)
+    for member in system.members[:new_data_count]:
+        report_data(member, has_new_data=True)
+    report_data(system.members[5], findings=[DataFinding(kind="unchanged", text="unchanged files")])
+    system.send_updates()
+    assert system.members[5].session.model.is_new_data_expected == is_expected
+    assert bool(get_outcomes(system)[5].data_findings) == is_expected
+
+
+def test_member_cannot_fill_the_log_with_reports():
+    system = System()
+    system.start_job(rounds=2 * MAX_RECORDED_MESSAGES)
+    for round_index in range(2 * MAX_RECORDED_MESSAGES):
+        report_data(system.members[0], data_digest=str(round_index))
+        system.send_updates()
+    assert len(system.list_records(MembersReported)) == MAX_RECORDED_MESSAGES
+
+
+def test_member_receives_each_promoted_version_unless_it_holds_it():
+    system = System()
+    member, versions = system.members[0], []
+    handle_message = member.session.handle_message
+
+    def store_promoted_model(replica_id, message):
+        if isinstance(message, PromotedModel):
+            versions.append(message.model.version)
+            member.session.promoted_version = message.model.version
+        handle_message(replica_id, message)
+
+    member.session.handle_message = store_promoted_model
+    system.start_job(rounds=2)
+    finish_job(system, range(6))
+    system.restart()
+    member.connect()
+    assert versions == [2]
+    member.disconnect()
+    system.coordinator.propose_record(VersionPromoted(ManualPromotion(1, "admin", 0.0, "attempt")))
+    system.run_until_idle()
+    member.connect()
+    assert versions == [2, 1]
