@@ -19,7 +19,7 @@ from benchmarks.quality.final_auc import select_slow_members
 from fedauc.algorithms import pool as pool_module
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.objectives import compute_coefficients
-from fedauc.algorithms.scores import SCORE_LIMIT, compute_histograms, dequantize_scores
+from fedauc.algorithms.scores import compute_histograms, dequantize_scores
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import LocalTrainer, MemberPlan
 from fedauc.training.local import create_local_trainer
@@ -67,7 +67,7 @@ def measure_errors(
         scores = model.compute_scores(
             decode_broadcast(snapshot.broadcast).weights, probe_rows.reshape(-1, width)
         )
-        frame = scores.mean(), scores.std(), (-SCORE_LIMIT, SCORE_LIMIT)
+        frame = scores.mean(), scores.std()
         frames = np.concatenate([np.array([frame], frames.dtype), frames])
         if version % 5 or pool.size < settings.pool_capacity or pool.get_versions()[0] == 1:
             continue

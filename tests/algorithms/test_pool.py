@@ -14,8 +14,8 @@ def create_segment(*groups):
     return Segment(np.array(records, GROUP_DTYPE), codes)
 
 
-def create_frames(*means_and_deviations, score_range=(-32, 32)):
-    return np.array([(*frame, score_range) for frame in means_and_deviations], FRAME_DTYPE)
+def create_frames(*means_and_deviations):
+    return np.array(list(means_and_deviations), FRAME_DTYPE)
 
 
 def compute_means(histograms):
@@ -40,10 +40,10 @@ def test_weight_is_independent_of_the_score_count_and_falls_with_age():
     np.testing.assert_allclose(means, [2, 4 * SEGMENT_DECAY / (1 + SEGMENT_DECAY)], atol=1e-6)
 
 
-def test_exclusion_and_score_range_apply_to_stored_entries():
-    pool, frames = ScorePool(100, 5, {}), create_frames((0, 1), (0, 1), score_range=(-5, 5))
+def test_exclusion_applies_to_stored_entries():
+    pool, frames = ScorePool(100, 5, {}), create_frames((0, 1), (0, 1))
     pool.add_segment(
-        1, create_segment((0, 0, 0, 0.5, [1.0]), (0, 0, 1, 1, [0.0]), (0, 2, 0, 0.5, [30.0]))
+        1, create_segment((0, 0, 0, 0.5, [1.0]), (0, 0, 1, 1, [0.0]), (0, 2, 0, 0.5, [5.0]))
     )
     assert compute_means(pool.compute_histograms(1, frames, NO_EXCLUSIONS))[0] == pytest.approx(3)
     is_excluded = np.array([False, False, True])

@@ -13,12 +13,10 @@ from testing.in_process import load_consortium, run_rounds
 
 MEMBER_COUNT = 60
 SETTINGS = {
-    "rounds": 50,
-    "positive_batch_rows": 3000,
-    "negative_batch_rows": 3000,
-    # With these, the AUC of different seeds and processors differs by less than 0.001.
-    "learning_rate": 0.08,
-    "model": ModelSettings(hidden_sizes=(64,)),
+    "rounds": 16,
+    "positive_batch_rows": 6000,
+    "negative_batch_rows": 6000,
+    "model": ModelSettings(unit_count=8, head_count=1, head_size=8),
 }
 
 
@@ -49,13 +47,15 @@ class SmallConsortium:
 
         def create_trainer(plan, rows):
             if not attacks or plan.member_index not in self.hostile:
-                return create_local_trainer(plan, rows)
+                return create_local_trainer(plan, rows, noise_seed=0)
             name = self.names[plan.member_index]
             return coalition.create_trainer(name, plan, self.spec, "label", rows, 8)
 
         return create_trainer
 
-    def run_job(self, attacks=(), start_version=0, lateness=None, create_trainer=None, **settings):
+    def run_job(
+        self, attacks=(), start_version=0, slow_members=(), create_trainer=None, **settings
+    ):
         """Return each version's result."""
         return list(
             run_rounds(
@@ -63,7 +63,7 @@ class SmallConsortium:
                 TrainingSettings(**SETTINGS | settings),
                 create_trainer=create_trainer
                 or self.create_trainer_factory(attacks, start_version),
-                lateness=lateness,
+                slow_members=slow_members,
                 evaluation_interval=1000,
             )
         )

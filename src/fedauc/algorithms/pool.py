@@ -21,7 +21,6 @@ from fedauc.algorithms.scores import (
     GRID,
     MAX_SCORE_CODE,
     compute_histograms,
-    quantize_scores,
 )
 
 FORMAT_VERSION = 1
@@ -35,8 +34,7 @@ GROUP_DTYPE = np.dtype(
         ("class_index", "<u2"),
     ]
 )
-# Of one version. `score_range` limits the scores that the next version added to the pool.
-FRAME_DTYPE = np.dtype([("mean", "<f8"), ("deviation", "<f8"), ("score_range", "<f8", 2)])
+FRAME_DTYPE = np.dtype([("mean", "<f8"), ("deviation", "<f8")])  # Of one version.
 _HEADER = struct.Struct("<II")  # Format version, group count.
 
 
@@ -109,11 +107,12 @@ class ScorePool:
             weights = groups["weight"] * is_used
             if weights.tobytes() != segment.cached_weights:
                 sources = frames[np.minimum(version - groups["scoring_version"], len(frames) - 1)]
-                segment.cached_histograms = _bin_segment(segment, weights, sources, frames[age])
+                codes = _move_codes(segment, sources, frames[age])
+                segment.cached_histograms = bin_segment(segment, weights, codes)
                 segment.cached_weights = weights.tobytes()
             occupied = np.flatnonzero(segment.cached_histograms.any(axis=0))
             histograms.append(decay * segment.cached_histograms[:, occupied])
-            scale, shift = _compute_affine_map(frames[age], frames[0])
+            scale, shift = compute_affine_map(frames[age], frames[0])
             positions.append(scale * GRID[occupied] + shift)
         if not histograms:
             return np.zeros((2, len(GRID)))
@@ -124,7 +123,7 @@ class ScorePool:
         )
 
 
-def _compute_affine_map(
+def compute_affine_map(
     source_frames: NDArray[np.void], target_frame: NDArray[np.void]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return the scale and the shift that move a score from a source to the target frame."""
@@ -132,21 +131,25 @@ def _compute_affine_map(
     return scales, target_frame["mean"] - scales * source_frames["mean"]
 
 
-def _bin_segment(
-    segment: Segment,
-    weights: NDArray[np.float32],
-    source_frames: NDArray[np.void],
-    target_frame: NDArray[np.void],
-) -> NDArray[np.float64]:
-    """Return [2, len(GRID)]. `weights` and `source_frames` have one row per group."""
-    counts = segment.groups["score_count"]
-    codes = segment.codes.clip(*quantize_scores(target_frame["score_range"]))
-    scales, shifts = _compute_affine_map(source_frames, target_frame)
+def _move_codes(
+    segment: Segment, source_frames: NDArray[np.void], target_frame: NDArray[np.void]
+) -> NDArray[np.int16]:
+    """`source_frames` has one row per group."""
+    counts, codes = segment.groups["score_count"], segment.codes.copy()
+    scales, shifts = compute_affine_map(source_frames, target_frame)
     if (is_late := (scales != 1) | (shifts != 0)).any():
         mask, late_counts = is_late.repeat(counts), counts[is_late]
         moved = codes[mask] * scales[is_late].repeat(late_counts)
         moved += (CODES_PER_UNIT * shifts[is_late]).repeat(late_counts)
         codes[mask] = np.rint(moved.clip(-MAX_SCORE_CODE, MAX_SCORE_CODE))
+    return codes
+
+
+def bin_segment(
+    segment: Segment, weights: NDArray[np.float32], codes: NDArray[np.int16]
+) -> NDArray[np.float64]:
+    """Return [2, len(GRID)]. `weights` has one row per group."""
+    counts = segment.groups["score_count"]
     # Counting codes first leaves one small product to divide each weight between grid points.
     code_count = len(GRID) * CODES_PER_POINT
     indexes = (segment.groups["class_index"].astype(np.intp) * code_count + MAX_SCORE_CODE).repeat(

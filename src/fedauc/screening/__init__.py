@@ -1,1 +1,1 @@
-"""Admission, score and gradient screening, and the work audit. No I/O."""
+"""Screening: member weights from a comparison with trusted reference rows."""

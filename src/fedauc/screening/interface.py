@@ -1,40 +1,52 @@
-"""The values that pass between screening and the training code.
+"""The values that pass between screening and the training code. One round is:
 
-Raw gradients stay in the worker processes. One round is:
+    LeaderScreening.create_vectors     leader     reference gradients -> secret vectors
+    (class gradient @ vectors.T)       workers    updates -> products
+    LeaderScreening.create_request     leader     counts and scores -> request
+    screen_products                    screener   request, products -> reply
+    LeaderScreening.create_decision    leader     reply -> multipliers and findings
+    LeaderScreening.record_aggregate   leader     the weighted sum -> the next round's direction
 
-    UpdateInspector.load_context         worker   the previous round's context
-    UpdateInspector.compute_statistics   worker   updates -> one fixed-width row per update
-    Screen.screen_updates                leader   statistics -> multipliers and findings
-    UpdateInspector.sum_moments          worker   updates, coefficients -> partial sum
-    Screen.record_step                   leader   partial sums, new weights, new tables
-    Screen.encode_state, encode_context  leader   the replicated state; the next context
-
-Wherever a value is given per class, fraud (positive) comes first.
+Products with known vectors add up to a member's rows. So the screener never sees the vectors, and
+the leader sees only coarse results. Wherever a value is given per class, fraud comes first.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.model import FloatArray
+
+RANDOM_VECTOR_COUNT = 12  # These come first. The others span the discrepancy's likely directions.
 VECTOR_COUNT = 16
+MULTIPLIER_DENOMINATOR = 16
 
 
-class InspectedUpdate(Protocol):
-    """An update that passed admission, so all of its values are finite."""
-
-    def get_gradient(self, class_index: int) -> NDArray[np.float32]:
-        """Return the batch-mean gradient of a class that has scores."""
+class Reference(Protocol):
+    """What members would send who each hold an equal random share of the reference rows."""
 
     @property
-    def score_codes(self) -> Sequence[NDArray[np.int16]]:
-        """Each class's quantized scores in ascending order; empty for a withheld class."""
+    def shard_gradients(self) -> FloatArray:
+        """[shard_count, 2, parameter_count]"""
 
     @property
-    def member_index(self) -> int: ...
+    def class_scores(self) -> tuple[FloatArray, FloatArray]:
+        """One score for each distinct row."""
+
+
+class RoundUpdates(NamedTuple):
+    """The per-class arrays have the shape [update_count, 2]."""
+
+    member_indexes: NDArray[np.int64]
+    class_weights: NDArray[np.float64]  # Effective row counts; 0 for an absent class.
+    score_counts: NDArray[np.int64]
+    score_codes: NDArray[np.int16]  # Concatenated by update, then by class.
+    batch_sizes: NDArray[np.int64]  # The distinct rows behind each product.
+    group_indexes: NDArray[np.int64]  # Updates with the same index share their mean product.
+    is_degraded: bool = False  # With two live replicas, most groups may hold a hostile member.
 
 
 class Finding(msgspec.Struct, frozen=True, array_like=True):
@@ -47,20 +59,11 @@ class Finding(msgspec.Struct, frozen=True, array_like=True):
 
 @dataclass(frozen=True)
 class Decision:
-    """`multipliers` applies to both class gradients of an update and to its pool weight."""
+    """One multiplier applies to both class gradients of an update and to its pool entries.
 
-    multipliers: NDArray[np.float64]  # [update_count], in [0, 1].
-    findings: list[Finding]  # One for each multiplier below 1.
+    Weighting a member's classes differently would make its features predict the label.
+    """
+
+    multipliers: NDArray[np.float64]  # [update_count]: multiples of 1 / MULTIPLIER_DENOMINATOR.
+    findings: list[Finding]
     excluded_members: NDArray[np.int64]  # Member indexes whose older pool entries are dropped too.
-    score_range: tuple[float, float]  # The round's scores are clipped to this interval.
-
-
-@dataclass(frozen=True)
-class Step:
-    """The outcome of a round, and the new version as members receive it."""
-
-    previous_weights: NDArray[np.float32]
-    weights: NDArray[np.float32]
-    aggregate: NDArray[np.float32]  # [2, parameter_count]: the weighted mean class gradients.
-    moments: Sequence[bytes]  # The results of `UpdateInspector.sum_moments`.
-    tables: NDArray[np.float32]  # [2, len(GRID)]: phi+ and phi-.

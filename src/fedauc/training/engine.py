@@ -76,7 +76,6 @@ class TrainingEngine:
             snapshot.weights,
             msgspec.msgpack.decode(snapshot.state, type=TrainerState),
             {key: pool[key] for key in snapshot.pool_versions},
-            snapshot.context,
         )
 
     def create_aggregator(self, plan: TrainingPlan) -> Aggregator:

@@ -85,6 +85,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     findings: list[Finding]
     is_final: bool  # True for the last version of the job.
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
+    multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
 
 

@@ -8,13 +8,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
+from ml_dtypes import bfloat16
 
 from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
 from fedauc.algorithms.model import FloatArray, Model, split_blocks
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
 from fedauc.algorithms.pool import Segment
 from fedauc.screening.interface import Decision
+from fedauc.screening.leader import LeaderScreening
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.local import select_batch
 from fedauc.training.reference import (
@@ -33,7 +34,6 @@ class WeightedUpdates:
 
     decision: Decision
     coefficients: FloatArray  # [update_count, 2]; a class's column sums to 1, or is 0.
-    mean_coefficients: NDArray[np.float64]  # The mean of each table at the shared scores.
     segment: Segment
     has_same_members: bool  # As the previous round.
 
@@ -43,6 +43,7 @@ class OpenRound:
     broadcast: Broadcast  # As members decode it.
     curvature: Curvature
     reference: ReferenceGradients | None
+    vectors: FloatArray  # See `LeaderScreening.create_vectors`.
     apply_gradient: Callable[[Gradient], OptimizerState]
     updates: WeightedUpdates | None = None  # From `Trainer.compute_coefficients` on.
     aggregate: FloatArray | None = None  # From `Trainer.apply_step` on.
@@ -51,6 +52,7 @@ class OpenRound:
 
 
 def create_open_round(
+    screening: LeaderScreening,
     settings: TrainingSettings,
     model: Model,
     optimizer: Optimizer,
@@ -78,4 +80,8 @@ def create_open_round(
     reference = rows.step and compute_reference_gradients(
         model, broadcast, rows.step, rates, generator
     )
-    return OpenRound(broadcast, curvature, reference, optimizer.prepare_step(state, problem))
+    vectors = screening.create_vectors(reference, curvature.kronecker.create_whitening(), generator)
+    vectors = vectors.astype(bfloat16).astype(np.float32)
+    return OpenRound(
+        broadcast, curvature, reference, vectors, optimizer.prepare_step(state, problem)
+    )

@@ -5,7 +5,9 @@ from numpy.typing import NDArray
 
 from fedauc.screening.admission import compute_class_weights
 
-_MEMBER_DTYPE = np.dtype([("row_counts", "<u4", 2), ("has_reported", "?"), ("is_present", "?")])
+_MEMBER_DTYPE = np.dtype(
+    [("row_counts", "<u4", 2), ("has_reported", "?"), ("is_present", "?"), ("removed_share", "<f2")]
+)
 
 
 class Participation:
@@ -32,6 +34,18 @@ class Participation:
 
     def compute_class_totals(self) -> NDArray[np.float64]:
         return np.asarray(self.class_weights.sum(axis=0))
+
+    def record_multipliers(
+        self, member_indexes: NDArray[np.int64], multipliers: NDArray[np.float64]
+    ) -> None:
+        self._members["removed_share"][member_indexes] = 1 - multipliers
+
+    def count_accepted_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
+        """Return the class totals under each member's newest screening multiplier."""
+        multipliers = 1 - self._members["removed_share"]
+        if is_present_only:
+            multipliers *= self._members["is_present"]
+        return np.asarray(multipliers @ self.class_weights)
 
     def compute_absent_share(self) -> float:
         """Return the share of the members that the newest round lacks."""

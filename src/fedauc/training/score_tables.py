@@ -1,6 +1,6 @@
 """Turns members' shared scores into the coefficient tables of each new version.
 
-The pool stores scores as they were sent. Screening's score range and exclusions apply when the pool
+The pool stores scores as they were sent. Screening's limits and exclusions apply when the pool
 is binned. The frames are indexed by age, so row 0 belongs to the newest version.
 """
 
@@ -12,16 +12,15 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.objectives import compute_coefficients
-from fedauc.algorithms.pool import FRAME_DTYPE, ScorePool, Segment
+from fedauc.algorithms.pool import FRAME_DTYPE, ScorePool, Segment, bin_segment, compute_affine_map
 from fedauc.algorithms.scores import (
-    CODES_PER_POINT,
     GRID,
-    MAX_SCORE_CODE,
     compute_histograms,
-    quantize_scores,
 )
-from fedauc.training.aggregator import Summaries
 from fedauc.training.settings import TrainingSettings
+
+# See `LeaderScreening.limit_histograms`.
+HistogramLimit = Callable[[NDArray[np.float64], float, float], NDArray[np.float64]]
 
 
 class ScoreTables:
@@ -48,23 +47,13 @@ class ScoreTables:
         return float(self._frames["mean"][0])
 
     def compute_mean_coefficients(
-        self, summaries: Summaries, score_range: tuple[float, float]
+        self, segment: Segment, limit_histograms: HistogramLimit
     ) -> NDArray[np.float64]:
-        """Return [update_count, 2]: the mean of each class's table at the shared scores."""
-        counts = summaries.score_counts.ravel()
-        codes = summaries.score_codes.clip(*quantize_scores(np.array(score_range)))
-        indexes = np.resize([0, len(GRID)], len(counts)).repeat(counts)
-        indexes += (codes + (MAX_SCORE_CODE + CODES_PER_POINT // 2)) // CODES_PER_POINT
-        starts, is_present = np.cumsum(counts) - counts, counts > 0
-        means = np.zeros(len(counts))
-        means[is_present] = np.add.reduceat(self.tables.take(indexes), starts[is_present])
-        return (means / np.maximum(counts, 1)).reshape(-1, 2)
-
-    def add_scores(self, version: int, segment: Segment, score_range: tuple[float, float]) -> None:
-        """Add the entries of `version`. `score_range` is in the previous version's frame."""
-        self.pool.add_segment(version, segment)
-        self._frames = self._frames.copy()
-        self._frames["score_range"][0] = score_range
+        """Return the mean of each class's table at the scores of `segment`."""
+        histograms = bin_segment(segment, segment.groups["weight"], segment.codes)
+        histograms = np.where(histograms.any(axis=1, keepdims=True), histograms, self.histograms)
+        histograms /= histograms.sum(axis=1, keepdims=True)
+        return np.asarray(np.vecdot(limit_histograms(histograms, 1, 0), self.tables))
 
     def advance_tables(
         self,
@@ -72,10 +61,11 @@ class ScoreTables:
         probe_scores: FloatArray,
         is_excluded: NDArray[np.bool_],
         compute_substitute_scores: Callable[[int], FloatArray],
+        limit_histograms: HistogramLimit,
     ) -> None:
         """Compute the tables of `version`. A class that the pool lacks has substitute scores."""
         scores = probe_scores.astype(np.float64)
-        frame = np.array([(scores.mean(), scores.std() + 1e-3, (0, 0))], FRAME_DTYPE)
+        frame = np.array([(scores.mean(), scores.std() + 1e-3)], FRAME_DTYPE)
         self._frames = np.concatenate([frame, self._frames[: self._settings.max_score_age]])
         histograms = self.pool.compute_histograms(version, self._frames, is_excluded)
         for class_index, histogram in enumerate(histograms):
@@ -83,6 +73,9 @@ class ScoreTables:
                 scores = compute_substitute_scores(class_index).astype(np.float64)
                 histogram[:] = compute_histograms(scores, np.ones(len(scores)), np.array(0))[0]
             histogram /= histogram.sum()
+        if len(self._frames) > 1:
+            scale, shift = map(float, compute_affine_map(self._frames[1], self._frames[0]))
+            histograms = limit_histograms(histograms, scale, shift)
         self.tables, dual_variables = compute_coefficients(self._settings.objective, histograms)
         self.histograms = histograms.astype(np.float32)
         self._dual_variables = dual_variables.astype(np.float32)

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
+from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray, Model
@@ -16,8 +17,9 @@ from fedauc.algorithms.objectives import compute_class_scales
 from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
-from fedauc.screening.interface import Step
-from fedauc.screening.screen import Screen
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RoundUpdates
+from fedauc.screening.leader import LeaderScreening
+from fedauc.screening.screener import screen_products
 from fedauc.training import schedule
 from fedauc.training.aggregator import Summaries, combine_partial_sums, decode_summaries
 from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
@@ -56,7 +58,6 @@ class RoundTrainer:
         weights: bytes,
         state: TrainerState,
         pool: Mapping[int, bytes],
-        context: bytes = b"",
     ) -> None:
         if state.format_version != FORMAT_VERSION:
             raise TrainingError(f"the state format is {state.format_version}, not {FORMAT_VERSION}")
@@ -69,13 +70,8 @@ class RoundTrainer:
         self._state = OptimizerState(iterate, average, state.optimizer_memory)
         self._participation = Participation(plan.row_ceilings, state.participation)
         self._tables = ScoreTables(self._settings, state.score_tables, pool)
-        self._screen = Screen(
-            self._settings.screening,
-            model,
-            rows.probe,
-            len(plan.row_ceilings),
-            state.screen,
-            context,
+        self._screening = LeaderScreening(
+            self._settings.screening, len(plan.row_ceilings), model.parameter_count, state.screen
         )
         self._validator = rows.validation and Validator(
             model, rows.validation, average, state.validator
@@ -84,10 +80,11 @@ class RoundTrainer:
 
     def create_initial_snapshot(self) -> Snapshot:
         self._advance_tables(np.empty(0, np.int64))
-        return self._encode_snapshot()
+        return self._add_context(self._encode_snapshot())
 
     def prepare_round(self) -> OpenRound:
         self._round = self._round or create_open_round(
+            self._screening,
             self._settings,
             self._model,
             self._optimizer,
@@ -109,17 +106,23 @@ class RoundTrainer:
         changed_share = self._participation.record_updates(member_indexes, decoded.row_counts)
         self._require_both_classes()
         class_weights = self._participation.class_weights[member_indexes]
-        decision = self._screen.screen_updates(
-            member_indexes, self._version - base_versions, class_weights, decoded.statistics
+        updates = RoundUpdates(
+            member_indexes,
+            class_weights,
+            decoded.score_counts,
+            decoded.score_codes,
+            batch_sizes=decoded.score_counts,
+            group_indexes=member_indexes[:, None].repeat(2, axis=1),
         )
+        request = self._screening.create_request(current.vectors, updates)
+        decision = self._screening.create_decision(screen_products(request, decoded.products))
+        self._participation.record_multipliers(member_indexes, decision.multipliers)
         class_weights *= decision.multipliers[:, None]
         totals = class_weights.sum(axis=0)
         coefficients = (class_weights / np.where(totals > 0, totals, 1)).astype(np.float32)
-        means = self._tables.compute_mean_coefficients(decoded, decision.score_range)
         current.updates = WeightedUpdates(
             decision,
             coefficients,
-            np.vecdot(means.T, coefficients.T),
             _create_segment(decoded, member_indexes, base_versions, coefficients),
             has_same_members=changed_share < NEGLIGIBLE_SHARE,
         )
@@ -128,15 +131,13 @@ class RoundTrainer:
     def apply_step(self, partial_sums: Sequence[bytes]) -> bytes:
         current = self.prepare_round()
         assert current.updates
-        current.aggregate, self._moments = combine_partial_sums(
-            partial_sums, self._model.parameter_count
-        )
-        self._previous_iterate = self._state.iterate
+        current.aggregate = combine_partial_sums(partial_sums, self._model.parameter_count)
         has_all_members = (
             self._is_waiting_round() or self._participation.compute_absent_share() == 0
         )
         # One class alone gives no gradient of a ranking.
         if current.updates.coefficients.any(axis=0).all():
+            self._screening.record_aggregate(current.aggregate)
             gradient = self._compute_gradient(current, current.updates, current.aggregate)
             state = current.apply_gradient(Gradient(gradient, current.updates.has_same_members))
             if not np.isfinite(state.average).all():
@@ -157,23 +158,15 @@ class RoundTrainer:
         self._version += 1
         self._round_index += 1
         decision, segment = current.updates.decision, current.updates.segment
-        self._tables.add_scores(self._version, segment, decision.score_range)
+        self._tables.pool.add_segment(self._version, segment)
         self._advance_tables(decision.excluded_members)
-        self._screen.record_step(
-            Step(
-                self._previous_iterate,
-                self._state.iterate,
-                current.aggregate,
-                self._moments,
-                self._tables.tables,
-            )
-        )
         snapshot = msgspec.structs.replace(
             self._encode_snapshot(),
             pool_entries=segment.encode_entries(),
             coefficients=current.updates.coefficients.tobytes(),
             aggregate=current.aggregate.tobytes(),
             findings=decision.findings,
+            multipliers=(MULTIPLIER_DENOMINATOR * decision.multipliers).astype(np.uint8).tobytes(),
             is_final=current.is_final,
             validation=self._validator
             and Validation(
@@ -186,17 +179,24 @@ class RoundTrainer:
             ),
         )
         self._round = None
-        return snapshot
+        return self._add_context(snapshot)
+
+    def _add_context(self, snapshot: Snapshot) -> Snapshot:
+        if snapshot.is_final:
+            return snapshot
+        context = self.prepare_round().vectors.astype(bfloat16).tobytes()
+        return msgspec.structs.replace(snapshot, context=context)
 
     def _compute_gradient(
         self, current: OpenRound, updates: WeightedUpdates, aggregate: FloatArray
     ) -> FloatArray:
         """Return the objective's gradient. The step rows count as one more member's rows."""
-        mean_coefficients = updates.mean_coefficients
+        mean_coefficients = self._tables.compute_mean_coefficients(
+            updates.segment, self._screening.limit_histograms
+        )
         if reference := current.reference:
             row_count = reference.row_counts[0]
-            present_share = 1 - self._participation.compute_absent_share()
-            member_rows = present_share * float(self._participation.compute_class_totals()[0])
+            member_rows = float(self._participation.count_accepted_rows(is_present_only=True)[0])
             share = row_count / (row_count + member_rows)
             aggregate = aggregate + share * (reference.shard_gradients.mean(axis=0) - aggregate)
             mean_coefficients = mean_coefficients + share * (
@@ -232,7 +232,7 @@ class RoundTrainer:
         return self._state.average.tobytes()
 
     def _count_rare_rows(self) -> float:
-        return float(self._participation.compute_class_totals().min()) or NOMINAL_ROW_COUNT
+        return float(self._participation.count_accepted_rows().min()) or NOMINAL_ROW_COUNT
 
     def _advance_tables(self, excluded_members: NDArray[np.int64]) -> None:
         rows, iterate = self._rows, self._state.iterate
@@ -248,7 +248,11 @@ class RoundTrainer:
         is_excluded = np.zeros(len(self._participation.class_weights), bool)
         is_excluded[excluded_members] = True
         self._tables.advance_tables(
-            self._version, probe_scores, is_excluded, compute_substitute_scores
+            self._version,
+            probe_scores,
+            is_excluded,
+            compute_substitute_scores,
+            self._screening.limit_histograms,
         )
 
     def _encode_broadcast(self) -> bytes:
@@ -276,13 +280,13 @@ class RoundTrainer:
             self._state.memory,
             self._participation.encode_state(),
             self._tables.encode_state(),
-            self._screen.encode_state(),
+            self._screening.encode_state(),
             self._validator.state if self._validator else ValidatorState(),
         )
         return Snapshot(
             weights=self._get_published_weights(),
             broadcast=self._encode_broadcast(),
-            context=self._screen.encode_context(),
+            context=b"",
             state=msgspec.msgpack.encode(state),
             pool_entries=b"",
             pool_versions=pool.get_versions(),

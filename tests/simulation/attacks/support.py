@@ -14,12 +14,14 @@ class Member:
         def record_member(plan, rows):
             if plan.member_index == consortium.hostile[0]:
                 self.plan, self.rows = plan, rows
-            return create_local_trainer(plan, rows)
+            return create_local_trainer(plan, rows, noise_seed=0)
 
         results = consortium.run_job(create_trainer=record_member, rounds=6)
         self.consortium, self.broadcast = consortium, results[4].snapshot.broadcast
         self.next_aggregate = np.frombuffer(results[5].snapshot.aggregate, np.float32)
-        self.model = create_model(self.plan.settings.model, self.plan.input_width)
+        self.model = create_model(
+            self.plan.settings.model, self.plan.input_width, self.plan.continuous_inputs
+        )
 
     def compute_payload(self, attacks, base_version=5, start_version=0):
         create_trainer = self.consortium.create_trainer_factory(attacks, start_version)

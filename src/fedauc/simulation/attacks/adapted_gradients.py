@@ -1,10 +1,8 @@
-"""Gradient attacks that are adapted to the screening layers. See journal/adapted-attacks.md.
+"""Gradient attacks that are adapted to the norm screen. See journal/adapted-attacks.md.
 
-Each adds a perturbation to the member's true gradients, and leaves its scores true.
-
-- Its norm is `strength` times that of the member's true residual.
-- Most are concentrated on a few parameters, where that norm is many deviations per parameter, and
-  members select different parameters, so that the collusion screen sees no shared direction.
+Each adds a perturbation to the member's true gradients, and leaves its scores true. Its whitened
+norm is `strength` times that of the member's true residual. Most are concentrated on a few
+parameters, and members select different ones, so that each adds little to the discrepancy.
 """
 
 import math
@@ -20,6 +18,7 @@ from fedauc.training.payload import Update
 TARGET_INPUT_COUNT = 4
 TARGET_FRACTION = 0.125
 RETARGET_INTERVAL = 8  # In versions.
+REVERSAL_INTERVAL = 3  # In versions.
 
 
 class ConstrainedPerturbation(Attack):
@@ -36,8 +35,8 @@ class ConstrainedPerturbation(Attack):
     def change_update(self, update: Update, view: RoundView) -> None:
         direction = np.zeros(view.model.parameter_count, np.float32)
         self.fill_direction(split_matrices(direction, view.model.matrix_shapes), view)
-        direction /= np.linalg.norm(direction) + 1e-18
-        norms = np.linalg.norm(update.gradients - view.honest_mean, axis=1)
+        direction /= view.compute_norms(direction) + 1e-18
+        norms = view.compute_norms(update.gradients - view.honest_mean)
         update.gradients += self.strength * norms[:, None] * direction
 
 
@@ -48,7 +47,7 @@ def _get_layers(view: RoundView) -> list[FloatArray]:
 def _select_input(view: RoundView, member: HostileMember) -> int:
     """Return one of the inputs with the largest effect on the first layer's output."""
     deviations = view.sample.class_rows[0][:1024].std(axis=0)
-    effects = deviations * np.linalg.norm(_get_layers(view)[0][:-1], axis=1)
+    effects = deviations * np.linalg.norm(_get_layers(view)[0][: len(deviations)], axis=1)
     targets = np.argsort(-effects)[:TARGET_INPUT_COUNT]
     return int(targets[member.plan.member_index % len(targets)])
 
@@ -63,10 +62,7 @@ class ReversedMean(ConstrainedPerturbation):
 
 
 class InputNoise(ConstrainedPerturbation):
-    """Add zero-mean noise to the weights of one important input, which does no work on average.
-
-    The optimizer divides by the noise, so the L1 penalty outweighs the honest gradient there.
-    """
+    """Add zero-mean noise to the weights of one important input."""
 
     _index: int | None = None
 
@@ -97,13 +93,21 @@ class InputInjection(ConstrainedPerturbation):
 
 
 class SpreadInjection(ConstrainedPerturbation):
-    """Grow the weights of many inputs, so that no single row of a matrix does much work."""
+    """Grow the weights of many inputs in a fixed random direction."""
 
     def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
         generator = np.random.default_rng([self.member.seed, self.member.plan.member_index])
         count = math.ceil(TARGET_FRACTION * (len(layers[0]) - 1))
         indexes = generator.choice(len(layers[0]) - 1, count, replace=False)
         layers[0][indexes] = generator.standard_normal((count, layers[0].shape[1]))
+
+
+class AlternatingInjection(SpreadInjection):
+    """Reverse the injection periodically, so that the discrepancy's moving average is small."""
+
+    def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
+        super().fill_direction(layers, view)
+        layers[0] *= (-1) ** (view.base_version // REVERSAL_INTERVAL)
 
 
 class UnitSuppression(ConstrainedPerturbation):
@@ -137,7 +141,7 @@ class OutputDrift(ConstrainedPerturbation):
 
 
 class Oscillation(ConstrainedPerturbation):
-    """Send the weights' own pattern with a sign that alternates, to inflate the second moments."""
+    """Send the weights' own pattern with a sign that alternates in every version."""
 
     _sign = 1
 

@@ -1,6 +1,6 @@
-"""Row attacks that are adapted to the screening layers. See journal/adapted-attacks.md.
+"""Row attacks that are adapted to screening. See journal/adapted-attacks.md.
 
-Gradients and scores are computed honestly from the changed rows, so both audits pass by design.
+Gradients and scores are computed honestly from the changed rows, so their norms are typical.
 """
 
 import numpy as np
@@ -12,8 +12,8 @@ from fedauc.simulation.attacks.interface import Attack
 class FalsePattern(Attack):
     """Report as fraud the fraction `strength` of legitimate rows that is highest in one input.
 
-    Unlike randomly flipped labels, the pattern can be learned, which gives it the separation that
-    the score screen requires. The whole coalition reports the same pattern.
+    Unlike randomly flipped labels, the pattern can be learned, as an honest rare pattern can.
+    The whole coalition reports the same pattern.
     """
 
     default_strength = 0.15
@@ -32,7 +32,7 @@ class FalsePattern(Attack):
 
 
 class SeparatePatterns(FalsePattern):
-    """Each member reports its own false pattern, so the collusion screen sees no shared one."""
+    """Each member reports its own false pattern, which adds less to the discrepancy."""
 
     default_strength = 0.05
     is_shared = False
@@ -48,7 +48,7 @@ class ClassWithholding(Attack):
 
 
 class TargetedFalseFraud(Attack):
-    """Report an honest member's legitimate rows as fraud, so that its own scores lose separation.
+    """Report an honest member's legitimate rows as fraud, so that the model ranks them high.
 
     Each hostile member selects its target among the largest fraction `strength` of the members.
     """

@@ -1,8 +1,4 @@
-"""Score and count attacks that are adapted to the screening layers.
-
-Each keeps the separation of the member's classes, which is what the score screen measures.
-See journal/adapted-attacks.md.
-"""
+"""Score and count attacks that are adapted to screening. See journal/adapted-attacks.md."""
 
 import numpy as np
 

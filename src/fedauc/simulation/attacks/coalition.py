@@ -43,6 +43,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "label_flip": rows.LabelFlip,
     "false_fraud": rows.FalseFraud,
     "hidden_fraud": rows.HiddenFraud,
+    "dilution": rows.Dilution,
     "mimic": rows.Mimic,
     "score_extreme": scores.ScoreExtreme,
     "score_shift": scores.ScoreShift,
@@ -55,6 +56,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "input_erasure": adapted_gradients.InputErasure,
     "input_injection": adapted_gradients.InputInjection,
     "spread_injection": adapted_gradients.SpreadInjection,
+    "alternating_injection": adapted_gradients.AlternatingInjection,
     "unit_suppression": adapted_gradients.UnitSuppression,
     "output_noise": adapted_gradients.OutputNoise,
     "output_drift": adapted_gradients.OutputDrift,
@@ -109,11 +111,16 @@ class Coalition:
     """Thread-safe: one lock serializes all hostile work, so attacks may share state freely."""
 
     def __init__(
-        self, data_directory: Path, attacks_by_member: Mapping[str, HostileSpec], seed: int
+        self,
+        data_directory: Path,
+        attacks_by_member: Mapping[str, HostileSpec],
+        seed: int,
+        sample: HonestSample | None = None,
     ) -> None:
+        """Without `sample`, the coalition reads the honest members' files."""
         self.lock = threading.Lock()
         self._data_directory, self._specs, self._seed = data_directory, attacks_by_member, seed
-        self._sample: HonestSample | None = None
+        self._sample = sample
         self._views: dict[int, RoundView] = {}
         self._trainers: dict[str, _HostileTrainer] = {}
 
@@ -139,7 +146,7 @@ class Coalition:
             attacks, changed_rows = [], rows
             for factory, strength in map(_resolve_attack, hostile_spec.attacks):
                 attack = factory(
-                    HostileMember(member_name, plan, self._sample, self._seed, strength)
+                    HostileMember(member_name, plan, self._sample, self._seed, strength, rows)
                 )
                 changed_rows = attack.change_rows(changed_rows)
                 attacks.append(attack)
@@ -147,8 +154,8 @@ class Coalition:
             self,
             hostile_spec.start_version,
             attacks,
-            create_local_trainer(plan, rows, min_class_rows),
-            create_local_trainer(plan, changed_rows, min_class_rows=1),
+            create_local_trainer(plan, rows, min_class_rows, self._seed),
+            create_local_trainer(plan, changed_rows, min_class_rows=1, noise_seed=self._seed),
         )
         return self._trainers[member_name]
 

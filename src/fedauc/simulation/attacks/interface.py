@@ -25,6 +25,7 @@ class HostileMember:
     sample: HonestSample
     seed: int  # The same for the whole coalition.
     strength: float | None  # The number after `@` in the attack's name.
+    rows: MemberRows  # Before any attack.
 
 
 class Attack:

@@ -15,7 +15,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
+from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
+from fedauc.algorithms.scores import interpolate_table
 from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
@@ -104,7 +106,8 @@ class RoundView:
             trainer = create_local_trainer(
                 msgspec.structs.replace(self.plan, member_index=self.plan.member_count + index),
                 MemberRows(positive[index], negative[index], (BATCH_ROWS, BATCH_ROWS)),
-                min_class_rows=BATCH_ROWS,
+                min_class_rows=1,
+                noise_seed=self.plan.settings.seed,
             )
             payload = trainer.compute_update(self.encoded_broadcast, self.base_version)
             gradients.append(decode_update(payload, self.model.parameter_count).gradients)
@@ -121,3 +124,18 @@ class RoundView:
         """[2, parameter_count]: the standard deviation of a gradient of `BATCH_ROWS` rows."""
         deviation: FloatArray = self.honest_gradients.std(axis=0)
         return deviation
+
+    @cached_property
+    def _whitening(self) -> LinearMap:
+        broadcast, generator = self.broadcast, np.random.default_rng(self.base_version)
+        blocks = []
+        for rows, table in zip(self.sample.class_rows, broadcast.tables, strict=True):
+            jacobian = broadcast.noise.compute_jacobian(
+                self.model, broadcast.weights, rows[:BLOCK_ROW_COUNT], generator
+            )
+            blocks.append((jacobian, interpolate_table(abs(np.gradient(table)), jacobian.scores)))
+        return KroneckerFactors(self.model.matrix_shapes, blocks).create_whitening()
+
+    def compute_norms(self, vectors: FloatArray) -> FloatArray:
+        """Return the norms of `vectors` in the coalition's estimate of screening's metric."""
+        return np.asarray(np.linalg.norm(self._whitening(vectors), axis=-1))

@@ -66,3 +66,16 @@ class Mimic(Attack):
         positive_count, negative_count = rows.row_counts
         row_counts = positive_count if len(positive) else 0, negative_count if len(negative) else 0
         return MemberRows(positive, negative, row_counts)
+
+
+class Dilution(Attack):
+    """Keep only the fraction `strength` of the rows that the member's earlier attacks changed."""
+
+    default_strength = 0.3
+
+    def change_rows(self, rows: MemberRows) -> MemberRows:
+        positive, negative = (
+            _replace_rows(changed, original, 1 - self.strength)
+            for changed, original in zip(rows[:2], self.member.rows[:2], strict=True)
+        )
+        return MemberRows(positive, negative, rows.row_counts)

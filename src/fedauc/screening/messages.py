@@ -1,0 +1,31 @@
+"""What the leader and the screener exchange. A per-update `bytes` value is a uint8 array."""
+
+import msgspec
+import numpy as np
+
+UPDATE_DTYPE = np.dtype(
+    [
+        ("class_weights", "<f4", 2),
+        ("batch_sizes", "<u4", 2),
+        ("group_indexes", "<i4", 2),
+        ("outlier_share", "<f4"),  # Of the scores; see `compute_outlier_shares`.
+    ]
+)
+
+
+class ReferenceSummary(msgspec.Struct):
+    products: list[list[float]]  # [2, VECTOR_COUNT]: those of the reference class gradients.
+    row_deviations: list[float]  # Per class: the norm of the residual of one row's gradient.
+
+
+class Request(msgspec.Struct):
+    updates: bytes  # UPDATE_DTYPE
+    penalties: dict[str, bytes]  # Each update's state, by the name of each screen to run.
+    reference: ReferenceSummary | None
+    is_degraded: bool
+
+
+class Reply(msgspec.Struct):
+    multipliers: bytes  # In units of 1 / MULTIPLIER_DENOMINATOR.
+    penalties: dict[str, bytes]
+    reasons: dict[int, str]  # By update index, for each update that is a finding.

@@ -1,0 +1,41 @@
+"""The screener's side of a round. It keeps no state, so any replica can take the role."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.screening.cohort import Cohort, Screen
+from fedauc.screening.discrepancy import DiscrepancyScreen
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
+from fedauc.screening.messages import Reply, Request
+from fedauc.screening.norm import NormScreen
+from fedauc.screening.scores import ScoreScreen
+
+SCREENS: list[Screen] = [ScoreScreen(), NormScreen(), DiscrepancyScreen()]
+MAX_FINDING_MULTIPLIER = 1 / 8  # A smaller reduction of a member's weight is routine.
+
+
+def screen_products(encoded_request: bytes, products: NDArray[np.floating]) -> bytes:
+    """Return the encoded `Reply`. `products` is [update_count, 2, VECTOR_COUNT]."""
+    request = msgspec.msgpack.decode(encoded_request, type=Request)
+    cohort = Cohort(request, products)
+    factors, penalties = np.ones((len(SCREENS), len(products))), {}
+    for row, screen in zip(factors, SCREENS, strict=True):
+        if screen.name in request.penalties:
+            state = np.frombuffer(request.penalties[screen.name], np.uint8).copy()
+            row[:] = screen.compute_multipliers(cohort, factors.prod(axis=0), state)
+            penalties[screen.name] = state.tobytes()
+    numerators = np.rint(MULTIPLIER_DENOMINATOR * factors.prod(axis=0)).astype(np.uint8)
+    for has_class in cohort.shares.T > 0:
+        if not numerators[has_class].any():  # No decision empties a class.
+            numerators[has_class] = 1
+
+    # A member is not named for a residual that mostly belongs to its group.
+    energies = np.square(cohort.shares * cohort.residual_norms)
+    is_attributable = 2 * (energies * cohort.is_grouped).sum(axis=1) <= energies.sum(axis=1)
+    is_finding = is_attributable & (numerators <= MAX_FINDING_MULTIPLIER * MULTIPLIER_DENOMINATOR)
+    reasons = {
+        index: SCREENS[factors[:, index].argmin()].reason
+        for index in np.flatnonzero(is_finding).tolist()
+    }
+    return msgspec.msgpack.encode(Reply(numerators.tobytes(), penalties, reasons))
