@@ -1,113 +1,96 @@
 """Print the results of benchmarks/quality/attack_grid.py as Markdown tables.
 
-    python -m benchmarks.quality.attack_report RESULTS.jsonl [--by-attack] [--any-objective]
+    python -m benchmarks.quality.attack_report RESULTS.jsonl [--by attack objective]
 
-A loss is the AUC of a reference run minus that of the attacked run, with the same data, objective
-and seed. Each table cell is the median over the seeds, then the worst seed.
+A loss is a baseline's value minus the attacked run's, with the same data, objective, seed and
+condition; a baseline always has screening on. Each table cell is the median over the seeds of each
+seed's worst run, then the worst run, and the count of runs.
 """
 
 import argparse
 import json
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from statistics import median
+from statistics import fmean, median
 
-from benchmarks.quality.attack_grid import ADAPTED_ATTACKS, STANDARD_ATTACKS
+from benchmarks.quality.attack_cells import Cell
+from benchmarks.target import HOSTILE_MARGIN, find_target_index
 
 Measure = Callable[[dict], float]
-ATTACK_GROUPS = dict.fromkeys(STANDARD_ATTACKS, "standard") | ADAPTED_ATTACKS
+HONEST = {"hostile_set": "none", "attack": ""}
 
 
 class Report:
-    def __init__(self, results: list[dict]) -> None:
-        self._results = results
-        self._by_cell = {self._get_key(result): result for result in results}
+    def __init__(self, results: list[dict], row_fields: list[str]) -> None:
+        self._results = {Cell(*map(result.get, Cell._fields)): result for result in results}
         self._data_names = sorted({result["data"] for result in results})
+        self._row_fields = row_fields
 
-    @staticmethod
-    def _get_key(result: dict) -> tuple:
-        fields = "data", "objective", "seed", "screening", "hostile_set", "attack"
-        return tuple(result[field] for field in fields)
+    def get_baseline(self, result: dict, **changes: str) -> dict:
+        parts = [part for part in result["condition"].split("+") if not part.startswith("no-")]
+        baseline = result | {"condition": "+".join(parts) or "default"} | changes
+        return self._results[Cell(*map(baseline.get, Cell._fields))]
 
-    def create_loss(self, field: str, **reference: str) -> Measure:
-        """Return a measure against the run that differs from a result by `reference`."""
-        return lambda result: (
-            self._by_cell[self._get_key(result | reference)][field] - result[field]
-        )
+    def create_loss(self, **changes: str) -> Measure:
+        return lambda result: self.get_baseline(result, **changes)["auc"] - result["auc"]
 
-    def print_table(
-        self,
-        title: str,
-        measure: Measure,
-        get_row: Callable[[dict], tuple | None],
-        select_worst: Callable,
-    ) -> None:
-        """A row with several attacks shows the worst attack of each seed."""
+    def measure_recall_loss(self, result: dict) -> float:
+        return 1 - result["recall"] / self.get_baseline(result, **HONEST)["recall"]
+
+    def measure_round_ratio(self, result: dict) -> float:
+        """Compare the rounds until the AUC stays within `HOSTILE_MARGIN` of the run's own end."""
+        changes = {"attack": "absent"} if result["hostile_set"].startswith("large") else HONEST
+        baseline = self.get_baseline(result, **changes)
+        target = min(result["auc"], baseline["auc"]) - HOSTILE_MARGIN
+        return count_target_rounds(result, target) / count_target_rounds(baseline, target)
+
+    def print_table(self, title: str, measure: Measure, select_worst: Callable = max) -> None:
         rows = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
-        for result in self._results:
-            if row := get_row(result):
-                rows[row][result["data"]][result["seed"]].append(measure(result))
+        for cell, result in self._results.items():
+            row = cell.condition, cell.hostile_set.split("-")[0], *map(result.get, self._row_fields)
+            with suppress(KeyError):  # The baseline was not run.
+                value = measure(result)
+                rows[", ".join(filter(None, row))][cell.data][cell.seed].append(value)
         print(f"\n**{title}**\n\n| | {' | '.join(self._data_names)} |")
         print("|---" * (len(self._data_names) + 1) + "|")
         for row, by_data in sorted(rows.items()):
-            cells = [format_cell(by_data[name].values(), select_worst) for name in self._data_names]
-            print(f"| {', '.join(row)} | {' | '.join(cells)} |")
+            cells = [format_cell([*by_data[n].values()], select_worst) for n in self._data_names]
+            print(f"| {row} | {' | '.join(cells)} |")
 
 
-def format_cell(values_by_seed: Iterable[list[float]], select_worst: Callable) -> str:
-    values = list(map(select_worst, values_by_seed))
-    return f"{median(values):.4f} / {select_worst(values):.4f}" if values else ""
+def count_target_rounds(result: dict, target_auc: float) -> float:
+    evaluated = [pair for pair in enumerate(result["rounds"]["auc"], 1) if pair[1] is not None]
+    index = find_target_index([auc for _, auc in evaluated], target_auc)
+    return math.inf if index is None else evaluated[index][0]
+
+
+def format_cell(values_by_seed: list[list[float]], select_worst: Callable) -> str:
+    values, count = list(map(select_worst, values_by_seed)), sum(map(len, values_by_seed))
+    return f"{median(values):.4f} / {select_worst(values):.4f} ({count})" if values else ""
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("results", type=Path)
-    parser.add_argument("--by-attack", action="store_true", help="one row per attack")
-    parser.add_argument("--any-objective", action="store_true", help="the worst objective per seed")
+    parser.add_argument("--by", nargs="*", choices=["attack", "objective"], default=[])
     arguments = parser.parse_args()
-    report = Report(list(map(json.loads, arguments.results.read_text().splitlines())))
-
-    def get_honest_row(result: dict) -> tuple | None:
-        is_included = result["hostile_set"] == "none" and result["screening"] == "on"
-        return (result["objective"],) if is_included else None
-
-    def get_attack_row(result: dict) -> tuple | None:
-        if result["hostile_set"] == "none":
-            return None
-        attack = result["attack"]
-        if result["screening"] == "on" and not arguments.by_attack:
-            attack = ATTACK_GROUPS.get(attack, attack)
-        objective = "any objective" if arguments.any_objective else result["objective"]
-        screening = () if result["screening"] == "on" else (f"screening {result['screening']}",)
-        return *screening, result["hostile_set"].partition("-")[0], attack, objective
-
-    def measure_exclusion(result: dict) -> float:
-        return max(result["honest_excluded"])
-
-    def measure_rare_patterns(result: dict) -> float:
-        return min(result["rare_aucs"], default=math.nan)
-
-    honest = {"screening": "on", "hostile_set": "none", "attack": ""}
-    absent = {"screening": "on", "attack": "absent"}
-    for title, measure, select_worst in [
+    results = list(map(json.loads, arguments.results.read_text().splitlines()))
+    report = Report(results, arguments.by)
+    for table in [
         ("AUC", lambda result: result["auc"], min),
-        ("recall at 0.1%", lambda result: result["recall"], min),
-        ("AUC of the worst rare pattern", measure_rare_patterns, min),
-        ("AUC cost of screening", report.create_loss("auc", screening="off"), max),
-        ("honest weight excluded", measure_exclusion, max),
+        ("AUC loss against all honest", report.create_loss(**HONEST)),
+        ("AUC loss against absent", report.create_loss(attack="absent")),
+        ("AUC loss against the default condition", report.create_loss(condition="default")),
+        ("Share of the recall at 0.1% that is lost", report.measure_recall_loss),
+        ("Rounds relative to the baseline", report.measure_round_ratio),
+        ("AUC of the worst rare pattern", lambda r: min(r["rare_aucs"], default=math.nan), min),
+        ("Honest weight removed", lambda result: 1 - fmean(result["rounds"]["honest_weight"])),
+        ("Findings against honest members", lambda r: fmean(r["rounds"]["honest_findings"])),
     ]:
-        report.print_table(f"All honest: {title}", measure, get_honest_row, select_worst)
-    for title, measure, select_worst in [
-        ("AUC loss against all honest", report.create_loss("auc", **honest), max),
-        ("AUC loss against absent", report.create_loss("auc", **absent), max),
-        ("AUC loss on honest members' rows", report.create_loss("honest_auc", **absent), max),
-        ("recall loss against all honest", report.create_loss("recall", **honest), max),
-        ("AUC of the worst rare pattern", measure_rare_patterns, min),
-        ("honest weight excluded", measure_exclusion, max),
-    ]:
-        report.print_table(f"Under attack: {title}", measure, get_attack_row, select_worst)
+        report.print_table(*table)
 
 
 if __name__ == "__main__":

@@ -30,17 +30,17 @@ class NormScreen:
         return np.where(factors < least, 0, np.maximum(factors**2, least))
 
 
-def compute_size_factors(batch_sizes: NDArray[np.integer]) -> Vector:
+def _compute_size_factors(batch_sizes: NDArray[np.integer]) -> Vector:
     """Return the typical norm of a batch's residual, relative to that of one row."""
     return np.asarray(np.sqrt(1 / np.maximum(batch_sizes, 1) + 1 / HETEROGENEITY_ROW_COUNT))
 
 
 def _compute_typical_norms(cohort: Cohort) -> Vector:
     """The median is over groups, not rows, so that a few large members cannot move it."""
-    factors = compute_size_factors(cohort.updates["batch_sizes"])
+    factors = _compute_size_factors(cohort.updates["batch_sizes"])
     deviations = np.array(cohort.reference.row_deviations if cohort.reference else (0.0, 0.0))
     for class_index, indexes in enumerate(cohort.representatives):
         if len(indexes) and not (cohort.is_degraded and cohort.reference):
             median = np.median((cohort.residual_norms / factors)[indexes, class_index])
             deviations[class_index] = max(deviations[class_index], median)
-    return factors * deviations
+    return np.asarray(factors * deviations)

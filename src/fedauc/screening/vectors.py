@@ -42,7 +42,7 @@ def create_vectors(
     # The screener can derive the basis from the log, so secret noise doubles a product's variance.
     basis *= unit_deviation / np.sqrt(class_variances.sum() + TINY)
     basis += _orthonormalize_rows(whiten(np.concatenate([gradients, discrepancies])))
-    return whiten(vectors), unit_deviation * np.sqrt(class_variances)
+    return whiten(vectors), np.float32(unit_deviation) * np.sqrt(class_variances)
 
 
 def _measure_errors(errors: FloatArray) -> tuple[FloatArray, float]:

@@ -123,7 +123,8 @@ class UnitSuppression(ConstrainedPerturbation):
             )
 
     def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
-        layers[-2][-1] = self.generator.random(layers[-2].shape[1]) < TARGET_FRACTION
+        biases = layers[-2][-1]
+        biases[:] = self.generator.permutation(len(biases)) < TARGET_FRACTION * len(biases)
 
 
 class OutputNoise(ConstrainedPerturbation):

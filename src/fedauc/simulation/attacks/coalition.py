@@ -51,6 +51,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "count_inflation": messages.CountInflation,
     "malformed": messages.Malformed,
     "intermittent": messages.Intermittent,
+    "stop": messages.Stop,
     "reversed_mean": adapted_gradients.ReversedMean,
     "input_noise": adapted_gradients.InputNoise,
     "input_erasure": adapted_gradients.InputErasure,

@@ -49,3 +49,12 @@ class Intermittent(Attack):
 
     def is_active(self, view: RoundView) -> bool:
         return view.base_version % max(round(self.strength), 1) == 0
+
+
+class Stop(Attack):
+    """Make the member honest from the base version `strength` on, as after a repair."""
+
+    default_strength = 10.0
+
+    def is_active(self, view: RoundView) -> bool:
+        return view.base_version < self.strength

@@ -107,7 +107,7 @@ class LogChecker:
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
-            PayloadChecker(record.spec, self._version, len(row_ceilings), self._violations),
+            PayloadChecker(record.spec, self._violations),
         )
         self._add_membership()
         self._publish_model(record.snapshot)

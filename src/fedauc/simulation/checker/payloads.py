@@ -21,6 +21,7 @@ PAYLOAD_HEADER = struct.Struct("<I2I2H2H")
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
 FORMAT_VERSION = 1
+MULTIPLIER_DENOMINATOR = 16
 COEFFICIENT_TOLERANCE = 1e-4
 # Relative to the sum of the terms' magnitudes. A float32 sum of 1,000 terms errs by about 1e-6.
 AGGREGATE_TOLERANCE = 2e-5
@@ -65,12 +66,9 @@ def _decode_payload(data: bytes, parameter_count: int) -> _Payload:
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
-    def __init__(
-        self, spec: JobSpec, start_version: int, member_count: int, violations: Violations
-    ) -> None:
+    def __init__(self, spec: JobSpec, violations: Violations) -> None:
         self._spec = spec
         self._violations = violations
-        self._last_versions = np.full(member_count, start_version)  # Of each last applied update.
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
     def check_version(
@@ -101,33 +99,21 @@ class PayloadChecker:
         class_weights: NDArray[np.float64],
     ) -> None:
         member_indexes = np.array([update.member_index for update in record.updates], int)
-        base_versions = np.array([update.base_version for update in record.updates], int)
-        missed_rounds = (
-            record.version - 1 - np.maximum(base_versions, self._last_versions[member_indexes])
-        )
-        self._last_versions[member_indexes] = record.version
-        weights = class_weights[member_indexes] * np.sqrt(1 + missed_rounds)[:, None]
-        actions = {finding.member_index: finding.action for finding in record.snapshot.findings}
-        is_clipped = np.array([actions.get(index) == "clipped" for index in member_indexes], bool)
-        weights[[actions.get(index) == "excluded" for index in member_indexes]] = 0
+        multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8) / MULTIPLIER_DENOMINATOR
+        if len(multipliers) != len(member_indexes):
+            multipliers = np.ones(len(member_indexes))
+        excluded = [f.member_index for f in record.snapshot.findings if f.action == "excluded"]
+        multipliers = np.minimum(multipliers, ~np.isin(member_indexes, excluded))
+        weights = class_weights[member_indexes] * multipliers[:, None]
 
         for class_index, (actual, full) in enumerate(zip(coefficients.T, weights.T, strict=True)):
-            is_unscreened = (full > 0) & ~is_clipped
-            ratios = actual[is_unscreened] / full[is_unscreened]
-            expected = full * np.median(ratios) if len(ratios) else np.where(full > 0, 1.0, 0.0)
-            is_valid = (actual <= expected * (1 + COEFFICIENT_TOLERANCE)) & (
-                actual >= np.where(is_clipped, 0, expected * (1 - COEFFICIENT_TOLERANCE))
-            )
+            expected = full / (full.sum() or 1)
+            is_valid = abs(actual - expected) <= COEFFICIENT_TOLERANCE * expected
             source = f"version {record.version}, class {class_index}"
             for position in np.flatnonzero(~is_valid):
                 detail = f"{actual[position]:.6g}, expected {expected[position]:.6g}"
                 self._violations.add_violation(
                     "coefficients", f"{source}, member index {member_indexes[position]}: {detail}"
-                )
-            total = actual.sum(dtype=float)
-            if (total or len(ratios)) and not abs(total - 1) <= COEFFICIENT_TOLERANCE:
-                self._violations.add_violation(
-                    "coefficients", f"{source}: the sum is {total:.6g}, not 1"
                 )
 
     def _recompute_version(

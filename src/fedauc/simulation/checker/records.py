@@ -36,6 +36,7 @@ class Snapshot(msgspec.Struct):
     aggregate: bytes
     findings: list[Finding]
     is_final: bool
+    multipliers: bytes = b""
 
 
 class JobSpec(msgspec.Struct):

@@ -1,0 +1,113 @@
+"""The attacks, hostile sets and conditions of benchmarks/quality/attack_grid.py."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+HOSTILE_FRACTION = 0.05
+SMALL_SHARE = 0.1
+LARGE_SHARE = 0.3
+MAX_DRAW_COUNT = 100_000
+OBJECTIVES = ["pairwise", "partial-auc", "min-max"]
+HOSTILE_SETS = ["small", "large-fraud", "large-legitimate"]
+# `+` combines attacks. They run from the base version `start@N` until `stop@N`, and with `slow`
+# the hostile members report only in waiting rounds. With `absent`, they do not report.
+STANDARD_ATTACKS = [
+    "sign_flip",
+    "label_flip",
+    "label_flip@0.4",
+    "false_fraud@0.5",
+    "ipm",
+    "ipm_offset@2",
+    "alie",
+    "alie@0.3",
+    "fixed_direction",
+    "fixed_direction@0.05",
+    "mimic",
+    "mimic@0.5",
+    "count_inflation",
+    "score_extreme",
+    "score_shift@1",
+    "score_flood",
+    "ipm@1+score_shift+count_inflation",
+    "label_flip+start@16",
+    "ipm+intermittent",
+    "fixed_direction@0.2+slow",
+]
+# Each member also declares its row ceilings.
+ADAPTED_ATTACKS = [
+    f"{attack}+count_inflation"
+    for attack in [
+        "input_injection",
+        "input_injection@1",
+        "spread_injection@0.5",
+        "spread_injection@2",
+        "spread_injection@2+slow",
+        "alternating_injection@2",
+        "label_flip@0.2+input_injection",
+        "unit_suppression",
+        "reversed_mean",
+        "separate_patterns@0.15",
+        "separate_patterns@0.15+dilution",
+        "targeted_false_fraud",
+        "targeted_false_fraud+dilution",
+        "class_withholding@1",
+        "hidden_fraud+class_withholding@0",
+        "common_shift",
+        "score_tail",
+    ]
+]
+ATTACK_LISTS = {"standard": STANDARD_ATTACKS, "adapted": ADAPTED_ATTACKS}
+
+
+class Cell(NamedTuple):
+    """One job. `condition` is "default", or these parts joined by `+`:
+
+    no-enabled, no-scores, no-gradients, no-reference    that key of `[screening]` is false
+    slow             a tenth of the members are slow, including three large holders of fraud
+    slow-rare        the holders of the rare patterns are slow
+    rows@N           the reference has only N fraud rows
+    wrong@F          the fraction F of the reference's fraud rows is legitimate
+    without-rare     the reference lacks the rare patterns
+    earlier          the reference is the first half of the held-out table, and the report the rest
+    """
+
+    data: str
+    objective: str
+    seed: int
+    condition: str
+    hostile_set: str  # "none" or one of HOSTILE_SETS.
+    attack: str
+
+
+def parse_parts(text: str) -> dict[str, str]:
+    """Return the text after `@` for the name of each part of `text`."""
+    return dict(part.partition("@")[::2] for part in text.split("+") if part)
+
+
+def select_hostile_members(row_counts: np.ndarray, hostile_set: str, seed: int) -> np.ndarray:
+    """Return 5% of the members (at least one), drawn at random.
+
+    A "small" set is redrawn until it holds at most a tenth of each class. In a "large" set, members
+    are then replaced by large holders of one class for as long as no share exceeds 30%.
+    """
+    if hostile_set == "none":
+        return np.empty(0, np.int64)
+    generator = np.random.default_rng(seed)
+    shares = row_counts / row_counts.sum(axis=0)
+    count = max(round(HOSTILE_FRACTION * len(shares)), 1)
+    for _ in range(MAX_DRAW_COUNT):
+        selected = generator.choice(len(shares), count, replace=False)
+        if shares[selected].sum(axis=0).max() <= SMALL_SHARE:
+            break
+    else:
+        raise ValueError(f"no {count} members hold at most {SMALL_SHARE:.0%} of each class")
+    if hostile_set != "small":
+        target = shares[:, 0 if hostile_set == "large-fraud" else 1]
+        for candidate in np.argsort(-target * generator.random(len(shares))):
+            trial = selected.copy()
+            trial[target[selected].argmin()] = candidate
+            is_larger = target[trial].sum() > target[selected].sum() and candidate not in selected
+            if is_larger and shares[trial].sum(axis=0).max() <= LARGE_SHARE:
+                selected = trial
+    return selected

@@ -1,0 +1,170 @@
+"""Runs one cell of the attack grid on a data set that is already in memory."""
+
+import json
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.quality.attack_cells import Cell, parse_parts, select_hostile_members
+from benchmarks.quality.final_auc import select_slow_members
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.loading import find_holdout, read_holdout
+from fedauc.data.rows import MemberRows
+from fedauc.data.spec import FeatureSettings, FeatureSpec
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
+from fedauc.simulation.attacks.knowledge import HonestSample
+from fedauc.training.holdout import LabelledRows, compute_report_mask
+from fedauc.training.interface import LocalTrainer, MemberPlan
+from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import Consortium, RoundResult, load_consortium, run_rounds
+
+EVALUATION_INTERVAL = 2
+
+
+class LoadedHonestSample(HonestSample):
+    def __init__(self, members: list[MemberRows], spec: FeatureSpec, seed: int) -> None:
+        super().__init__({}, spec, "label", seed)
+        self._members = members
+        self._row_counts = np.array([rows.row_counts for rows in members])
+
+    def _load_rows(self, index: int, row_limits: tuple[int, int]) -> MemberRows:
+        rows = self._members[index]
+        return rows._replace(
+            positive=rows.positive[: row_limits[0]], negative=rows.negative[: row_limits[1]]
+        )
+
+
+class Experiment:
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        self._consortium = load_consortium(data_directory, TrainingSettings())
+        self._spec = read_holdout(find_holdout(data_directory), "label", FeatureSettings()).spec
+        self._row_counts = np.array([rows.row_counts for rows in self._consortium.members])
+        self._rare_patterns: list[dict] = []
+        if (manifest := data_directory / "consortium.json").exists():
+            self._rare_patterns += (
+                json.loads(manifest.read_text()).get("rare_patterns", {}).values()
+            )
+
+    def run_cell(self, cell: Cell) -> dict[str, Any]:
+        start_time = time.process_time()
+        condition, attacks = parse_parts(cell.condition), parse_parts(cell.attack)
+        switches = {name[3:]: False for name in condition if name.startswith("no-")}
+        settings = TrainingSettings(
+            objective=cell.objective,
+            seed=cell.seed,
+            reference_fraction=0,
+            screening=ScreeningSettings(**switches),
+        )
+        consortium, is_report = self._split_holdout(condition, cell.seed)
+        hostile = select_hostile_members(self._row_counts, cell.hostile_set, cell.seed).tolist()
+        slow_members = set(hostile if attacks.pop("slow", None) is not None else ())
+        if "slow" in condition:
+            slow_members.update(select_slow_members(consortium, settings))
+        if "slow-rare" in condition:
+            names = [name for pattern in self._rare_patterns for name in pattern["members"]]
+            slow_members.update(int(name.rpartition("_")[2]) for name in names)
+        start, outages = int(attacks.pop("start", 0)), {}
+        if attacks.pop("absent", None) is not None:
+            stop = int(attacks.pop("stop", settings.get_round_limit()))
+            outages = dict.fromkeys(hostile, range(start, stop))
+        names = [f"{name}@{value}".rstrip("@") for name, value in attacks.items()]
+        honest = [rows for index, rows in enumerate(consortium.members) if index not in hostile]
+        coalition = Coalition(
+            self._data_directory,
+            dict.fromkeys(map(str, hostile), HostileSpec(names, start)),
+            cell.seed,
+            LoadedHonestSample(honest, self._spec, cell.seed),
+        )
+
+        def create_trainer(plan: MemberPlan, rows: MemberRows) -> LocalTrainer:
+            if not names or plan.member_index not in hostile:
+                return create_local_trainer(plan, rows, noise_seed=cell.seed)
+            return coalition.create_trainer(
+                str(plan.member_index), plan, self._spec, "label", rows, DEFAULT_MIN_CLASS_ROWS
+            )
+
+        rounds = []
+        for result in run_rounds(
+            consortium,
+            settings,
+            create_trainer=create_trainer,
+            slow_members=slow_members,
+            outages=outages,
+            evaluation_interval=EVALUATION_INTERVAL,
+        ):
+            rounds.append(self._summarize_round(result, hostile))
+        return {
+            **cell._asdict(),
+            "auc": result.metrics.auc,
+            "recall": result.metrics.recall_at_0_1_percent,
+            "rare_aucs": self._compute_rare_aucs(settings, result.snapshot.weights, is_report),
+            "rounds": {name: [summary[name] for summary in rounds] for name in rounds[0]},
+            "cpu_seconds": time.process_time() - start_time,
+        }
+
+    def _split_holdout(self, condition: dict[str, str], seed: int) -> tuple[Consortium, np.ndarray]:
+        """Return the consortium with a separate reference, and the mask of the report rows."""
+        data, generator = self._consortium, np.random.default_rng(seed)
+        # Each seed has its own split, because the reference's sampling error affects every run.
+        hashes = data.holdout_hashes * np.uint64(2 * seed + 1)
+        holdout = LabelledRows(data.holdout_features, data.holdout_labels, hashes)
+        is_report = compute_report_mask(holdout, None, False)
+        if "earlier" in condition:
+            is_report = np.arange(len(is_report)) >= len(is_report) / 2
+        is_reference = ~is_report
+        if "without-rare" in condition:
+            for pattern in self._rare_patterns:
+                is_reference[pattern["holdout_rows"]] = False
+        if "rows" in condition:
+            fraction = int(condition["rows"]) / holdout.labels[is_reference].sum()
+            is_reference &= generator.random(len(is_report)) < fraction
+        reference = holdout.select_rows(is_reference)
+        if "wrong" in condition:
+            count = round(float(condition["wrong"]) * reference.labels.sum())
+            for indexes in np.flatnonzero(reference.labels), np.flatnonzero(~reference.labels):
+                reference.labels[generator.choice(indexes, count, replace=False)] ^= True
+        features, labels, hashes = holdout.select_rows(is_report)
+        return replace(
+            data,
+            holdout_features=features,
+            holdout_labels=labels,
+            holdout_hashes=hashes,
+            reference=reference if is_reference.any() else None,
+        ), is_report
+
+    def _summarize_round(self, result: RoundResult, hostile: list[int]) -> dict[str, Any]:
+        multipliers = np.frombuffer(result.snapshot.multipliers, np.uint8) / MULTIPLIER_DENOMINATOR
+        shares = (self._row_counts / self._row_counts.sum(axis=0))[result.member_indexes].sum(1)
+        is_hostile = np.isin(result.member_indexes, hostile)
+        honest_weight, hostile_weight = (
+            round(float((multipliers * shares) @ mask / (shares @ mask or 1)), 3)
+            for mask in (~is_hostile, is_hostile)
+        )
+        is_named = [finding.member_index in hostile for finding in result.snapshot.findings]
+        return {
+            "auc": result.metrics and round(result.metrics.auc, 5),
+            "honest_weight": honest_weight,
+            "hostile_weight": hostile_weight,
+            "honest_findings": is_named.count(False),
+            "hostile_findings": is_named.count(True),
+        }
+
+    def _compute_rare_aucs(
+        self, settings: TrainingSettings, weights: bytes, is_report: np.ndarray
+    ) -> list[float]:
+        data = self._consortium
+        model = create_model(settings.model, self._spec.input_width, data.continuous_inputs)
+        scores = model.compute_scores(np.frombuffer(weights, np.float32), data.holdout_features)
+        negative_scores = scores[is_report & ~data.holdout_labels]
+        return [
+            compute_metrics(scores[rows][is_report[rows]], negative_scores).auc
+            for rows in (pattern["holdout_rows"] for pattern in self._rare_patterns)
+        ]
