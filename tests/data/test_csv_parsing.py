@@ -15,10 +15,10 @@ from fedauc.data.tables import Dataset
 CELLS = st.text('x,"\n\ré', max_size=6)
 
 
-def read_rows(path, thread_count=2):
+def read_rows(path):
     return [
         (row_number, list(row.values()))
-        for batch in Dataset(path, ["a", "b"], thread_count).read_batches(Selection(["a", "b"]))
+        for batch in Dataset(path, ["a", "b"]).read_batches(Selection(["a", "b"]))
         for row_number, row in zip(batch.row_numbers, batch.cells.to_pylist(), strict=True)
     ]
 
@@ -94,7 +94,7 @@ def test_number_columns_change_no_value_and_no_error(tmp_path, monkeypatch, mark
 
     def read_numbers(converts_all_rows):
         selection = Selection(["a"], ["a"], converts_all_rows=converts_all_rows)
-        batches = list(Dataset(path, ["a", "b"], 2).read_batches(selection))
+        batches = list(Dataset(path, ["a", "b"]).read_batches(selection))
         assert (batches[0].get_column("a").type == "double") == converts_all_rows
         try:
             return [str(number) for batch in batches for number in batch.read_numbers("a")]

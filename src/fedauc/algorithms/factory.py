@@ -5,18 +5,22 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedauc.algorithms.lookup import LookupModel
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT, Model, ModelError, ModelSettings
 from fedauc.algorithms.network import BasisNetwork, list_continuous_inputs
 from fedauc.algorithms.perceptron import MultilayerPerceptron
-from fedauc.data.spec import FeatureSpec, map_input_indexes
+from fedauc.data.spec import FeatureSpec, map_input_indexes, map_lookup_indexes
 
 
 def create_model(
-    settings: ModelSettings, input_width: int, continuous_inputs: Sequence[int] = ()
+    settings: ModelSettings,
+    input_width: int,
+    continuous_inputs: Sequence[int] = (),
+    lookup_inputs: Sequence[tuple[int, int]] = (),
 ) -> Model:
     """Return the model of `settings`. This imports `settings.module`, if one is named.
 
-    `continuous_inputs` is the result of `list_continuous_inputs`.
+    The other arguments are those that `create_spec_model` derives from a feature spec.
     """
     model: Model
     if settings.module is not None:
@@ -29,6 +33,8 @@ def create_model(
         model = MultilayerPerceptron(input_width, settings.hidden_sizes)
     else:
         model = BasisNetwork(settings, input_width, continuous_inputs)
+    if lookup_inputs:
+        model = LookupModel(model, lookup_inputs)
     if model.parameter_count > MAX_PARAMETER_COUNT:
         raise ModelError(
             f"the model has {model.parameter_count:,} parameters; "
@@ -37,11 +43,16 @@ def create_model(
     return model
 
 
+def create_spec_model(settings: ModelSettings, spec: FeatureSpec) -> Model:
+    continuous_inputs = list_continuous_inputs(spec)
+    return create_model(settings, spec.input_width, continuous_inputs, spec.list_lookup_inputs())
+
+
 def transfer_weights(
     settings: ModelSettings, old_spec: FeatureSpec, new_spec: FeatureSpec, weights: bytes
 ) -> bytes:
     """Return `weights` for the inputs of `new_spec`. A new input has weights of 0."""
-    if old_spec == new_spec:
+    if old_spec.features == new_spec.features:
         return weights
     if settings.module is not None:
         raise ModelError("a warm start of model.module needs the parent version's feature spec")
@@ -52,7 +63,11 @@ def transfer_weights(
     index_map = map_input_indexes(old_spec, new_spec)
     if isinstance(old, BasisNetwork) and isinstance(new, BasisNetwork):
         index_map += old.map_basis_indexes(new, index_map)
-    source, target = np.frombuffer(weights, np.float32), np.zeros(new.parameter_count, np.float32)
+    source = np.frombuffer(weights, np.float32)
+    target = np.zeros(create_spec_model(settings, new_spec).parameter_count, np.float32)
+    for old_index, new_index in enumerate(map_lookup_indexes(old_spec, new_spec)):
+        if new_index >= 0:
+            target[new.parameter_count + new_index] = source[old.parameter_count + old_index]
     # -1 marks a weight that multiplies no input, and -2 that of a dropped input.
     keys = np.array([index if index >= 0 else -2 for index in index_map] + [-1])[old.input_indexes]
     old_order, new_order = (np.argsort(k, kind="stable") for k in (keys, new.input_indexes))

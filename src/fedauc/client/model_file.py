@@ -15,10 +15,9 @@ import safetensors
 import safetensors.numpy
 
 from fedauc.algorithms.calibration import Calibration
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
-from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
@@ -80,8 +79,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
                 f"the model runs the Python code {module!r}; "
                 f"if you trust it, pass --allow-module {module} (allowed_modules in Python)"
             )
-        spec = self.feature_spec
-        network = create_model(self.model_settings, spec.input_width, list_continuous_inputs(spec))
+        network = create_spec_model(self.model_settings, self.feature_spec)
         if len(self.weights) != 4 * network.parameter_count:
             raise ModelFileError(
                 f"the model has {len(self.weights) // 4} weights, "

@@ -9,7 +9,7 @@ from onnx import TensorProto
 
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import CategoryMatcher, build_pattern
+from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, build_pattern, compute_key
 
 
 def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
@@ -19,7 +19,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
         if isinstance(feature, NumericFeature):
             parts += _add_numeric_feature(builder, feature)
         else:
-            parts.append(_add_categorical_feature(builder, feature))
+            parts += _add_categorical_feature(builder, feature)
     return builder.add_node("Concat", *parts, axis=1)
 
 
@@ -43,23 +43,42 @@ def _add_numeric_feature(builder: GraphBuilder, feature: NumericFeature) -> list
     return parts
 
 
-def _add_categorical_feature(builder: GraphBuilder, feature: CategoricalFeature) -> str:
-    """Text that equals a category takes its index; other text takes that of its spelling key."""
-    add_node = builder.add_node
+def _add_categorical_feature(builder: GraphBuilder, feature: CategoricalFeature) -> list[str]:
+    """Text in the table of spellings takes its index; other text takes that of its key."""
+    add_node, add_constant = builder.add_node, builder.add_constant
     text = builder.add_input(feature.column, TensorProto.STRING)
+    matcher, category_count = feature.get_matcher(), len(feature.categories)
+    # One pattern per lookup value would take milliseconds per row, so their spellings are listed.
+    spellings = sorted(set(feature.categories).union(*map(_list_spellings, feature.lookup_values)))
     indexes = add_node(
         "LabelEncoder",
         text,
         domain=ML_DOMAIN,
-        keys_strings=feature.categories,
-        values_int64s=list(range(feature.width)),
+        keys_strings=spellings,
+        values_int64s=list(map(matcher.find_index, spellings)),
         default_int64=-1,
     )
-    is_exact = add_node("Equal", indexes, builder.add_constant(np.arange(feature.width), np.int64))
-    is_inexact = add_node("Equal", indexes, builder.add_constant(-1, np.int64))
+    is_exact = add_node("Equal", indexes, add_constant(np.arange(category_count), np.int64))
+    is_inexact = add_node("Equal", indexes, add_constant(-1, np.int64))
     keys: list[list[str]] = [[] for _ in feature.categories]
-    for key, index in CategoryMatcher(feature.categories).indexes_by_key.items():
-        keys[index].append(key)
+    for key, index in matcher.indexes_by_key.items():
+        if index < category_count:
+            keys[index].append(key)
     matches = [add_node("RegexFullMatch", text, pattern=build_pattern(own)) for own in keys]
     is_match = add_node("And", is_inexact, add_node("Concat", *matches, axis=1))
-    return builder.add_cast(add_node("Or", is_exact, is_match))
+    parts = [builder.add_cast(add_node("Or", is_exact, is_match))]
+    if feature.lookup_values:
+        positions = add_node("Sub", indexes, add_constant(category_count - 1, np.int64))
+        positions = add_node("Relu", builder.add_cast(positions))
+        parts.append(add_node("Mul", positions, add_constant(LOOKUP_INPUT_UNIT, np.float32)))
+    return parts
+
+
+def _list_spellings(value: str) -> list[str]:
+    if value == MISSING_CATEGORY:
+        return [
+            change(text) for text in MISSING_SPELLINGS for change in (str, str.upper, str.title)
+        ]
+    if (digits := compute_key(value)).isdecimal():
+        return [value, f"{digits}.0", f"{digits}.00", *map(digits.zfill, range(1, 17))]
+    return [value, value.lower(), value.upper(), value.title()]

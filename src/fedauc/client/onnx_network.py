@@ -9,11 +9,12 @@ import numpy as np
 import onnx
 from onnx import TensorProto, helper
 
+from fedauc.algorithms.lookup import LookupModel
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from fedauc.algorithms.network import COSINE_OFFSET, COSINE_TERMS, SQUARE_SCALE, BasisNetwork
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.client.onnx_graph import OPSET_VERSION, GraphBuilder
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec
 
 
 def add_network(
@@ -22,6 +23,31 @@ def add_network(
     """Return the float32 scores of the encoded `inputs`."""
     network = model.create_network(allowed_modules)
     parameters = model.split_weights(network)
+    if not isinstance(network, LookupModel):
+        return _add_dense_network(builder, model, network, parameters, inputs)
+    terms = _add_lookup(builder, network, parameters.pop("lookup.weight"), inputs)
+    scores = _add_dense_network(builder, model, network.network, parameters, inputs)
+    scores = builder.add_node("Reshape", scores, builder.add_constant([-1, 1], np.int64))
+    return builder.add_node("Add", scores, terms)
+
+
+def _add_lookup(builder: GraphBuilder, network: LookupModel, table: FloatArray, inputs: str) -> str:
+    add_node, add_constant = builder.add_node, builder.add_constant
+    indexes = add_node("Gather", inputs, add_constant(network.inputs, np.int64), axis=1)
+    indexes = add_node("Div", indexes, add_constant(LOOKUP_INPUT_UNIT, np.float32))
+    indexes = builder.add_cast(indexes, TensorProto.INT64)
+    indexes = add_node("Add", indexes, add_constant(network.offsets, np.int64))
+    terms = add_node("Gather", add_constant(table.ravel(), np.float32), indexes)
+    return add_node("ReduceSum", terms, add_constant([1], np.int64))
+
+
+def _add_dense_network(
+    builder: GraphBuilder,
+    model: TrainedModel,
+    network: Model,
+    parameters: dict[str, FloatArray],
+    inputs: str,
+) -> str:
     if isinstance(network, BasisNetwork):
         return _add_basis_network(builder, network, model.model_settings, parameters, inputs)
     if model.model_settings.module is None:

@@ -35,7 +35,7 @@ class PredictionInput:
         if isinstance(table, pa.Table):
             self.path, self._tables = "table", [MemoryTable(table)]
         else:
-            dataset = Dataset(table, spec.column_names, self.thread_count)
+            dataset = Dataset(table, spec.column_names)
             self.path, self._tables = str(table), dataset.tables
             if dataset.skipped_paths:
                 logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))

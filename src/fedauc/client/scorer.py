@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.algorithms.perceptron import MultilayerPerceptron
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
@@ -31,7 +30,7 @@ class Scorer:
         self.spec = model.feature_spec
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
-        is_perceptron = isinstance(self._network, MultilayerPerceptron)
+        is_perceptron = self._is_built_in and model.model_settings.hidden_sizes is not None
         self._weights: Any = model.get_weights().astype(np.float64 if is_perceptron else np.float32)
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:

@@ -5,7 +5,7 @@
 - Each error names the file, the row and the column.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Literal, Self
 
@@ -22,8 +22,11 @@ ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
+_SMALL_DICTIONARY_SIZE = 64
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
-_COMMON_MISSING_CELLS = (*MISSING_SPELLINGS, *map(str.upper, MISSING_SPELLINGS), "None")
+# The first `pa.array` call imports pandas if it is installed, which takes 0.5 s. At import time,
+# that delays a member's start and not its first job.
+_COMMON_MISSING_CELLS = pa.array([*MISSING_SPELLINGS, *map(str.upper, MISSING_SPELLINGS), "None"])
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,11 @@ class Batch:
 
     def take_rows(self, indexes: NDArray[np.intp]) -> Self:
         return replace(self, cells=self.cells.take(indexes), row_numbers=self.row_numbers[indexes])
+
+    def split_rows(self, max_row_count: int) -> Iterator[Self]:
+        for start in range(0, len(self), max_row_count):
+            rows = slice(start, start + max_row_count)
+            yield replace(self, cells=self.cells[rows], row_numbers=self.row_numbers[rows])
 
     def get_column(self, column: str) -> pa.Array:
         values = self.cells.column(column)
@@ -74,15 +82,15 @@ class Batch:
 
     def _parse_column(self, column: str) -> ParsedNumbers:
         values = convert_to_plain_type(self.get_column(column))
+        if isinstance(values, pa.BooleanArray) and values.null_count:
+            values = values.cast(pa.float32())
+        if isinstance(values, pa.FloatingPointArray | pa.IntegerArray | pa.BooleanArray):
+            array = values.to_numpy(zero_copy_only=False)
+            return array.astype(np.result_type(array, np.float32), copy=False), None
         if pa.types.is_decimal(values.type):
             values = values.cast(pa.string())  # A direct cast is not correctly rounded.
         if pa.types.is_duration(values.type):
             return values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"), None
-        if pa.types.is_boolean(values.type):
-            values = values.cast(pa.float32())
-        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
-            array = values.to_numpy(zero_copy_only=False)
-            return array.astype(np.result_type(array, np.float32), copy=False), None
         if pa.types.is_string(values.type):
             plain_numbers = _parse_plain_text(values, self.decimal_mark)
             if plain_numbers is not None:
@@ -111,13 +119,19 @@ class Batch:
     def _encode_dictionary(self, column: str) -> tuple[pa.Array, NDArray[np.int32]]:
         values = convert_to_plain_type(self.get_column(column))
         if not pa.types.is_dictionary(values.type):
-            values = self._cast_values(column, values, pa.string()).dictionary_encode()
-        spellings = self._cast_values(column, values.dictionary, pa.string())
-        indexes = values.indices.cast(pa.int32())
+            values = self._cast_to_text(column, values).dictionary_encode()
+        spellings, indexes = values.dictionary, values.indices
+        if indexes.type != pa.int32() or len(spellings) > max(
+            len(indexes) // 2, _SMALL_DICTIONARY_SIZE
+        ):
+            # A sample of a Parquet row group uses few of the values in the group's dictionary.
+            encoded_indexes = indexes.dictionary_encode()
+            spellings, indexes = spellings.take(encoded_indexes.dictionary), encoded_indexes.indices
+        spellings = self._cast_to_text(column, spellings)
         if indexes.null_count:
             indexes = indexes.fill_null(len(spellings))
-            spellings = pa.concat_arrays([spellings, pa.nulls(1, pa.string())])
-        return spellings.fill_null(""), indexes.to_numpy()
+            spellings = pa.concat_arrays([spellings, pa.array([""])])
+        return spellings.fill_null("") if spellings.null_count else spellings, indexes.to_numpy()
 
     def create_cell_error(self, reason: str, column: str, index: int) -> DataError:
         value = self.get_column(column)[index].as_py()
@@ -125,9 +139,9 @@ class Batch:
         row = int(self.row_numbers[index])
         return DataError(reason, self.path, row=row, column=column, detail=detail)
 
-    def _cast_values(self, column: str, values: pa.Array, data_type: pa.DataType) -> pa.Array:
+    def _cast_to_text(self, column: str, values: pa.Array) -> pa.Array:
         try:
-            return values.cast(data_type)
+            return values if isinstance(values, pa.StringArray) else values.cast(pa.string())
         except pa.ArrowException as error:
             reason = f"type {values.type} is neither numeric nor UTF-8 text"
             raise DataError(reason, self.path, column=column) from error
@@ -188,7 +202,7 @@ def _parse_plain_text(
             text = pa.Array.from_buffers(text.type, len(text), buffers, offset=text.offset)
     if (numbers := _cast_to_numbers(text)) is not None:
         return numbers
-    is_missing = pc.is_in(text, pa.array(_COMMON_MISSING_CELLS))
+    is_missing = pc.is_in(text, _COMMON_MISSING_CELLS)
     return _cast_to_numbers(pc.if_else(is_missing, None, text)) if is_missing.true_count else None
 
 

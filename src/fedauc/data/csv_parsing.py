@@ -26,11 +26,13 @@ from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
 
 CHUNK_BYTES = 1 << 22
+# Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
+BLOCK_BYTES = 1 << 19
 MAX_QUOTED_ROW_BYTES = 1 << 22
 
 
 class _ParsedChunk(NamedTuple):
-    cells: pa.Table
+    cells: pa.RecordBatch
     invalid_rows: list[pyarrow.csv.InvalidRow]  # Of the wrong length; numbered from 1 per chunk.
     partial_row: bytes  # The last row, if the chunk ends inside one of its quoted cells.
     stray_quote_index: int | None  # Of the first row that joins several rows of the export.
@@ -43,7 +45,7 @@ def parse_rows(
     number_indexes: Collection[int] = (),
     decimal_mark: str = ".",
     max_chunk_bytes: int = CHUNK_BYTES,
-) -> Iterator[tuple[pa.Table, NDArray[np.int64]]]:
+) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
     """Yield all columns, with row numbers. Blank rows of the wrong length are skipped.
 
     The columns `number_indexes` are float64 in each chunk where they all hold plain numbers, which
@@ -102,15 +104,17 @@ def _read_chunks(path: str, offset: int, chunk_bytes: int) -> Iterator[bytes]:
 def _parse_chunk(
     data: bytes, layout: CsvLayout, number_indexes: Collection[int], decimal_mark: str
 ) -> _ParsedChunk:
-    data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
+    if not data.isascii():
+        data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
     # The quote is literal in a row of its own, and otherwise closes the open cell. In both cases
     # the last row has too many cells.
     sentinel = 'x"' + layout.delimiter * len(layout.column_names)
     data += f"{sentinel}\n".encode()
     try:
-        cells, invalid_rows = _parse_cells(data, layout, number_indexes, decimal_mark)
-    except pa.ArrowInvalid:  # A number has a form that only `Batch` converts, or reports.
-        cells, invalid_rows = _parse_cells(data, layout, (), decimal_mark)
+        cells, invalid_rows = _parse_cells(data, layout, number_indexes, decimal_mark, BLOCK_BYTES)
+    except pa.ArrowInvalid:
+        # A row is longer than a block, or a number has a form that only `Batch` converts.
+        cells, invalid_rows = _parse_cells(data, layout, (), decimal_mark, len(data))
     partial_row = invalid_rows.pop().text.removesuffix(sentinel).encode()
     size = len(data) - len(sentinel) - 1 - len(partial_row)
     stray_quote_index = None
@@ -130,8 +134,12 @@ def _count_lines(data: bytes, size: int) -> int:
 
 
 def _parse_cells(
-    data: bytes, layout: CsvLayout, number_indexes: Collection[int], decimal_mark: str
-) -> tuple[pa.Table, list[pyarrow.csv.InvalidRow]]:
+    data: bytes,
+    layout: CsvLayout,
+    number_indexes: Collection[int],
+    decimal_mark: str,
+    block_bytes: int,
+) -> tuple[pa.RecordBatch, list[pyarrow.csv.InvalidRow]]:
     invalid_rows: list[pyarrow.csv.InvalidRow] = []
 
     def skip_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
@@ -142,7 +150,7 @@ def _parse_cells(
     number_types = {names[index]: pa.float64() for index in number_indexes}
     cells = pyarrow.csv.read_csv(
         pa.BufferReader(data),
-        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(data), column_names=names),
+        pyarrow.csv.ReadOptions(use_threads=False, block_size=block_bytes, column_names=names),
         pyarrow.csv.ParseOptions(
             delimiter=layout.delimiter,
             newlines_in_values=True,
@@ -157,4 +165,4 @@ def _parse_cells(
             strings_can_be_null=True,
         ),
     )
-    return cells, invalid_rows
+    return pa.record_batch([column.combine_chunks() for column in cells], names), invalid_rows

@@ -12,23 +12,23 @@ from fedauc.data.csv_parsing import parse_rows
 from fedauc.data.selection import Selection
 from fedauc.data.spellings import MISSING_SPELLINGS
 
+MAX_THREAD_COUNT = 8
 _SAMPLE_CHUNK_BYTES = 1 << 16
 _MAX_SAMPLE_CHUNK_COUNT = 16
 _MIN_DECIMAL_EVIDENCE = 200  # Cells; the search for the decimal mark stops when it has this many.
 
 
-def read_csv_batches(
-    path: str, layout: CsvLayout, selection: Selection, thread_count: int
-) -> Iterator[Batch]:
+def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iterator[Batch]:
     """Yield a cell as text or a number, or as null if it is empty. Skip rows of empty cells."""
     indexes = list(map(layout.column_names.index, selection.columns))
     number_indexes = list(map(layout.column_names.index, selection.number_columns))
     mark, plain_indexes = _sample_numbers(path, layout, number_indexes)
     plain_indexes -= set(map(layout.column_names.index, selection.copied_columns))
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
+    thread_count = min(pa.cpu_count(), MAX_THREAD_COUNT)
     for cells, row_numbers in parse_rows(path, layout, thread_count, typed_indexes, mark or "."):
         if all(column.null_count for column in cells.columns):
-            is_filled = np.any([column.is_valid().to_numpy() for column in cells.columns], axis=0)
+            is_filled = np.any([np.asarray(column.is_valid()) for column in cells.columns], axis=0)
             cells, row_numbers = cells.filter(is_filled), row_numbers[is_filled]
         cells = cells.select(indexes).rename_columns(list(selection.columns))
         yield Batch(path, cells, row_numbers, mark, untyped_columns=selection.columns)
@@ -45,8 +45,7 @@ def _sample_numbers(
     plain_indexes = set(indexes)
     chunks = parse_rows(path, layout, max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
     for chunk_index, (cells, _) in enumerate(chunks, start=1):
-        columns = [chunk for index in indexes for chunk in cells.column(index).chunks]
-        text = pa.chunked_array(columns, pa.string()).combine_chunks().fill_null("")
+        text = pa.concat_arrays(cells.select(indexes).columns).fill_null("")
         is_plain = _match_cells(text, r"([-+]?[0-9.,][-+0-9eE.,]*)?", len(indexes)).all(axis=1)
         plain_indexes -= set(np.compress(~is_plain, indexes).tolist())
         point_counts, comma_counts = _count_decimal_marks(text, len(indexes))

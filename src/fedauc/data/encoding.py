@@ -1,11 +1,16 @@
 """Applies a feature spec to rows. `client/onnx_inputs.py` builds the same function as a graph."""
 
+from collections.abc import Sequence
+from itertools import accumulate
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import CategoryMatcher
+
+_BLOCK_CELL_COUNT = 1 << 14  # The temporary arrays of this many cells stay in the L2 cache.
 
 
 class Encoder:
@@ -13,59 +18,79 @@ class Encoder:
 
     def __init__(self, spec: FeatureSpec) -> None:
         self._input_width = spec.input_width
-        self._encoders = [
-            _NumberEncoder(feature)
-            if isinstance(feature, NumericFeature)
-            else _CategoryEncoder(feature)
-            for feature in spec.features
+        offsets = accumulate((feature.width for feature in spec.features), initial=0)
+        pairs = list(zip(spec.features, offsets, strict=False))
+        self._numeric = [(f, offset) for f, offset in pairs if isinstance(f, NumericFeature)]
+        self._categorical = [
+            (f, f.get_matcher(), offset) for f, offset in pairs if isinstance(f, CategoricalFeature)
         ]
+        self._interpolator = _Interpolator([feature for feature, _ in self._numeric])
 
     def encode_batch(self, batch: Batch) -> NDArray[np.float32]:
         """Return [len(batch), input_width] in column-major order, as the columns are written."""
         inputs = np.zeros((self._input_width, len(batch)), np.float32)
-        offset = 0
-        for encoder in self._encoders:
-            encoder.encode_column(batch, inputs[offset : offset + encoder.feature.width])
-            offset += encoder.feature.width
+        # In a small batch, NumPy's cost per call would dominate, so one call takes many columns.
+        step = max(_BLOCK_CELL_COUNT // max(len(batch), 1), 1)
+        for start in range(0, len(self._numeric), step):
+            self._encode_numbers(batch, slice(start, start + step), inputs)
+        for feature, matcher, offset in self._categorical:
+            _encode_categories(batch, feature, matcher, inputs[offset : offset + feature.width])
         return inputs.T
 
-
-class _NumberEncoder:
-    def __init__(self, feature: NumericFeature) -> None:
-        self.feature = feature
-        self._knots = feature.get_knots()
-        self._outputs = np.array(feature.outputs)
-        self._slopes = np.diff(self._outputs) / np.diff(self._knots)
-        self._bounds = self._knots.astype(np.float32)
-
-    def encode_column(self, batch: Batch, output: NDArray[np.float32]) -> None:
-        numbers = batch.read_numbers(self.feature.column)
+    def _encode_numbers(self, batch: Batch, block: slice, inputs: NDArray[np.float32]) -> None:
+        pairs = self._numeric[block]
+        numbers = np.stack([batch.read_numbers(feature.column) for feature, _ in pairs])
         is_missing = np.isnan(numbers)
-        output[0] = self._interpolate_numbers(numbers)
-        output[0, is_missing] = 0
-        for index, level in enumerate(self.feature.levels, start=1):
-            output[index] = numbers == np.float32(level)
-        if self.feature.has_missing_indicator:
-            output[-1] = is_missing
+        values = self._interpolator.interpolate_numbers(numbers, block)
+        values[is_missing] = 0
+        for index, (feature, offset) in enumerate(pairs):
+            inputs[offset] = values[index]
+            if feature.levels:
+                levels = np.array(feature.levels, np.float32)[:, None]
+                inputs[offset + 1 : offset + 1 + len(levels)] = numbers[index] == levels
+            if feature.has_missing_indicator:
+                inputs[offset + feature.width - 1] = is_missing[index]
 
-    def _interpolate_numbers(self, numbers: NDArray[np.float32]) -> NDArray[np.float64]:
-        """Equals `np.interp`, whose binary search is four times slower than SIMD comparisons."""
-        clipped = numbers.clip(self._bounds[0], self._bounds[-1])
-        is_above = clipped >= self._bounds[1:-1, None]
-        segments = is_above.view(np.uint8).sum(axis=0, dtype=np.uint8).astype(np.intp)
-        values: NDArray[np.float64] = clipped - self._knots.take(segments)
-        values *= self._slopes.take(segments)
-        values += self._outputs.take(segments)
+
+class _Interpolator:
+    """Equals `np.interp`, whose binary search is four times slower than SIMD comparisons."""
+
+    def __init__(self, features: Sequence[NumericFeature]) -> None:
+        self._knot_counts = [len(feature.knots) for feature in features]
+        shape = len(features), max(self._knot_counts, default=1)
+        self._bounds, self._outputs = np.full(shape, np.nan, np.float32), np.zeros(shape)
+        for feature, bounds, outputs in zip(features, self._bounds, self._outputs, strict=True):
+            knot_count = len(feature.knots)
+            bounds[:knot_count], outputs[:knot_count] = feature.knots, feature.outputs
+        self._maxima = np.fmax.reduce(self._bounds, axis=1, keepdims=True)
+        self._knots = self._bounds.astype(np.float64)
+        self._slopes = np.diff(self._outputs, append=0) / np.diff(self._knots, append=np.nan)
+        self._offsets = np.arange(shape[0])[:, None] * shape[1]
+
+    def interpolate_numbers(
+        self, numbers: NDArray[np.float32], block: slice
+    ) -> NDArray[np.float64]:
+        """`numbers` has one row for each of the features in `block`."""
+        bounds = self._bounds[block, : max(self._knot_counts[block]) - 1].T[..., None]
+        clipped = np.minimum(np.maximum(numbers, bounds[0]), self._maxima[block])
+        is_above = np.greater_equal(clipped, bounds[1:], order="C")
+        segments = is_above.view(np.uint8).sum(axis=0, dtype=np.uint8)
+        last_segments = np.array(self._knot_counts[block])[:, None] - 2
+        indexes = np.minimum(segments, last_segments.astype(np.uint8)).astype(np.intp)
+        indexes += self._offsets[block]
+        values: NDArray[np.float64] = clipped - self._knots.take(indexes)
+        values *= self._slopes.take(indexes)
+        values += self._outputs.take(indexes)
         return values
 
 
-class _CategoryEncoder:
-    def __init__(self, feature: CategoricalFeature) -> None:
-        self.feature = feature
-        self._matcher = CategoryMatcher(feature.categories)
-
-    def encode_column(self, batch: Batch, output: NDArray[np.float32]) -> None:
-        spellings, spelling_indexes = batch.read_categories(self.feature.column)
-        indexes = np.array(list(map(self._matcher.find_index, spellings)))[spelling_indexes]
-        known_rows = np.flatnonzero(indexes >= 0)
-        output[indexes[known_rows], known_rows] = 1
+def _encode_categories(
+    batch: Batch, feature: CategoricalFeature, matcher: CategoryMatcher, output: NDArray[np.float32]
+) -> None:
+    spellings, spelling_indexes = batch.read_categories(feature.column)
+    category_count = len(feature.categories)
+    indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]
+    known_rows = np.flatnonzero((indexes >= 0) & (indexes < category_count))
+    output[indexes[known_rows], known_rows] = 1
+    if feature.lookup_values:
+        output[-1] = np.maximum(indexes - category_count + 1, 0) * LOOKUP_INPUT_UNIT

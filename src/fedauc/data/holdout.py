@@ -27,11 +27,13 @@ from fedauc.data.tables import Dataset
 logger = logging.getLogger(__name__)
 
 MAX_ROW_COUNT = 1 << 24
+# Transposing encoded rows is several times slower if their count is a power of two.
+_TASK_ROW_COUNT = 22_000
 
 
 def open_holdout(source: str | Path, label: str) -> Dataset:
     """Check each file's header for the column `label`, without reading the rows."""
-    dataset = Dataset(source, [label], pa.cpu_count())
+    dataset = Dataset(source, [label])
     for table in dataset.tables:
         table.require_columns([label], remedy="; `label` in the job file names the label column")
     return dataset
@@ -54,7 +56,10 @@ def read_holdout(
         raise DataError(f"a warm start keeps the model's features, which contradict {key}")
     if split_column and normalize_column_name(split_column) == normalize_column_name(label):
         raise DataError("the label cannot also be split_column", source, column=label)
-    if spec is None and feature_settings.spec:
+    if spec:
+        updated_spec = feature_settings.create_spec(spec.features, spec.ignored_columns)
+        spec = msgspec.structs.replace(updated_spec, statistics=spec.statistics)
+    elif feature_settings.spec:
         spec = feature_settings.create_spec(feature_settings.spec, {})
     known_columns = known_spec.column_names if (known_spec := spec or parent_spec) else []
     if normalize_column_name(label) in map(normalize_column_name, known_columns):
@@ -73,7 +78,13 @@ def read_holdout(
         selection = select_features(spec, other_columns + _list_constant_columns(dataset, spec))
         batches, labels = _read_rows(dataset, selection, label, spec.labels)
 
-    hashed_columns = spec.column_names + _list_constant_columns(dataset, spec)
+    # A flag that is constant here may vary in a table that contains this one. Constant text, such
+    # as the name of the export, describes the table and not the row.
+    hashed_columns = spec.column_names + [
+        name
+        for name in _list_constant_columns(dataset, spec)
+        if batches[0].parse_numbers(name)[1] is None
+    ]
     features = np.empty((len(labels), spec.input_width), np.float32)
     encoder = Encoder(spec)
 
@@ -116,8 +127,9 @@ def _read_rows(
         _check_row_count(sum(table.row_count or 0 for table in dataset.tables), dataset)
     parts, row_count = [], 0
     for batch in dataset.read_batches(selection):
-        parts.append(select_labelled_rows(batch, label, label_values))
-        _check_row_count(row_count := row_count + len(parts[-1][0]), dataset)
+        for part in batch.split_rows(_TASK_ROW_COUNT):
+            parts.append(select_labelled_rows(part, label, label_values))
+            _check_row_count(row_count := row_count + len(parts[-1][0]), dataset)
     if not row_count:
         reason = "the held-out table has no rows" + " outside features.labels.skip" * bool(parts)
         raise DataError(reason, dataset.source)
@@ -135,7 +147,6 @@ def _check_row_count(row_count: int, dataset: Dataset) -> None:
 
 
 def _list_constant_columns(dataset: Dataset, spec: FeatureSpec) -> list[str]:
-    """These are hashed too, because they may vary in a table that contains this one."""
     return [name for name in dataset.list_columns() if spec.ignored_columns.get(name) == "constant"]
 
 

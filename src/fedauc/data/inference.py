@@ -36,7 +36,9 @@ _IDENTIFIER_NAME = re.compile(
 )
 _CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
 _AGGREGATE_NAME = re.compile(r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same)_")
-_TIME_NAME = re.compile(r"(^|_)(timestamp|datetime|date|time|ts|at|epoch)(_|$)")
+_TIME_NAME = re.compile(
+    r"(^|_)(timestamp|datetime|date|time|ts|dt|at|epoch|booked|posted|created)(_|$)"
+)
 _DAY, _MONTH = r"(0?[1-9]|[12]\d|3[01])", r"(0?[1-9]|1[0-2])"
 _MONTH_NAME = (
     r"(jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[yig]|mei|ju[nil]|giu|lug|aug|aoû|ago|se[pt]"

@@ -17,7 +17,7 @@ _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 class ParquetReader:
     def __init__(self, path: Path) -> None:
         self._path = path
-        with pq.ParquetFile(path) as file:
+        with pa.OSFile(bytes(path)) as source, pq.ParquetFile(source) as file:
             self.metadata, self.schema = file.metadata, file.schema_arrow
             self._leaf_indexes = {tuple(p): i for i, p in enumerate(file.reader.column_paths)}
         self._copied_types: dict[str, pa.DataType] = {}
@@ -57,15 +57,18 @@ class ParquetReader:
         dictionary_columns: Collection[str] = (),
         int96_unit: str = "ns",
     ) -> Iterator[pa.RecordBatch]:
-        with pq.ParquetFile(
-            self._path,
-            metadata=self.metadata,
-            read_dictionary=dictionary_columns,
-            buffer_size=_BUFFER_BYTES,
-            pre_buffer=False,
-            coerce_int96_timestamp_unit=int96_unit,
-            page_checksum_verification=True,
-        ) as file:
+        with (
+            pa.OSFile(bytes(self._path)) as source,
+            pq.ParquetFile(
+                source,
+                metadata=self.metadata,
+                read_dictionary=dictionary_columns,
+                buffer_size=_BUFFER_BYTES,
+                pre_buffer=False,
+                coerce_int96_timestamp_unit=int96_unit,
+                page_checksum_verification=True,
+            ) as file,
+        ):
             # Batches end with their row group, so that two readers yield the same rows.
             for index in range(self.metadata.num_row_groups):
                 yield from file.iter_batches(batch_row_count, [index], names, use_threads=False)

@@ -10,7 +10,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import ColumnStatistics, TableStatistics
 from fedauc.data.sampling import RowSampler
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature, normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS, CategoryMatcher
+from fedauc.data.spellings import MISSING_SPELLINGS
 
 PROFILE_ROW_COUNT = 512
 MAGNITUDE_QUANTILES = (0.02, 0.15, 0.5, 0.85, 0.98)
@@ -95,7 +95,7 @@ def _summarize_categories(
     for batch in batches:
         spellings, indexes = batch.read_categories(feature.column)
         counts.update(map(spellings.__getitem__, indexes.tolist()))
-    matcher = CategoryMatcher(feature.categories)
+    matcher = feature.get_matcher()
     missing = {text for text in counts if text.strip().lower() in MISSING_SPELLINGS}
     unknown = {text for text in counts.keys() - missing if matcher.find_index(text) < 0}
     shares = {

@@ -8,13 +8,14 @@
 import re
 from collections.abc import Hashable, Sequence
 from functools import lru_cache
+from itertools import accumulate
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.column_statistics import TableStatistics
-from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
+from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, CategoryMatcher, compute_key
 
 MAX_INPUT_WIDTH = 2048
 MAX_KNOT_COUNT = 256
@@ -22,6 +23,11 @@ MAX_TEXT_LENGTH = 256  # Of a column name or a category.
 # Cells are rounded to float32 before they are encoded.
 MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 MAX_OUTPUT_MAGNITUDE = 100.0
+MAX_LOOKUP_VALUES = 8192  # Over all columns.
+# A lookup input is an index times this: exact in float32, and too small to affect a dense layer.
+LOOKUP_INPUT_UNIT = 2.0**-40
+
+_get_matcher = lru_cache(maxsize=32)(CategoryMatcher)
 
 
 @lru_cache(maxsize=4 * MAX_INPUT_WIDTH)
@@ -67,23 +73,33 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
         return np.array(self.knots, np.float32).astype(np.float64)
 
 
-class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical"):
-    """Encodes to one indicator per category. Any other value encodes to all zeros."""
+class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_defaults=True):
+    """Encodes to [one indicator per category, lookup input]. Any other value encodes to zeros.
+
+    The lookup input is the value's position in `lookup_values`, from 1. The model has one weight
+    per position (`algorithms/lookup.py`).
+    """
 
     column: str
     categories: tuple[str, ...]
+    lookup_values: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
-        if not 1 <= len(self.categories) == len(set(self.categories)):
+        values = self.categories + self.lookup_values
+        if not self.categories or len(values) != len(set(values)):
             raise ValueError(f"feature {self.column!r}: categories must be distinct and not empty")
-        if max(map(len, self.categories)) > MAX_TEXT_LENGTH:
+        if max(map(len, values)) > MAX_TEXT_LENGTH:
             raise ValueError(
                 f"feature {self.column!r}: a category exceeds {MAX_TEXT_LENGTH} characters"
             )
 
     @property
     def width(self) -> int:
-        return len(self.categories)
+        return len(self.categories) + bool(self.lookup_values)
+
+    def get_matcher(self) -> CategoryMatcher:
+        """Its indexes are those of `categories`, followed by those of `lookup_values`."""
+        return _get_matcher(self.categories + self.lookup_values)
 
 
 Feature = NumericFeature | CategoricalFeature
@@ -131,6 +147,8 @@ class FeatureSpec(msgspec.Struct, frozen=True):
                 f"the supported range is 1 to {MAX_INPUT_WIDTH}"
             )
         _require_distinct_columns(self.column_names)
+        if sum(size - 1 for _, size in self.list_lookup_inputs()) > MAX_LOOKUP_VALUES:
+            raise ValueError(f"the features have more than {MAX_LOOKUP_VALUES} lookup_values")
 
     @property
     def input_width(self) -> int:
@@ -139,6 +157,15 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     @property
     def column_names(self) -> list[str]:
         return [feature.column for feature in self.features]
+
+    def list_lookup_inputs(self) -> tuple[tuple[int, int], ...]:
+        """Return the index of each lookup input, and the count of its distinct values."""
+        ends = accumulate(feature.width for feature in self.features)
+        return tuple(
+            (end - 1, 1 + len(feature.lookup_values))
+            for feature, end in zip(self.features, ends, strict=True)
+            if isinstance(feature, CategoricalFeature) and feature.lookup_values
+        )
 
 
 class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -185,8 +212,26 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
 
 def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
     """Return the index in `new_spec` of each input of `old_spec`, or -1 if it was dropped."""
-    new_indexes = {key: index for index, key in enumerate(_list_input_keys(new_spec))}
-    return [new_indexes.get(key, -1) for key in _list_input_keys(old_spec)]
+    return _map_keys(_list_input_keys(old_spec), _list_input_keys(new_spec))
+
+
+def map_lookup_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
+    """Do the same as `map_input_indexes` for the values of all lookup inputs."""
+    return _map_keys(_list_lookup_keys(old_spec), _list_lookup_keys(new_spec))
+
+
+def _map_keys(old_keys: list[Hashable], new_keys: list[Hashable]) -> list[int]:
+    new_indexes = {key: index for index, key in enumerate(new_keys)}
+    return [new_indexes.get(key, -1) for key in old_keys]
+
+
+def _list_lookup_keys(spec: FeatureSpec) -> list[Hashable]:
+    return [
+        (normalize_column_name(feature.column), value)
+        for feature in spec.features
+        if isinstance(feature, CategoricalFeature) and feature.lookup_values
+        for value in (None, *feature.lookup_values)
+    ]
 
 
 def _list_input_keys(spec: FeatureSpec) -> list[Hashable]:
@@ -196,7 +241,7 @@ def _list_input_keys(spec: FeatureSpec) -> list[Hashable]:
         if isinstance(feature, NumericFeature):
             own_keys = [(feature.knots, feature.outputs), *feature.levels, None][: feature.width]
         else:
-            own_keys = feature.categories
+            own_keys = [*feature.categories, ("lookup",)][: feature.width]
         keys += [(normalize_column_name(feature.column), key) for key in own_keys]
     return keys
 

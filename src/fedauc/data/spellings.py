@@ -21,7 +21,7 @@ MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-",
 TRUE_SPELLINGS = ("true", "t", "yes", "y")
 FALSE_SPELLINGS = ("false", "f", "no", "n")
 _LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
-_TRAILING_CHARACTERS = _LEADING_CHARACTERS + ".,;:!\u3001\u3002"
+_TRAILING_CHARACTERS = _LEADING_CHARACTERS + "\0.,;:!\u3001\u3002"
 _PLAIN_PUNCTUATION = {
     **dict.fromkeys("\u2018\u2019\u02bc", "'"),
     **dict.fromkeys("\u201c\u201d\u201e", '"'),

@@ -68,20 +68,21 @@ class Table(ABC):
             copied_columns=list_names(selection.copied_columns),
         )
 
-        def get_cells(batch: Batch, column: str) -> pa.Array:
-            if column not in names:
-                return pa.repeat(pa.scalar(constants.get(column), pa.string()), len(batch))
-            cells = batch.get_column(names[column])
-            return cells if column in selection.copied_columns else convert_to_plain_type(cells)
-
-        added_columns = frozenset(selection.columns) - names.keys()
+        added_columns = [column for column in selection.columns if column not in names]
+        columns = [*names, *added_columns]
         with _report_read_errors(self.path):
             for batch in filter(len, self._read_batches(own_selection)):
-                cells = pa.record_batch({c: get_cells(batch, c) for c in selection.columns})
+                own_arrays = batch.cells.select(list(names.values())).columns
+                arrays = [
+                    array if column in selection.copied_columns else convert_to_plain_type(array)
+                    for column, array in zip(names, own_arrays, strict=True)
+                ]
+                for value in map(constants.get, added_columns):
+                    arrays.append(pa.repeat(pa.scalar(value, pa.string()), len(batch)))
                 yield replace(
                     batch,
-                    cells=cells,
-                    untyped_columns=selection.columns if batch.untyped_columns else added_columns,
+                    cells=pa.RecordBatch.from_arrays(arrays, columns),
+                    untyped_columns=columns if batch.untyped_columns else added_columns,
                 )
 
     def require_columns(self, columns: Sequence[str], remedy: str = "") -> None:
@@ -133,14 +134,13 @@ class ParquetTable(Table):
 
 
 class CsvTable(Table):
-    def __init__(self, path: Path, layout: CsvLayout, thread_count: int) -> None:
+    def __init__(self, path: Path, layout: CsvLayout) -> None:
         super().__init__(str(path), layout.column_names)
         self.header_row = layout.header_row
         self._layout = layout
-        self._thread_count = thread_count
 
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:
-        return read_csv_batches(self.path, self._layout, selection, self._thread_count)
+        return read_csv_batches(self.path, self._layout, selection)
 
     def _get_type(self, name: str) -> pa.DataType:
         return pa.string()
@@ -149,10 +149,8 @@ class CsvTable(Table):
 class Dataset:
     """The files of a file, directory or glob, read in the order of their paths."""
 
-    def __init__(
-        self, source: str | Path, expected_columns: Collection[str], thread_count: int = 1
-    ) -> None:
-        """`expected_columns` identifies a CSV file's header, and `thread_count` threads parse."""
+    def __init__(self, source: str | Path, expected_columns: Collection[str]) -> None:
+        """`expected_columns` identifies the header of a CSV file."""
         self.source = source
         self.paths, self.skipped_paths = list_source_files(source)
         if not self.paths:
@@ -161,7 +159,6 @@ class Dataset:
                 raise DataError("the file does not exist", source)
             raise DataError("no Parquet or CSV file was found", source)
         self._expected_columns = expected_columns
-        self._thread_count = thread_count
 
     @cached_property
     def tables(self) -> list[Table]:
@@ -194,7 +191,7 @@ class Dataset:
             layout = detect_layout(path, self._expected_columns)
         if layout is None:
             return MemoryTable(pa.table({}), str(path))
-        return CsvTable(path, layout, self._thread_count)
+        return CsvTable(path, layout)
 
 
 def _add_row_numbers(path: str, batches: Iterator[pa.RecordBatch]) -> Iterator[Batch]:

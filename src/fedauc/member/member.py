@@ -8,7 +8,7 @@ from functools import partial
 from fedauc.data.coverage import CategoryCoverage
 from fedauc.data.errors import DataError
 from fedauc.data.loading import load_member_rows
-from fedauc.data.rows import MemberRows
+from fedauc.data.rows import MemberRows, remove_copies
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, describe_error, escape_text
 from fedauc.member.session import MemberSession
@@ -142,6 +142,7 @@ class Member:
             plan.row_limits,
             plan.settings.seed,
         )
+        rows = remove_copies(rows, self.config.min_class_rows)
         logger.info(
             "%s: joined job %d with %d fraud and %d legitimate rows",
             *(self.name, assignment.job_id, *rows.row_counts),

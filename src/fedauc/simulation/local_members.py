@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
+from fedauc.data.spec import LabelValues
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation import member_host
@@ -19,10 +20,15 @@ from fedauc.simulation.watchdog import SimulationError
 POLL_SECONDS = 0.02
 
 
-def enroll_consortium(deployment_directory: Path, files: dict[str, Path], label: str) -> None:
+def enroll_consortium(
+    deployment_directory: Path,
+    files: dict[str, Path],
+    label: str,
+    label_values: LabelValues | None = None,
+) -> None:
     def read_ceilings(path: Path) -> tuple[int, int] | None:
         try:
-            return compute_row_ceilings(count_member_rows(path, label))
+            return compute_row_ceilings(count_member_rows(path, label, label_values))
         except (DataError, OSError):
             return None  # The member reports the error itself when it declines the job.
 
@@ -48,8 +54,8 @@ class LocalMembers:
         self._files = files
         self._start_group = start_group
 
-    def enroll_members(self, label: str) -> None:
-        enroll_consortium(self._deployment_directory, self._files, label)
+    def enroll_members(self, label: str, label_values: LabelValues | None = None) -> None:
+        enroll_consortium(self._deployment_directory, self._files, label, label_values)
 
     def start(
         self, settings: SimulationSettings, spec: JobSpec, is_audited: bool, gate_path: Path | None

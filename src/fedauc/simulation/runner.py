@@ -153,7 +153,9 @@ class _Simulation:
     async def _start_processes(self) -> None:
         supervise_task = self._watchdog.supervise_task
         await self._cluster.start(self._scenario, self._worker_count, self._modules)
-        await asyncio.to_thread(self._members.enroll_members, self._spec.label)
+        await asyncio.to_thread(
+            self._members.enroll_members, self._spec.label, self._spec.features.labels
+        )
         await supervise_task(self._cluster.wait_until_healthy(0), lambda: "no leader was elected")
         has_cluster_faults = bool(self._scenario.list_cluster_faults())
         gate_path = self._injector.gate_path if has_cluster_faults else None

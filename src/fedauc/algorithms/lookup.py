@@ -1,0 +1,80 @@
+"""Adds one weight per merchant, or per value of a similar column, to another model's score.
+
+    score = network(x) + the sum over lookup inputs of `lookup.weight`[the value's index]
+
+An indicator input costs one weight per hidden unit, so only a column's most frequent values can
+have one. See journal/high-cardinality.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import Dropout, FloatArray, Jacobian, Model
+from fedauc.data.spec import LOOKUP_INPUT_UNIT
+
+# The weights form a matrix only so that the Kronecker preconditioner applies to them.
+TABLE_WIDTH = 64
+
+
+class LookupModel(Model):
+    def __init__(self, network: Model, lookup_inputs: Sequence[tuple[int, int]]) -> None:
+        """`lookup_inputs` is the result of `FeatureSpec.list_lookup_inputs`."""
+        self.network = network
+        self.inputs, self.sizes = np.array(lookup_inputs, np.int64).T
+        self.offsets = np.cumsum(self.sizes) - self.sizes
+        self._shape = math.ceil(self.sizes.sum() / TABLE_WIDTH), TABLE_WIDTH
+        self.parameter_count = network.parameter_count + math.prod(self._shape)
+        self.parameter_shapes = network.parameter_shapes | {"lookup.weight": self._shape}
+        self.matrix_shapes = [*network.matrix_shapes, self._shape]
+        self.input_indexes = np.append(network.input_indexes, np.full(self._shape, -1))
+
+    def initialize_weights(self, seed: int) -> FloatArray:
+        return np.append(self.network.initialize_weights(seed), np.zeros(self._shape, np.float32))
+
+    def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
+        network_weights, table = np.split(weights, [self.network.parameter_count])
+        scores = self.network.compute_scores(network_weights, rows)
+        return scores + _sum_weights(table, self._compute_indexes(rows))
+
+    def compute_jacobian(
+        self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None
+    ) -> Jacobian:
+        network_weights, table = np.split(weights, [self.network.parameter_count])
+        jacobian = self.network.compute_jacobian(network_weights, rows, get_dropout)
+        return _LookupJacobian(jacobian, table, self._compute_indexes(rows))
+
+    def _compute_indexes(self, rows: FloatArray) -> NDArray[np.int64]:
+        """Return [row_count, len(inputs)] indexes into the flat table."""
+        indexes = rows[:, self.inputs].clip(0, (self.sizes - 1) * LOOKUP_INPUT_UNIT)
+        return np.asarray((indexes / LOOKUP_INPUT_UNIT).astype(np.int64) + self.offsets)
+
+
+class _LookupJacobian:
+    def __init__(self, jacobian: Jacobian, table: FloatArray, indexes: NDArray[np.int64]) -> None:
+        self.scores = jacobian.scores + _sum_weights(table, indexes)
+        self._jacobian, self._indexes, self._size = jacobian, indexes, len(table)
+
+    def multiply_vector(self, vector: FloatArray) -> FloatArray:
+        products = self._jacobian.multiply_vector(vector[: -self._size])
+        return products + _sum_weights(vector[-self._size :], self._indexes)
+
+    def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
+        repeated = coefficients.repeat(self._indexes.shape[1])
+        sums = np.bincount(self._indexes.ravel(), repeated, self._size)
+        return np.concatenate([self._jacobian.sum_gradients(coefficients), sums], dtype=np.float32)
+
+    def iterate_factor_roots(
+        self, row_weights: FloatArray
+    ) -> Iterator[tuple[FloatArray, FloatArray]]:
+        yield from self._jacobian.iterate_factor_roots(row_weights)
+        repeated = row_weights.repeat(self._indexes.shape[1])
+        sums = np.bincount(self._indexes.ravel(), repeated, self._size).astype(np.float32)
+        sums = sums.reshape(-1, TABLE_WIDTH)
+        yield np.diag(np.sqrt(sums.sum(axis=1))), np.diag(np.sqrt(sums.sum(axis=0)))
+
+
+def _sum_weights(table: FloatArray, indexes: NDArray[np.int64]) -> FloatArray:
+    return np.asarray(table[indexes].sum(axis=1), np.float32)
