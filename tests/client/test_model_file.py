@@ -4,7 +4,6 @@ import sys
 
 import msgspec
 import numpy as np
-import onnxruntime
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -12,16 +11,16 @@ import pytest
 import safetensors.numpy
 from typer.testing import CliRunner
 
-from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.cli.main import app
 from fedauc.client import model_file
-from fedauc.client.model_file import ModelFileError, TrainedModel, load_model, save_model
+from fedauc.client.model_file import ModelFileError, load_model, save_model
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
 TABLE = create_table()
@@ -38,33 +37,9 @@ def holdout(tmp_path_factory):
     return fit_holdout(tmp_path_factory.mktemp("holdout"), TABLE)
 
 
-def create_trained_model(spec, module=None):
-    settings = ModelSettings(hidden_sizes=(64, 64), module=module)
-    parameter_count = create_model(settings, spec.input_width).parameter_count
-    weights = np.random.default_rng(0).normal(0, 0.4, parameter_count).astype(np.float32)
-    return TrainedModel(
-        version=7,
-        job_name="retrain",
-        feature_spec=spec,
-        model_settings=settings,
-        weights=weights.tobytes(),
-        label="label",
-    )
-
-
 @pytest.fixture
 def model(holdout):
     return create_trained_model(holdout.spec)
-
-
-def run_onnx(path, model, table):
-    inputs = {
-        feature.column: table[feature.column].cast(pa.float32()).to_numpy()
-        if isinstance(feature, NumericFeature)
-        else table[feature.column].fill_null("").to_numpy()
-        for feature in model.feature_spec.features
-    }
-    return onnxruntime.InferenceSession(path).run(None, inputs)[0]
 
 
 def test_file_round_trips_and_its_named_tensors_give_the_scores(tmp_path, model, holdout):

@@ -18,7 +18,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedauc.client.onnx_export import export_onnx
-from fedauc.client.prediction import predict_table, write_scores
+from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data.loading import load_member_rows, read_holdout
 from fedauc.data.spec import (
     CategoricalFeature,
@@ -181,7 +181,9 @@ def test_every_reader_gives_the_same_result(tmp_path_factory, reference, random)
     directory = tmp_path_factory.mktemp("dataset")
     source, copied = write_dataset(random, directory / "rows")
 
-    write_scores(model, source, directory / "scores.parquet", kept_columns=["row_id", "trace_id"])
+    Predictor(model).write_scores(
+        source, directory / "scores.parquet", kept_columns=["row_id", "trace_id"]
+    )
     output = pq.read_table(directory / "scores.parquet")
     order = output["row_id"].cast(pa.int64()).to_numpy()
     assert sorted(order) == list(range(len(ROWS)))

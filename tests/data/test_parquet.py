@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.client.prediction import predict_table, write_scores
+from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data.errors import DataError
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
@@ -60,7 +60,7 @@ def test_int96_timestamps_are_copied_exactly(tmp_path, model):
     path, output = tmp_path / "rows.parquet", tmp_path / "scores.parquet"
     table = pa.table(TABLE[:3].to_pydict() | expected)
     pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
-    write_scores(model, path, output, kept_columns=list(expected))
+    Predictor(model).write_scores(path, output, kept_columns=list(expected))
     assert pq.read_table(output, columns=list(expected)) == pa.table(expected)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from onnx import TensorProto
 
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, build_pattern, compute_key
 
 
