@@ -42,6 +42,7 @@ class Consortium:
     holdout_labels: np.typing.NDArray[np.bool_]
     holdout_hashes: np.typing.NDArray[np.uint64] | None = None  # None for fixed random hashes.
     continuous_inputs: tuple[int, ...] = ()
+    lookup_inputs: tuple[tuple[int, int], ...] = ()
     reference: LabelledRows | None = None  # The job's separate `reference` table.
 
     def split_holdout(self, settings: TrainingSettings) -> tuple[LabelledRows, LabelledRows]:
@@ -58,7 +59,13 @@ class Consortium:
         row_ceilings = [compute_row_ceilings(rows.row_counts) for rows in self.members]
         input_width = self.holdout_features.shape[1]
         plan = TrainingPlan(
-            settings, input_width, 0, [*row_ceilings], probe_rows, self.continuous_inputs
+            settings,
+            input_width,
+            0,
+            [*row_ceilings],
+            probe_rows,
+            self.continuous_inputs,
+            self.lookup_inputs,
         )
         return plan, chunks
 
@@ -93,6 +100,7 @@ def load_consortium(
         holdout.labels,
         holdout.row_hashes,
         list_continuous_inputs(holdout.spec),
+        holdout.spec.list_lookup_inputs(),
     )
 
 

@@ -61,6 +61,7 @@ def create_job_record(
         ],
         probe_rows=request.probe_rows,
         continuous_inputs=list_continuous_inputs(request.feature_spec),
+        lookup_inputs=request.feature_spec.list_lookup_inputs(),
     )
     chunks = (archive.read_chunk(state.chunk_indexes[digest]) for digest in request.chunk_digests)
     return JobStarted(

@@ -232,7 +232,7 @@ class SimulatedMember(Member):
             return update
         plan = self.session.assignment.plan
         parameter_count = create_model(
-            plan.settings.model, plan.input_width, plan.continuous_inputs
+            plan.settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
         ).parameter_count
         try:
             decoded = decode_update(update.payload, parameter_count)

@@ -113,11 +113,14 @@ class TrainingEngine:
                 compute_row_limit(1, settings.negative_batch_rows),
             ),
             continuous_inputs=plan.continuous_inputs,
+            lookup_inputs=plan.lookup_inputs,
         )
 
 
 def _create_plan_model(plan: TrainingPlan) -> Model:
-    return create_model(plan.settings.model, plan.input_width, plan.continuous_inputs)
+    return create_model(
+        plan.settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
+    )
 
 
 def _create_optimizer(plan: TrainingPlan, model: Model) -> Optimizer:

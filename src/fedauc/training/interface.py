@@ -46,6 +46,7 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     row_ceilings: list[tuple[int, int] | None]  # By member index; None if none were enrolled.
     probe_rows: bytes  # float32 [row_count, input_width]: unlabelled reference rows.
     continuous_inputs: tuple[int, ...] = ()  # See `list_continuous_inputs`.
+    lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
 
 
 class MemberPlan(msgspec.Struct, frozen=True):
@@ -57,6 +58,7 @@ class MemberPlan(msgspec.Struct, frozen=True):
     member_count: int
     row_limits: tuple[int, int]  # The most rows of each class that the job can use.
     continuous_inputs: tuple[int, ...] = ()
+    lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
 
 
 class Validation(msgspec.Struct, frozen=True, kw_only=True):

@@ -32,7 +32,9 @@ class MemberTrainer:
         self._round_rows = settings.positive_batch_rows, settings.negative_batch_rows
         self._noise_seed = secrets.randbits(128) if noise_seed is None else noise_seed
         self._member_index, self._member_count = plan.member_index, plan.member_count
-        self._model = create_model(settings.model, plan.input_width, plan.continuous_inputs)
+        self._model = create_model(
+            settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
+        )
         self._min_batch_rows = max(MIN_BATCH_ROWS, min_class_rows)
         self._class_rows = rows.positive, rows.negative
         # Withholding only the rare class would make this member's features predict the label.

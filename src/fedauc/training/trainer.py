@@ -65,6 +65,7 @@ class RoundTrainer:
         self._rows, self._version, self._round_index = rows, version, version - plan.start_version
         self._correlations = compute_correlations(rows.probe)
         self._is_continuous = np.isin(np.arange(plan.input_width), plan.continuous_inputs)
+        self._lookup_inputs = [index for index, _ in plan.lookup_inputs]
 
         iterate, average = (np.frombuffer(data, np.float32) for data in (state.iterate, weights))
         self._state = OptimizerState(iterate, average, state.optimizer_memory)
@@ -261,6 +262,7 @@ class RoundTrainer:
         )
         continuous, indicator, dropout = self._settings.regularization * np.array(deviations)
         input_deviations = np.where(self._is_continuous, continuous, indicator).astype(np.float32)
+        input_deviations[self._lookup_inputs] = 0
         positive_total, negative_total = self._participation.compute_class_totals()
         broadcast = Broadcast(
             round_index=self._round_index,

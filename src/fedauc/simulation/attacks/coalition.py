@@ -142,7 +142,10 @@ class Coalition:
                 self._sample = HonestSample(honest or files, spec, label, self._seed)
                 self._plan = plan
                 self._model = create_model(
-                    plan.settings.model, plan.input_width, plan.continuous_inputs
+                    plan.settings.model,
+                    plan.input_width,
+                    plan.continuous_inputs,
+                    plan.lookup_inputs,
                 )
             attacks, changed_rows = [], rows
             for factory, strength in map(_resolve_attack, hostile_spec.attacks):
