@@ -6,6 +6,7 @@ python -m benchmarks.faults.deterministic_simulation --mutation no-fsync --count
 """
 
 import argparse
+import gc
 import logging
 import os
 import re
@@ -38,6 +39,8 @@ def run_seed(
 
 def initialize_worker() -> None:
     threadpool_limits(1)
+    gc.freeze()
+    gc.set_threshold(100_000)
     logging.disable(logging.WARNING)
 
 
@@ -53,6 +56,8 @@ def run_seeds(
         for seed, result in zip(seeds, results, strict=True):
             if isinstance(result, str):
                 failures[seed] = result
+                if not mutation_name and len(failures) <= MAX_PRINTED_FAILURES:
+                    print(f"seed {seed} has a violation", flush=True)
             else:
                 totals += result
     print(

@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from tests.replication.support import ScriptedCluster
@@ -32,3 +34,16 @@ def test_impaired_replica_leads_only_while_no_peer_can():
     follower.node.set_impairment("")
     cluster.scheduler.run_for(0.5)
     assert cluster.find_leader() is follower
+
+
+def test_follower_that_a_stalled_leader_cannot_hear_grants_pre_votes():
+    cluster = ScriptedCluster(5)
+    leader_id, unreachable_id, *restarted_ids, _ = cluster.list_leader_first()
+    for link in ((leader_id, unreachable_id), (restarted_ids[0], leader_id)):
+        cluster.conditions.drop_times[link] = math.inf
+    for replica_id in restarted_ids:
+        cluster.stop_replica(replica_id)
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(0.5)
+    cluster.commit_entry(b"data")
+    assert cluster.find_leader().replica_id != leader_id

@@ -90,7 +90,7 @@ class Follower:
         term = store.metadata.term
         if durable_index > request.commit_index and store.get_term(durable_index) == term:
             return True
-        is_idle = (request.previous_index, request.previous_term) == (request.commit_index, term)
+        is_idle = request.previous_index == request.commit_index >= request.last_index
         return not (is_idle or request.entries or store.has_pending_writes)
 
     def _compare_entry(self, index: int, term: int) -> bool | None:

@@ -219,6 +219,7 @@ class Leader:
             self._round_number,
             progress.rewind_count,
             progress.recovery_index,
+            self._store.last_index,
         )
         self._state.send(peer_id, request)
         progress.needs_heartbeat = False

@@ -41,6 +41,7 @@ class AppendRequest(_Body):
     round_number: int  # Echoed, to confirm that the sender is still the leader.
     rewind_count: int  # Echoed in a rejection, so that the leader rewinds once per loss.
     recovery_index: int | None  # The receiver has recovered once it stores this entry.
+    last_index: int = 0  # Of the leader's log.
 
 
 class AppendResponse(_Body):
