@@ -5,7 +5,6 @@ import os
 import random
 import ssl
 from datetime import timedelta
-from types import SimpleNamespace
 
 import pytest
 
@@ -20,56 +19,7 @@ from fedauc.transport.endpoints import (
     TransportError,
 )
 from tests.support import wait_until_async
-from tests.transport.support import Recorder, close_after_test, issue_credentials, run_in_loop
-
-HOST = "127.0.0.1"
-LIMITS = Limits(max_message_bytes=4 * FRAME_BYTES, max_buffered_bytes=1 << 24)
-
-
-class Network:
-    def __init__(self, directory):
-        self.directory = directory
-        self.authority = Authority.create_root("test")
-        self.replica = self.issue_credentials("replica", "0")
-        self.member = self.issue_credentials("member", "bank é <b>")
-        self.served, self.dialed = Recorder(), Recorder()
-
-    def issue_credentials(self, role, name, **options):
-        return issue_credentials(self.directory / role, self.authority, role, name, **options)
-
-    async def serve(self, limits=LIMITS, accept=None, port=0):
-        self.server = await endpoints.serve(HOST, port, self.replica, limits, accept or self.served)
-        close_after_test(self.server)
-
-    async def connect(self, credentials=None, replica_id=0, proxy=None):
-        return await endpoints.connect(
-            HOST,
-            self.server.port,
-            credentials or self.member,
-            LIMITS,
-            replica_id,
-            self.dialed,
-            proxy,
-        )
-
-    async def open_socket(self, context=None):
-        reader, writer = await asyncio.open_connection(HOST, self.server.port, ssl=context)
-        return SimpleNamespace(reader=reader, writer=close_after_test(writer))
-
-    async def open_websocket(self, context=None):
-        """Upgrade by hand, for a client that sends invalid frames and answers no ping."""
-        client = await self.open_socket(context or self.member.get_client_context())
-        client.writer.write(
-            b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-        )
-        await client.reader.readuntil(b"\r\n\r\n")
-        return client
-
-
-@pytest.fixture
-def network(tmp_path):
-    return Network(tmp_path)
+from tests.transport.support import HOST, LIMITS, close_after_test, issue_credentials, run_in_loop
 
 
 @run_in_loop

@@ -1,0 +1,87 @@
+"""`ClusterConnection` against stub replicas behind slow or faulty links."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+import pytest
+
+from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
+from fedauc.client import connection as client_module
+from fedauc.client.connection import LIMITS, ClusterConnection, UnavailableError
+from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
+from fedauc.deployment.provisioning import create_deployment
+from fedauc.protocol import operator_messages as api
+from fedauc.replication.interface import LogStatus
+from fedauc.transport import connection as connection_module
+from fedauc.transport.endpoints import serve
+from tests.transport.support import close_after_test, run_in_loop
+
+CHUNK = api.PutChunk(bytes(250_000))
+
+
+class StubCluster:
+    leader_id = 1
+    is_answering = True
+
+    async def connect(self, directory, timeout_seconds, bytes_per_second=None):
+        create_deployment(directory, [ReplicaAddress(HOST, i, i + 1, i + 2) for i in (1, 4, 7)])
+        config, self.links = load_operator_config(directory / "operator"), []
+        for replica_id in range(3):
+            credentials = load_replica_config(directory / "replicas" / str(replica_id)).credentials
+            accept = partial(self._accept_connection, replica_id)
+            server = close_after_test(await serve(HOST, 0, credentials, LIMITS, accept))
+            self.links.append(close_after_test(FaultyLink(server.port, bytes_per_second)))
+            config.replicas[replica_id] = ReplicaAddress(HOST, 1, await self.links[-1].open(), 2)
+        return close_after_test(ClusterConnection(config, timeout_seconds))
+
+    def _accept_connection(self, replica_id, connection):
+        def answer_call(data):
+            call = msgspec.msgpack.decode(data, type=api.Call)
+            is_leader = replica_id == self.leader_id
+            outcome, body = ("ok", replica_id) if is_leader else ("unavailable", "it follows")
+            if isinstance(call.request, api.GetStatus):
+                log = LogStatus("leader" if is_leader else "follower", 1, self.leader_id, 1, 1)
+                outcome, body = "ok", api.ReplicaStatus(replica_id, log, 0, is_leader, 0, [])
+            elif not self.is_answering:
+                return
+            encoded = msgspec.Raw(msgspec.msgpack.encode(body))
+            connection.send(msgspec.msgpack.encode(api.Response(call.call_id, outcome, encoded)))
+
+        connection.on_message = answer_call
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+    return StubCluster()
+
+
+@run_in_loop
+async def test_upload_longer_than_the_timeout_is_sent_once(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=2, bytes_per_second=1_250_000)
+    results = await asyncio.gather(*(client.call_leader(CHUNK, int) for _ in range(16)))
+    assert results == [1] * 16
+    assert sum(link.upstream_bytes for link in cluster.links) < 1.02 * 16 * len(CHUNK.data)
+
+
+@run_in_loop
+async def test_leader_that_answers_only_pings_times_out(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=1)
+    cluster.is_answering = False
+    with pytest.raises(UnavailableError, match="replica 1: no response"):
+        await client.call_leader(CHUNK, int)
+
+
+@pytest.mark.parametrize("next_leader_id", [1, 2])
+@run_in_loop
+async def test_request_is_repeated_when_connections_drop_bytes(
+    cluster, tmp_path, monkeypatch, next_leader_id
+):
+    monkeypatch.setattr(client_module, "SILENCE_TIMEOUT_SECONDS", 0.5)
+    client = await cluster.connect(tmp_path, timeout_seconds=20)
+    assert await client.call_leader(CHUNK, int) == 1
+    cluster.leader_id = next_leader_id
+    for link in cluster.links:
+        link.drop_bytes(*BOTH_DIRECTIONS)
+    assert await client.call_leader(CHUNK, int) == next_leader_id

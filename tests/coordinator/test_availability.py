@@ -1,0 +1,57 @@
+"""A job finishes despite faults that leave every replica's main process running."""
+
+import asyncio
+import shutil
+
+import pytest
+import uvloop
+
+from benchmarks.faults.availability import FAULTS, run_linked_deployment
+from benchmarks.local_deployment import write_small_consortium
+
+TIMEOUT_SECONDS = 60
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        yield runner
+
+
+@pytest.fixture(scope="module")
+def deployment(runner, tmp_path_factory):
+    """Its temporary directory is deleted after the start, as temporary-file cleaning does."""
+    directory, temporary_directory = map(tmp_path_factory.mktemp, ["availability", "tmp"])
+    context = run_linked_deployment(directory, write_small_consortium(directory))
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("TMPDIR", str(temporary_directory))
+        deployment = runner.run(context.__aenter__())
+    shutil.rmtree(temporary_directory)
+    yield deployment
+    runner.run(context.__aexit__(None, None, None))
+
+
+@pytest.mark.parametrize(
+    ("fault_name", "expected_reason"),
+    [
+        ("unknown_key", None),
+        ("paused_fork_server", None),
+        ("total_loss", None),
+        ("spinning_worker", "does not respond"),
+        ("leader_drops_members", "most members cannot reach it"),
+        ("worker_crash_loop", "exits repeatedly"),
+    ],
+)
+def test_job_finishes_during_the_fault(runner, deployment, fault_name, expected_reason):
+    async def run_job():
+        leader = await deployment.wait_until_repaired()
+        with FAULTS[fault_name](deployment, leader):
+            job = await deployment.submit_job(2)
+            progress = [item async for item in deployment.client.watch_job(job.job_id)]
+            assert progress[-1].status.job.state == "finished"
+            status = (await deployment.cluster.wait_until_healthy(0))[leader.replica_id]
+            if expected_reason:
+                assert expected_reason in status.log.detail
+                assert not status.is_serving
+
+    runner.run(asyncio.wait_for(run_job(), TIMEOUT_SECONDS))

@@ -1,0 +1,102 @@
+"""Links that are slow or lose bytes, and faults of the host."""
+
+import asyncio
+import errno
+import socket
+import tempfile
+from contextlib import asynccontextmanager
+
+import pytest
+
+from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, FaultyLink
+from fedauc.transport import connection as connection_module
+from fedauc.transport import endpoints
+from fedauc.transport.connection import FRAME_BYTES
+from tests.support import wait_until_async
+from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
+
+
+@pytest.fixture(autouse=True)
+def shorten_ping_interval(monkeypatch):
+    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+
+
+@asynccontextmanager
+async def maintain_connection(network, bytes_per_second=None):
+    await network.serve()
+    link = close_after_test(FaultyLink(network.server.port, bytes_per_second))
+    port = await link.open()
+    task = asyncio.create_task(
+        endpoints.maintain_connection(HOST, port, network.member, LIMITS, 0, network.dialed)
+    )
+    try:
+        await wait_until_async(lambda: network.dialed.connections)
+        yield link
+    finally:
+        task.cancel()
+
+
+@pytest.mark.parametrize("directions", [["upstream"], ["downstream"], BOTH_DIRECTIONS])
+@run_in_loop
+async def test_connection_that_drops_bytes_is_replaced_before_its_timeout(network, directions):
+    async with maintain_connection(network) as link:
+        link.drop_bytes(*directions)
+        await wait_until_async(lambda: len(network.dialed.connections) > 1)
+        assert network.dialed.reasons[0] == "the connection stalled, and a new one replaced it"
+        network.dialed.connections[-1].send(b"resumed")
+        await wait_until_async(lambda: network.served.messages == [b"resumed"])
+
+
+@run_in_loop
+async def test_connection_to_a_busy_server_is_kept(network):
+    async with maintain_connection(network):
+        (served,), (dialed,) = network.served.connections, network.dialed.connections
+        network.server._listener.close()
+        served._transport.pause_reading()
+        await wait_until_async(lambda: dialed.is_stalled)
+        await asyncio.sleep(0.5)
+        served._transport.resume_reading()
+        await wait_until_async(lambda: not dialed.is_stalled)
+        assert network.dialed.reasons == []
+
+
+@pytest.mark.parametrize("is_upload", [True, False])
+@run_in_loop
+async def test_frame_that_takes_longer_than_the_silence_timeout_arrives(network, is_upload):
+    await network.serve()
+    port = await close_after_test(FaultyLink(network.server.port, 100_000)).open()
+    dialed = await endpoints.connect(HOST, port, network.member, LIMITS, 0, network.dialed)
+    served = network.served.connections[0]
+    dialed.silence_timeout_seconds = served.silence_timeout_seconds = 1.2
+    sender, receiver = (dialed, network.served) if is_upload else (served, network.dialed)
+    sender.send(bytes(FRAME_BYTES))
+    await wait_until_async(lambda: receiver.messages or network.dialed.reasons)
+    assert network.dialed.reasons + network.served.reasons == []
+    assert dialed.congestion_time > 0
+
+
+@run_in_loop
+async def test_second_address_is_tried_when_the_first_drops_packets(network, monkeypatch):
+    await network.serve()
+    # Linux drops the SYN packets for a socket whose accept queue is full.
+    full_server = close_after_test(socket.create_server((HOST, 0), backlog=0))
+    close_after_test(socket.create_connection(full_server.getsockname()))
+
+    async def resolve_name(*args, **kwargs):
+        addresses = [full_server.getsockname(), (HOST, network.server.port)]
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in addresses]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    port = full_server.getsockname()[1]
+    attempt = endpoints.connect("localhost", port, network.member, LIMITS, 0, network.dialed)
+    assert (await asyncio.wait_for(attempt, 10)).is_open
+
+
+@run_in_loop
+async def test_handshake_needs_no_temporary_file(network, monkeypatch):
+    def raise_disk_full():
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(tempfile, "gettempdir", raise_disk_full)
+    await network.serve()
+    assert (await network.connect()).is_open
