@@ -82,8 +82,8 @@ async def test_second_address_is_tried_when_the_first_drops_packets(network, mon
     full_server = close_after_test(socket.create_server((HOST, 0), backlog=0))
     close_after_test(socket.create_connection(full_server.getsockname()))
 
-    async def resolve_name(*args, **kwargs):
-        addresses = [full_server.getsockname(), (HOST, network.server.port)]
+    async def resolve_name(host, port, **options):
+        addresses = [(HOST, port), (HOST, network.server.port)]
         return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in addresses]
 
     monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)

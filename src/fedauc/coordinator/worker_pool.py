@@ -135,9 +135,9 @@ class WorkerPool:
                 process, channel_socket = await self._start_worker(slot)
                 reason = await self._monitor_worker(worker_index, process, channel_socket)
                 logger.warning("worker %d (pid %d) %s", worker_index, process.pid, reason)
+                slot.exit_times.append(time.monotonic())
             except (OSError, psutil.NoSuchProcess) as error:
                 logger.warning("worker %d cannot start: %s", worker_index, error)
-            slot.exit_times.append(time.monotonic())
             slot.absence_time = slot.absence_time or time.monotonic()
             is_looping = slot.is_in_crash_loop()
             await asyncio.sleep(CRASH_LOOP_DELAY_SECONDS if is_looping else RESTART_DELAY_SECONDS)

@@ -1,0 +1,14 @@
+import configparser
+from pathlib import Path
+
+import pytest
+
+
+@pytest.mark.parametrize("role", ["coordinator", "member"])
+def test_unit_survives_temporary_file_cleaning_and_the_oom_killer(role):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(Path(__file__).parents[2] / "deploy" / f"fedauc-{role}.service")
+    service = unit["Service"]
+    assert service["Environment"] == f"TMPDIR=%t/{service['RuntimeDirectory']}"
+    assert service["OOMPolicy"] == "continue"
+    assert service["ExecStart"].split()[-1] == service["ReadWritePaths"]

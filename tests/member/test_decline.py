@@ -1,0 +1,40 @@
+import asyncio
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from fedauc.data.errors import DataError
+from fedauc.deployment.config import ReplicaAddress, load_member_config
+from fedauc.deployment.provisioning import create_deployment, enroll_members
+from fedauc.member import member as member_module
+from fedauc.protocol.member_messages import Leadership, decode_member_message
+from tests.support import wait_until_async
+from tests.transport.support import run_in_loop
+
+FILE_NAME = os.fsdecode(b"z\xfcrich.csv")
+
+
+@pytest.mark.parametrize("error", [DataError(FILE_NAME), PermissionError(13, "denied", FILE_NAME)])
+@run_in_loop
+async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
+    tmp_path, monkeypatch, error
+):
+    create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
+    enroll_members(tmp_path, [("bank", None)])
+    config = load_member_config(tmp_path / "members" / "bank")
+    config.data = "data"
+    member, sent, attempts = member_module.Member(config), [], []
+
+    def fail_to_load(assignment):
+        attempts.append(assignment)
+        raise error
+
+    monkeypatch.setattr(member, "_load_job", fail_to_load)
+    monkeypatch.setattr(member_module, "LOAD_RETRY_SECONDS", 0.01)
+    member.connections[0] = SimpleNamespace(send=sent.append)
+    member.handle_message(0, Leadership(1))
+    task = asyncio.create_task(member._join_job(SimpleNamespace(job_id=1)))
+    await wait_until_async(lambda: len(attempts) > 1 or task.done())
+    assert task.cancel()
+    assert "rich.csv" in decode_member_message(sent[-1]).reason
