@@ -276,6 +276,9 @@ def test_members_with_bad_or_empty_files_do_not_stop_the_job(simulation):
     assert declines.keys() == {paths[0].stem, paths[1].stem}
     assert repr(column) in declines[paths[0].stem] and "'label'" in declines[paths[1].stem]
     assert [output.count(reason) for reason in declines.values()] == [1, 1]
+    assert set(report["missing_members"]) == declines.keys()
+    statuses = {member["name"]: member["status"] for member in report["members"]}
+    assert [statuses[path.stem] for path in paths[:3]] == ["declined", "declined", "participated"]
     assert len(report["versions"]) == 8 and report["violations"] == []
 
 

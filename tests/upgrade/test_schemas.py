@@ -58,6 +58,9 @@ def test_greeting_has_the_fields_from_which_a_member_of_protocol_1_reports_the_m
 @pytest.mark.parametrize(
     ("text", "message"),
     [
+        ("local_steps = 2", "`local_steps` was removed"),
+        ("max_update_age = 2\nfinal_update_age = 1", "max_update_age` was.*final_update_age` was"),
+        ("[screening]\nwork_audit = false", "`screening.work_audit` was removed"),
         ("[model]\nhidden_size = [4]", "unknown field `model.hidden_size`"),
         (
             "[[features.spec]]\ntype = 'categorical'\ncolumn = 'a'\ncategories = ['x']\nknot = 1",

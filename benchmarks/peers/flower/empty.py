@@ -3,18 +3,18 @@
 from collections.abc import Sequence
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
 from fedauc.data.rows import MemberRows
+from fedauc.protocol.job import convert_settings
 from fedauc.training.settings import TrainingSettings
 
 
 class EmptyRound:
     def __init__(self, federation: Federation, overrides: dict[str, Any]) -> None:
-        settings = msgspec.convert({"rounds": 40, **overrides}, TrainingSettings)
+        settings = convert_settings({"rounds": 40, **overrides}, TrainingSettings)
         self.model = model = create_model(
             settings.model, federation.input_width, federation.continuous_inputs
         )

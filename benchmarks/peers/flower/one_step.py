@@ -14,6 +14,7 @@ import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
+from fedauc.protocol.job import convert_settings
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import TrainingPlan
@@ -29,7 +30,7 @@ class OneStep:
         self._engine = TrainingEngine()
         ceilings = np.ceil(CEILING_FACTOR * federation.row_counts).astype(int).tolist()
         self._plan = TrainingPlan(
-            settings=msgspec.convert(DEFAULT_OVERRIDES | overrides, TrainingSettings),
+            settings=convert_settings(DEFAULT_OVERRIDES | overrides, TrainingSettings),
             input_width=federation.input_width,
             start_version=0,
             row_ceilings=[(positive, negative) for positive, negative in ceilings],

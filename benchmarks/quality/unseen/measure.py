@@ -15,9 +15,9 @@ from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 
+from fedauc.protocol.job import convert_settings
 from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import Consortium, load_consortium, run_rounds
@@ -35,7 +35,7 @@ def run_case(data_directory: Path, case: dict[str, Any], seed: int) -> tuple[flo
     """Return the final AUC, and the mean excluded and clipped shares of the class weight."""
     consortium, overrides = load_data(data_directory), {**case, "seed": seed}
     min_class_rows = overrides.pop("min_class_rows", DEFAULT_MIN_CLASS_ROWS)
-    settings = msgspec.convert(overrides, TrainingSettings)
+    settings = convert_settings(overrides, TrainingSettings)
     row_counts = np.array([rows.row_counts for rows in consortium.members])
     shares = (row_counts / row_counts.sum(axis=0)).mean(axis=1)
     totals = {"excluded": 0.0, "clipped": 0.0}

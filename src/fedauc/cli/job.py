@@ -127,14 +127,22 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
     job, summary = status.job, None
     if job.last_version > job.start_version:
         summary = cluster.get_version_summary(job.job_id, job.last_version)
-    members = cluster.get_job_report(job.job_id).members
+    report = cluster.get_job_report(job.job_id)
     if is_json_output:
-        problems = [member for member in members if member.detail or member.data_findings]
-        print_json({**asdict(status), "newest_version": summary, "member_problems": problems})
+        problems = [member for member in report.members if member.detail or member.data_findings]
+        print_json(
+            {
+                **asdict(status),
+                "newest_version": summary,
+                "member_problems": problems,
+                "margin": report.margin,
+            }
+        )
         return
     lines = [
         *describe_job(status),
-        *summarize_member_problems(members, f"`fedauc job report {job.job_id}`"),
+        *summarize_member_problems(report.members, f"`fedauc job report {job.job_id}`"),
+        *([report.margin] if job.state == "finished" else []),
         *describe_promotion(job),
         *([describe_version(summary)] if summary else []),
     ]

@@ -9,9 +9,11 @@ from rich.progress import Progress as ProgressBar
 
 from fedauc.errors import escape_text
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
+from fedauc.rounds.quorum import join_names
 
 MAX_LISTED_MEMBERS = 10
 LINES_PER_JOB = 10
+ROUNDS_PER_LINE = 5  # For a job whose round count is not known in advance.
 FIRST_ROUND_QUIET_SECONDS = 15  # Until then, members are expected to be reading their files.
 
 
@@ -57,11 +59,14 @@ class JobProgress:
         for summary in progress.versions:
             round_number = summary.version - job.start_version
             description = describe_version(summary)
+            total = None if job.may_stop_early else job.round_count
             self._bar.update(
-                self._task, total=job.round_count, completed=round_number, description=description
+                self._task, total=total, completed=round_number, description=description
             )
-            if self._bar.disable and round_number % max(1, job.round_count // LINES_PER_JOB) == 0:
-                self._console.print(f"round {round_number}/{job.round_count}  {description}")
+            interval = max(1, total // LINES_PER_JOB) if total else ROUNDS_PER_LINE
+            if self._bar.disable and round_number % interval == 0:
+                count = f"{round_number}/{total}" if total else round_number
+                self._console.print(f"round {count}  {description}")
 
     def _print_once(self, note: str) -> None:
         if note not in self._printed_notes:
@@ -72,7 +77,8 @@ class JobProgress:
 def describe_job(status: JobStatus) -> list[str]:
     job = status.job
     line = f"job {job.job_id} ({job.name}) {job.state}"
-    line += f", {job.last_version - job.start_version} of {job.round_count} rounds"
+    total = "" if job.may_stop_early else f" of {job.round_count}"
+    line += f", {job.last_version - job.start_version}{total} rounds"
     if job.last_version > job.start_version:
         line += f", newest version {job.last_version}"
     lines = [escape_text(f"{line}: {job.reason}" if job.reason else line)]
@@ -98,10 +104,7 @@ def describe_version(summary: VersionSummary) -> str:
 
 
 def describe_wait(status: JobStatus) -> str:
-    names = ", ".join(status.missing_members[:MAX_LISTED_MEMBERS])
-    if (unlisted_count := len(status.missing_members) - MAX_LISTED_MEMBERS) > 0:
-        names += f" and {unlisted_count} more"
-    return f"{status.waiting_reason}; missing: {names}"
+    return f"{status.waiting_reason}; missing: {join_names(status.missing_members)}"
 
 
 def describe_declines(status: JobStatus) -> list[str]:

@@ -65,6 +65,7 @@ def simulate_job(
 
 
 def run_and_summarize(settings: SimulationSettings) -> None:
+    from fedauc.cli.job_report import summarize_member_problems
     from fedauc.cli.progress import JobProgress
     from fedauc.simulation.runner import run_simulation
     from fedauc.simulation.watchdog import SimulationError
@@ -74,6 +75,10 @@ def run_and_summarize(settings: SimulationSettings) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     with JobProgress() as progress:
         report = run_simulation(settings, progress.show_progress)
+    # The progress display has printed the declines.
+    members = [member for member in report.members if member.status != "declined"]
+    for line in summarize_member_problems(members, "report.json"):
+        print(line)
     if problems := report.list_problems():
         if (unlisted_count := len(problems) - MAX_LISTED_PROBLEMS) > 0:
             problems[MAX_LISTED_PROBLEMS:] = [f"and {unlisted_count} more in report.json"]
@@ -86,6 +91,7 @@ def run_and_summarize(settings: SimulationSettings) -> None:
         f"Faults: {len(report.faults)}. Violations: {len(report.violations)}. "
         f"Excluded members: {len(report.excluded_members)}. "
         f"Declined members: {len(report.declined_members)}.\n"
+        f"{report.margin}\n"
         f"Wrote model.safetensors, report.json, report.html and history.jsonl to "
         f"{settings.output_directory}"
     )

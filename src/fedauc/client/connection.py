@@ -14,6 +14,7 @@ import msgspec
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.member_messages import PROTOCOL_VERSION, require_same_protocol
 from fedauc.transport.endpoints import (
     Connection,
     CredentialsRejectedError,
@@ -124,6 +125,7 @@ class ClusterConnection:
             response: api.Response = await future
         finally:
             del self._calls[call_id]
+        require_same_protocol("client", PROTOCOL_VERSION, response.protocol_version)
         if response.outcome == "ok":
             return msgspec.msgpack.decode(response.body, type=result_type)
         error_type = RequestError if response.outcome == "error" else UnavailableError

@@ -12,7 +12,7 @@ from fedauc.coordinator.job_reports import JobReports
 from fedauc.errors import FedaucError, describe_error
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.member_messages import PROTOCOL_VERSION
+from fedauc.protocol.member_messages import PROTOCOL_VERSION, require_same_protocol
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.records import (
@@ -42,11 +42,7 @@ class _CallEnvelope(msgspec.Struct):
     protocol_version: int = 1  # A client of protocol 1 does not send it.
 
     def decode_request(self) -> api.OperatorRequest:
-        if self.protocol_version != PROTOCOL_VERSION:
-            raise FedaucError(
-                f"the replica uses protocol {PROTOCOL_VERSION} and the client uses protocol "
-                f"{self.protocol_version}; install the same release of fedauc"
-            )
+        require_same_protocol("client", self.protocol_version, PROTOCOL_VERSION)
         try:
             return _request_decoder.decode(self.request)
         except msgspec.ValidationError as error:
@@ -102,7 +98,7 @@ class OperatorApi:
     async def _answer_call(self, connection: Connection, call: _CallEnvelope) -> None:
         def send_response(outcome: api.Outcome, body: object) -> None:
             response = api.Response(
-                call.call_id, outcome, msgspec.Raw(msgspec.msgpack.encode(body))
+                call.call_id, outcome, msgspec.Raw(msgspec.msgpack.encode(body)), PROTOCOL_VERSION
             )
             connection.send(msgspec.msgpack.encode(response))
 

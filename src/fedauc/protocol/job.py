@@ -1,13 +1,13 @@
 """The job file: what to train, and when a round may commit.
 
-Only `load_job_spec` refuses unknown keys. The settings structs ignore them, because they are also
-decoded from log records and messages that another release wrote.
+Only `convert_settings` refuses unknown keys. The settings structs ignore them, because they are
+also decoded from log records and messages that another release wrote.
 """
 
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from fedauc.data.spec import FeatureSettings
 from fedauc.errors import FedaucError
 from fedauc.training.settings import TrainingSettings
 
+Settings = TypeVar("Settings")
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Fraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
@@ -62,21 +63,26 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
 def load_job_spec(path: Path) -> JobSpec:
     """Read a job file. A relative path is resolved against the file's directory."""
     try:
-        fields = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"))
-        spec = msgspec.convert(fields, JobSpec)
+        spec = convert_settings(msgspec.toml.decode(path.read_text(encoding="utf-8-sig")), JobSpec)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise JobFileError(f"{path}: {error}") from error
-    if problems := [
-        f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
-        if key in _FORMER_KEYS
-        else f"unknown field `{key}`"
-        for key in _find_unknown_keys(fields, spec)
-    ]:
-        raise JobFileError(f"{path}: {'; '.join(problems)}")
     holdout, reference = (
         name and str(path.parent / name) for name in (spec.holdout, spec.reference)
     )
     return msgspec.structs.replace(spec, holdout=holdout, reference=reference)
+
+
+def convert_settings(fields: dict[str, Any], settings_type: type[Settings]) -> Settings:
+    """Raise `msgspec.ValidationError` for an invalid value or an unknown key."""
+    settings = msgspec.convert(fields, settings_type)
+    if problems := [
+        f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
+        if key in _FORMER_KEYS
+        else f"unknown field `{key}`"
+        for key in _find_unknown_keys(fields, settings)
+    ]:
+        raise msgspec.ValidationError("; ".join(problems))
+    return settings
 
 
 def validate_job_spec(spec: JobSpec) -> JobSpec:

@@ -175,22 +175,22 @@ _replica_decoder: Decoder[ReplicaMessage] = Decoder(ReplicaMessage)
 def decode_member_message(data: bytes) -> MemberMessage:
     envelope = _decode_envelope(data)
     if envelope.type in ("Subscribe", "GetSchema"):
-        _require_same_protocol(envelope.protocol_version, PROTOCOL_VERSION)
+        require_same_protocol("member", envelope.protocol_version, PROTOCOL_VERSION)
     return _member_decoder.decode(data)
 
 
 def decode_replica_message(data: bytes) -> ReplicaMessage:
     envelope = _decode_envelope(data)
     if envelope.type == "Leadership":
-        _require_same_protocol(PROTOCOL_VERSION, envelope.protocol_version)
+        require_same_protocol("member", PROTOCOL_VERSION, envelope.protocol_version)
     return _replica_decoder.decode(data)
 
 
-def _require_same_protocol(member_version: int, replica_version: int) -> None:
-    if member_version != replica_version:
+def require_same_protocol(role: str, version: int, replica_version: int) -> None:
+    if version != replica_version:
         raise ProtocolVersionError(
-            f"the replica uses protocol {replica_version} and the member uses protocol "
-            f"{member_version}; install the same release of fedauc"
+            f"the replica uses protocol {replica_version} and the {role} uses protocol "
+            f"{version}; install the same release of fedauc"
         )
 
 

@@ -49,13 +49,14 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     request_id: str
     name: str
     objective: str
-    round_count: int
+    round_count: int  # Only a limit if `may_stop_early`.
     member_count: int
     start_index: int  # The log index of the record that started the job.
     start_version: int
     last_version: int
     submitted_at: float
     ignored_columns: dict[str, str] = {}  # Why each of these columns is not a feature.
+    may_stop_early: bool = False
     format_version: int = 1  # Of the record that started the job.
     state: JobState = "running"
     reason: str = ""  # Why the job failed or was cancelled.
@@ -241,3 +242,4 @@ class Response(msgspec.Struct, frozen=True):
     call_id: int
     outcome: Outcome
     body: msgspec.Raw  # The result, or the reason as a string.
+    protocol_version: int = 1  # A replica of protocol 1 does not send it.

@@ -114,6 +114,7 @@ class ReplicatedState(msgspec.Struct):
             name=record.settings["name"],
             objective=record.settings["objective"],
             round_count=record.round_count,
+            may_stop_early=record.settings["rounds"] is None,
             member_count=len(record.members),
             start_index=self.applied_index,
             start_version=self.version,

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.protocol.job import JobSpec
+from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import JobStatus, Progress, VersionSummary
 from fedauc.simulation.recording import Recorder
 
@@ -15,12 +16,12 @@ class JobObserver:
     """Times are on the monotonic clock."""
 
     status: JobStatus  # Set by `submit_job`.
+    report: JobReport  # Set when the job has ended.
 
     def __init__(self, client: AsyncCluster, recorder: Recorder) -> None:
         self.start_time = 0.0
         self.versions: list[VersionSummary] = []
         self.version_times: dict[int, float] = {}
-        self.declined_members: dict[str, str] = {}
         self._client = client
         self._recorder = recorder
 
@@ -39,10 +40,10 @@ class JobObserver:
                 self.versions.append(summary)
                 self.version_times[summary.version] = now
                 self._recorder.record_version(summary)
-            self.declined_members |= progress.status.declined_members
             previous_status, self.status = self.status, progress.status
             if progress.versions or self.status != previous_status:
                 on_change(progress)
+        self.report = await self._client.get_job_report(self.status.job.job_id)
 
     async def cancel_job(self) -> None:
         await self._client.cancel_job(self.status.job.job_id)

@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from fedauc.protocol.job_report import MemberOutcome
 from fedauc.protocol.operator_messages import VersionSummary
 from fedauc.simulation.scenario import Scenario
 from fedauc.simulation.simulated_member import HostSummary, MemberFaultStart
@@ -67,6 +68,8 @@ class Report(msgspec.Struct, kw_only=True):
     hostile_members: list[str]
     slow_members: list[str]
     declined_members: dict[str, str]
+    missing_members: list[str] = []
+    margin: str = ""
     faults: list[FaultRecord]
     missed_faults: list[str]
     initial_term: int
@@ -77,6 +80,7 @@ class Report(msgspec.Struct, kw_only=True):
     peak_memory_bytes: int
     peak_leader_memory_bytes: int
     versions: list[VersionRecord]
+    members: list[MemberOutcome] = []
 
     def list_problems(self) -> list[str]:
         """Return every reason for which the simulation counts as failed."""

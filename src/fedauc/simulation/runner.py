@@ -51,7 +51,7 @@ def run_simulation(
 
 def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
     spec = load_job_spec(settings.job_path) if settings.job_path else JobSpec()
-    if spec.warm_start_version:
+    if isinstance(spec.warm_start_version, int):
         raise SimulationError("warm_start_version needs an earlier job; a simulation has none")
     holdout = spec.holdout or str(find_holdout(settings.data_directory))
     open_holdout(holdout, spec.label)  # A wrong path or label must not cost the previous outputs.
@@ -253,7 +253,10 @@ class _Simulation:
             exclusions=exclusions,
             hostile_members=[name for name, item in behaviors.items() if item.hostile_group],
             slow_members=[name for name, item in behaviors.items() if item.delay_seconds],
-            declined_members=observer.declined_members,
+            declined_members=observer.status.declined_members,
+            missing_members=observer.status.missing_members,
+            margin=observer.report.margin,
+            members=observer.report.members,
             faults=sorted(faults, key=lambda record: record.seconds),
             missed_faults=[
                 fault.format_description()

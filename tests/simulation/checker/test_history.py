@@ -166,7 +166,7 @@ def test_update_on_an_older_version_is_applied(history):
 )
 def test_job_setting_is_not_obeyed(history, changes, rule):
     record = history.find_record(JobStarted)
-    history.replace_record(record, spec=replace(record.spec, **changes))
+    history.replace_record(record, settings=record.settings | changes)
     assert history.find_violated_rules() == {rule}
 
 

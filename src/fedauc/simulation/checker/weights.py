@@ -9,6 +9,7 @@ from fedauc.simulation.checker.records import JobSpec, Update
 
 UNENROLLED_SHARE = 0.01
 UNVERIFIED_SHARE = 0.2
+DEPLETED_SHARE = 0.25
 ROUNDING_TOLERANCE = 1e-6
 
 
@@ -50,11 +51,19 @@ class ClassWeights:
         known_rows = self.values[is_known].sum(axis=0)
         fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
         weights = np.where(self._has_declared[:, None], self.values, self._ceilings * fill)
-        totals = weights[list(active_indexes)].sum(axis=0)
-        shares = weights[reported].sum(axis=0) / np.where(totals > 0, totals, 1)
+        expected = self._ceilings * [self._compute_median_fill(index) for index in (0, 1)]
+        is_depleted = self._row_counts < (DEPLETED_SHARE - ROUNDING_TOLERANCE) * expected
+        totals = np.maximum(weights, expected * is_depleted)[list(active_indexes)].sum(axis=0)
+        shares = (weights * ~is_depleted)[reported].sum(axis=0) / np.where(totals > 0, totals, 1)
         if (shares < spec.quorum_weight_fraction - ROUNDING_TOLERANCE).any():
             return f"class shares {shares.round(4)}; {spec.quorum_weight_fraction} is required"
         return None
+
+    def _compute_median_fill(self, class_index: int) -> float:
+        counts, ceilings = self._row_counts[:, class_index], self._ceilings[:, class_index]
+        is_known = self._row_counts.any(axis=1) & (ceilings > 0)
+        fills = counts[is_known] / ceilings[is_known]
+        return min(1.0, float(np.median(fills))) if len(fills) else 1.0
 
 
 def _find_unverified_limit(counts: NDArray[np.float64]) -> float:
