@@ -6,6 +6,7 @@ from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.errors import FedaucError
+from fedauc.member.consent import extend_consent
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, Promotion, VersionSummary
@@ -29,6 +30,7 @@ __all__ = [
     "compare_models",
     "evaluate_model",
     "export_onnx",
+    "extend_consent",
     "load_model",
     "predict_table",
     "save_model",

@@ -12,7 +12,7 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.synthetic.days import create_traffic, draw_sample
 from fedauc.data.synthetic.writing import MANIFEST_NAME, SyntheticSettings
 
-ROW_COUNTS = (20_000, 1_000_000)  # Fraud, legitimate.
+ROW_COUNTS = (20_000, 500_000)  # Fraud, legitimate.
 
 
 class NextDay:

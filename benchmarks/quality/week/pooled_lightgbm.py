@@ -19,17 +19,18 @@ import pyarrow.parquet as pq
 
 from benchmarks.quality.week.next_day import NextDay
 
-LEGITIMATE_ROW_COUNT = 600_000
+LEGITIMATE_ROW_COUNT = 400_000
 FOLD_COUNT = 10
 PRIOR_FRAUD_COUNT = 1.0
 CATEGORICAL_COLUMNS = ["channel", "card_type", "merchant_category", "mcc", "merchant_id"]
 BASE_SETTINGS = {
     "objective": "binary",
     "metric": "auc",
-    "learning_rate": 0.05,
+    "learning_rate": 0.07,
     "feature_fraction": 0.7,
     "max_bin": 63,
     "max_delta_step": 2,
+    "force_col_wise": True,
     "verbose": -1,
 }
 GRID = [
@@ -62,7 +63,7 @@ class PooledDay:
         self._training, self._folds = table.filter(is_kept), folds[is_kept]
         self._next_day = NextDay(directory)
 
-    def measure_settings(self, settings: dict, encoding: str) -> dict:
+    def train_booster(self, settings: dict, encoding: str) -> lightgbm.Booster:
         categorical = CATEGORICAL_COLUMNS[:-1] if encoding == "rate" else CATEGORICAL_COLUMNS
         training, validation = (
             lightgbm.Dataset(
@@ -73,19 +74,17 @@ class PooledDay:
             )
             for table, folds in ((self._training, self._folds), (self._validation, -1))
         )
-        booster = lightgbm.train(
+        return lightgbm.train(
             BASE_SETTINGS | settings,
             training,
             3000,
             valid_sets=[validation],
             callbacks=[lightgbm.early_stopping(100, verbose=False)],
         )
+
+    def measure_booster(self, booster: lightgbm.Booster, encoding: str) -> dict[str, float]:
         scores = booster.predict(self._encode_table(self._next_day.table, encoding, -1))
-        return {
-            "tree_count": booster.best_iteration,
-            "validation_auc": round(booster.best_score["valid_0"]["auc"], 4),
-            **self._next_day.measure_scores(scores),
-        }
+        return self._next_day.measure_scores(scores)
 
     def _encode_categories(self, table: pa.Table, name: str) -> np.ndarray:
         return pc.index_in(table[name], self._categories[name]).fill_null(-1).to_numpy()
@@ -103,17 +102,19 @@ class PooledDay:
 
 
 def main() -> None:
-    grids = dict.fromkeys(("categorical", "rate"), GRID)
+    grids = dict.fromkeys(("rate", "categorical"), GRID)
     for directory in map(Path, sys.argv[1:]):
         day = PooledDay(directory)
         for encoding, grid in grids.items():
-            validation_aucs = []
+            trials = []
             for settings in grid:
-                result = day.measure_settings(settings, encoding)
-                validation_aucs.append(result["validation_auc"])
-                case = {"day": directory.name, "merchant_encoding": encoding}
-                print(json.dumps(case | settings | result), flush=True)
-            grids[encoding] = [grid[np.argmax(validation_aucs)]]
+                booster = day.train_booster(settings, encoding)
+                trials.append((booster.best_score["valid_0"]["auc"], settings, booster))
+                print(settings, booster.best_iteration, f"{trials[-1][0]:.4f}", file=sys.stderr)
+            _, settings, booster = max(trials, key=lambda trial: trial[0])
+            grids[encoding] = [settings]
+            case = {"day": directory.name, "merchant_encoding": encoding, **settings}
+            print(json.dumps(case | day.measure_booster(booster, encoding)), flush=True)
 
 
 if __name__ == "__main__":

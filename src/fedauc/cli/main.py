@@ -8,6 +8,7 @@ import typer
 
 from fedauc import __version__
 from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
+from fedauc.cli.allow import update_consent
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.evaluate import show_comparison, show_evaluation
@@ -35,6 +36,7 @@ app.command("enroll")(enroll_identity)
 app.command("revoke")(revoke_identity)
 app.command("coordinator")(coordinator.run_coordinator)
 app.command("member")(member.run_member)
+app.command("allow")(update_consent)
 app.add_typer(job.app, name="job")
 app.command("status")(status.show_status)
 app.command("history")(history.show_history)

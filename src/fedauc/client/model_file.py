@@ -104,7 +104,11 @@ class _Metadata(_Envelope):
 
 
 def save_model(
-    model: TrainedModel, path: str | Path, allowed_modules: Collection[str] = ()
+    model: TrainedModel,
+    path: str | Path,
+    allowed_modules: Collection[str] = (),
+    *,
+    is_durable: bool = True,
 ) -> None:
     """Only a module knows its parameter names. If it is not allowed, write one flat tensor."""
     if model.model_settings.module in (None, *allowed_modules):
@@ -115,7 +119,7 @@ def save_model(
     content = safetensors.numpy.save(
         tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
     )
-    with replace_file(Path(path)) as temporary_path:
+    with replace_file(Path(path), is_durable=is_durable) as temporary_path:
         temporary_path.write_bytes(content)
 
 

@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Callable
 
 from fedauc.data.loading import check_member_rows
+from fedauc.data.profiling import PROFILE_ROW_COUNT
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
-from fedauc.member.member import REPLICA_LIMITS, get_data_source
+from fedauc.member.intake import DataIntake
+from fedauc.member.member import REPLICA_LIMITS
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import (
@@ -27,7 +29,7 @@ class CheckError(FedaucError):
 async def check_member(
     config: MemberConfig, label: str | None, report: Callable[[str], None]
 ) -> None:
-    source, schemas, failure_count = get_data_source(config), [], 0
+    intake, schemas, failure_count = DataIntake(config), [], 0
     replica_ids = range(len(config.replicas))
     results = await asyncio.gather(*(_fetch_schema(config, id_) for id_ in replica_ids))
     for replica_id, result in zip(replica_ids, results, strict=True):
@@ -39,17 +41,36 @@ async def check_member(
             report(f"replica {replica_id}: {result}")
 
     schema = max(schemas, key=lambda schema: schema.job_id, default=Schema())
-    label = label or schema.label or JobSpec().label
-    if not schema.job_id:
-        report(f"no replica reported a job, so only the column {label!r} (--label) is checked")
-    row_counts = check_member_rows(source, label, schema.feature_spec)
-    report(f"{source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
-    if schema.job_id:
-        report(f"the columns match job {schema.job_id}")
-    for warning in list_source_warnings(source, row_counts, config.min_class_rows):
-        report(f"warning: {warning}")
+    _check_files(config, intake, schema, label, report)
     if failure_count:
         raise CheckError(f"no connection to {failure_count} of {len(results)} replicas")
+
+
+def _check_files(
+    config: MemberConfig,
+    intake: DataIntake,
+    schema: Schema,
+    label: str | None,
+    report: Callable[[str], None],
+) -> None:
+    origin = "--label" if label else f"job {schema.job_id}" if schema.label else "the default"
+    label, spec = label or schema.label or JobSpec().label, schema.feature_spec
+    report(f"the label column is {label!r}, from {origin}")
+    if spec is None:
+        report("no replica reported a job, so only the label column is checked")
+    row_counts = check_member_rows(intake.source, label, spec)
+    report(f"{intake.source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
+    for warning in list_source_warnings(row_counts, config.min_class_rows):
+        report(f"warning: {warning}")
+    if spec is None:
+        return
+    report(f"the columns match job {schema.job_id}")
+    row_limits = PROFILE_ROW_COUNT, PROFILE_ROW_COUNT
+    checked = intake.load_rows(schema.job_id + 1, label, spec, row_limits, seed=0)
+    for finding in checked.findings:
+        report(f"{'fault' if finding.is_fault else 'warning'}: {finding.text}")
+    if checked.faults:
+        raise checked.create_fault_error()
 
 
 async def _fetch_schema(config: MemberConfig, replica_id: int) -> Schema | str:

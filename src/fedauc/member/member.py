@@ -5,18 +5,21 @@ import logging
 from concurrent.futures import Executor
 from functools import partial
 
-from fedauc.data.coverage import CategoryCoverage
 from fedauc.data.errors import DataError
-from fedauc.data.loading import load_member_rows
-from fedauc.data.rows import MemberRows, remove_copies
+from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, describe_error, escape_text
+from fedauc.member.intake import CheckedRows, DataIntake
+from fedauc.member.promoted_model import read_promoted_version, store_promoted_model
+from fedauc.member.sent_record import SentRecord
 from fedauc.member.session import MemberSession
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.member_messages import (
     Assignment,
     MemberMessage,
+    PromotedModel,
     ReplicaMessage,
+    Reply,
     decode_replica_message,
     encode_message,
 )
@@ -30,8 +33,6 @@ REPLICA_LIMITS = Limits(
     max_message_bytes=32 << 20, max_buffered_bytes=32 << 20, max_messages_per_second=None
 )
 LOAD_RETRY_SECONDS = 10.0
-# Per class. The samples are shuffled, so their first rows represent them.
-COVERAGE_ROW_COUNT = 1000
 
 
 class Member:
@@ -43,7 +44,10 @@ class Member:
         self.name = config.credentials.identity.name
         self.session = MemberSession(self.send_message)
         self.connections: dict[int, Connection] = {}
-        self._source = get_data_source(config)
+        self.session.promoted_version = read_promoted_version(config.directory)
+        self._intake = DataIntake(config)
+        self._record = SentRecord(config.directory)
+        self._has_stale_rows = False
         self._executor = executor
         self._assignment: Assignment | None = None
         self._load_task: asyncio.Task[None] | None = None
@@ -78,6 +82,11 @@ class Member:
 
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
         self.session.handle_message(replica_id, message)
+        if isinstance(message, Reply) and message.receipt:
+            self._record.add_receipt(message.receipt)
+        elif isinstance(message, PromotedModel) and replica_id == self.session.leader_id:
+            directory = self.config.directory
+            self.session.promoted_version = store_promoted_model(directory, message.model)
         if self.session.assignment is not self._assignment:
             self._change_job(self.session.assignment)
         self.answer_model()
@@ -119,52 +128,68 @@ class Member:
 
     async def _join_job(self, assignment: Assignment) -> None:
         """Read the files, and try again while the job runs: the day's file may be late."""
-        loop = asyncio.get_running_loop()
         while self._trainer is None:
             try:
-                self._trainer = await loop.run_in_executor(
-                    self._executor, self._load_job, assignment
-                )
+                self._trainer = await self._load_job(assignment)
             except Exception as error:
                 self._decline_job(assignment.job_id, error)
                 await asyncio.sleep(LOAD_RETRY_SECONDS)
         self.answer_model()
 
-    def _load_job(self, assignment: Assignment) -> LocalTrainer:
-        plan = assignment.plan
-        module = plan.settings.model.module
+    async def _load_job(self, assignment: Assignment) -> LocalTrainer:
+        module = assignment.plan.settings.model.module
         if module and module not in self.config.allowed_modules:
             raise ConfigError(f"model.module={module!r} is not in this member's allowed_modules")
-        rows = load_member_rows(
-            self._source,
-            assignment.feature_spec,
-            assignment.label,
-            plan.row_limits,
-            plan.settings.seed,
+        is_new_data_expected = bool(self.session.model and self.session.model.is_new_data_expected)
+        checked, trainer = await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._read_files, assignment, is_new_data_expected
         )
-        rows = remove_copies(rows, self.config.min_class_rows)
+        report = self._intake.register_rows(assignment.label, assignment.feature_spec, checked)
+        self._record.add_report(assignment, report, checked.profile.checksum)
+        self.session.report_data(report)
+        for finding in report.findings:
+            logger.warning("%s: %s", self.name, finding.text)
+        if trainer is None:
+            raise checked.create_fault_error()
         logger.info(
             "%s: joined job %d with %d fraud and %d legitimate rows",
-            *(self.name, assignment.job_id, *rows.row_counts),
+            *(self.name, assignment.job_id, *report.row_counts),
         )
-        coverage = CategoryCoverage(assignment.feature_spec)
-        for sample in (rows.positive, rows.negative):
-            coverage.add_rows(sample[:COVERAGE_ROW_COUNT])
-        warnings = list_source_warnings(self._source, rows.row_counts, self.config.min_class_rows)
-        for warning in coverage.list_warnings() + warnings:
+        for warning in list_source_warnings(report.row_counts, self.config.min_class_rows):
             logger.warning("%s: %s", self.name, warning)
-        return self.create_trainer(assignment, rows)
+        self._has_stale_rows = checked.is_stale
+        return trainer
+
+    def _read_files(
+        self, assignment: Assignment, is_new_data_expected: bool
+    ) -> tuple[CheckedRows, LocalTrainer | None]:
+        checked = self._intake.load_rows(
+            assignment.job_id,
+            assignment.label,
+            assignment.feature_spec,
+            assignment.plan.row_limits,
+            assignment.plan.settings.seed,
+            is_new_data_expected,
+        )
+        return checked, None if checked.faults else self.create_trainer(assignment, checked.rows)
 
     def answer_model(self) -> None:
         model = self.session.get_task()
         if model is None or model.broadcast is None or self._trainer is None:
             return
+        if model.is_new_data_expected:
+            self._intake.mark_new_data_job(model.job_id)
+            if self._has_stale_rows and self._assignment:
+                self._trainer = None
+                self._load_task = asyncio.create_task(self._join_job(self._assignment))
+                return
         try:
             payload = self._trainer.compute_update(model.broadcast, model.version)
         except Exception as error:
             self._trainer = None
             self._decline_job(model.job_id, error)
         else:
+            self._record.add_update(model.job_id, model.version, payload)
             self.session.submit_update(model, payload)
 
     def _decline_job(self, job_id: int, error: Exception) -> None:
@@ -179,10 +204,5 @@ class Member:
             reason = error.summary
         else:
             reason = describe_error(error) if is_expected else type(error).__name__
+        self._record.add_decline(job_id, escape_text(reason))
         self.session.decline_job(job_id, escape_text(reason))
-
-
-def get_data_source(config: MemberConfig) -> str:
-    if config.data is None:
-        raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
-    return str(config.directory / config.data)

@@ -1,0 +1,30 @@
+"""`fedauc allow`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedauc.errors import escape_text
+
+
+def update_consent(
+    directory: Annotated[Path, typer.Argument(help="A member directory from `fedauc enroll`.")],
+    column: Annotated[
+        list[str] | None, typer.Option(help="Let jobs use this column too. Repeatable.")
+    ] = None,
+    label: Annotated[str | None, typer.Option(help="Replace the pinned label column.")] = None,
+    finding: Annotated[
+        list[str] | None,
+        typer.Option(help="Take part despite this data finding, as in `scale:amount`. Repeatable."),
+    ] = None,
+) -> None:
+    """Show or extend what a member consents to. A running member needs no restart."""
+    from fedauc.member.consent import extend_consent
+
+    consent = extend_consent(directory, label=label, columns=column or (), findings=finding or ())
+    unpinned = "any; the next job pins it"
+    columns = unpinned if consent.columns is None else ", ".join(consent.columns)
+    print(escape_text(f"label: {consent.label or unpinned}"))
+    print(escape_text(f"columns: {columns}"))
+    print(escape_text(f"allowed findings: {', '.join(consent.allowed_findings) or 'none'}"))

@@ -1,0 +1,124 @@
+"""consent.toml: the label and the columns that jobs may use, and the findings that are waived.
+
+The member's first job pins what the file does not state yet. The file is read before each attempt
+to join a job, so an edit needs no restart.
+"""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import tomli_w
+
+from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.deployment.config import load_member_config
+from fedauc.errors import FedaucError
+from fedauc.files import replace_file
+from fedauc.member.data_checks import FAULT_KINDS
+
+CONSENT_FILE = "consent.toml"
+MAX_LISTED_COLUMN_COUNT = 5
+# A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
+TEMPORARY_REASONS = ("constant", "no values", "every category is rare")
+
+
+class ConsentError(FedaucError):
+    """The job uses a column without consent, or the file is invalid."""
+
+
+class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Literal[1] = 1
+    label: str | None = None
+    columns: list[str] | None = None
+    allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
+
+    def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
+        """Return the optional columns that the member must withhold from the job."""
+        if self.label is not None and _exclude_names([label], [self.label]):
+            raise ConsentError(
+                f"no consent to the label {label!r}; this member pinned {self.label!r}, and its "
+                "owner can change that with `fedauc allow --label`"
+            )
+        columns = [] if self.columns is None else _exclude_names(spec.column_names, self.columns)
+        if required := _exclude_names(columns, spec.optional_columns):
+            raise ConsentError(
+                f"no consent to {len(required)} of the job's columns "
+                f"({', '.join(map(repr, required[:MAX_LISTED_COLUMN_COUNT]))}); the member's owner "
+                "can run `fedauc allow --column`, or the job can list them in features.optional"
+            )
+        return columns
+
+    def pin_job(self, label: str, spec: FeatureSpec) -> "Consent":
+        unused_columns = [
+            name for name, reason in spec.ignored_columns.items() if reason in TEMPORARY_REASONS
+        ]
+        return self.fill_pins(label, spec.column_names + unused_columns)
+
+    def fill_pins(self, label: str | None, columns: list[str] | None) -> "Consent":
+        return msgspec.structs.replace(
+            self,
+            label=label if self.label is None else self.label,
+            columns=columns if self.columns is None else self.columns,
+        )
+
+    def allows_finding(self, kind: str, column: str) -> bool:
+        names = [kind, f"{kind}:{column}"]
+        return _exclude_names(names, self.allowed_findings) != names
+
+
+def load_consent(directory: Path) -> Consent:
+    try:
+        text = (directory / CONSENT_FILE).read_text(encoding="utf-8-sig")
+        return msgspec.toml.decode(text, type=Consent)
+    except FileNotFoundError:
+        return Consent()
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConsentError(f"{CONSENT_FILE}: {error}") from error
+
+
+def save_consent(directory: Path, consent: Consent, is_durable: bool = True) -> None:
+    fields = {
+        key: value for key, value in msgspec.structs.asdict(consent).items() if value is not None
+    }
+    with replace_file(directory / CONSENT_FILE, is_durable=is_durable) as path:
+        path.write_text(tomli_w.dumps(fields), encoding="utf-8")
+
+
+def extend_consent(
+    directory: str | Path,
+    *,
+    label: str | None = None,
+    columns: Sequence[str] = (),
+    findings: Sequence[str] = (),
+) -> Consent:
+    """Replace the member's label, and add to its columns and waived findings."""
+    directory = load_member_config(Path(directory)).directory
+    previous = load_consent(directory)
+    for finding in findings:
+        if finding.partition(":")[0] not in FAULT_KINDS:
+            raise ConsentError(
+                f"unknown finding {finding!r}; the kinds are {', '.join(FAULT_KINDS)}"
+            )
+    if columns and previous.columns is None:
+        raise ConsentError(
+            "no columns are pinned yet, so the next job may use any; to pin them now, "
+            f"list all of them as `columns` in {directory / CONSENT_FILE}"
+        )
+    consent = Consent(
+        label=label or previous.label,
+        columns=None if previous.columns is None else _merge_names(previous.columns, columns),
+        allowed_findings=_merge_names(previous.allowed_findings, findings),
+    )
+    if consent != previous:
+        save_consent(directory, consent)
+    return consent
+
+
+def _merge_names(names: list[str], added: Iterable[str]) -> list[str]:
+    return names + _exclude_names(added, names)
+
+
+def _exclude_names(names: Iterable[str], excluded: Iterable[str]) -> list[str]:
+    keys = set(map(normalize_column_name, excluded))
+    return [name for name in names if normalize_column_name(name) not in keys]

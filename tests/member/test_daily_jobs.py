@@ -1,0 +1,76 @@
+"""Members' checks, records and promoted model on a running cluster."""
+
+import json
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import JobError, JobSpec, load_model
+from fedauc.data.loading import count_member_rows, list_member_files
+from tests.coordinator.live_cluster import run_cluster
+from tests.support import wait_until
+
+
+def multiply_column(table, name, factor):
+    return table.set_column(table.column_names.index(name), name, pc.multiply(table[name], factor))
+
+
+def test_bad_uploads_are_named_and_members_follow_the_promoted_model(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+
+        def run_job(**settings):
+            quorum = {"quorum_fraction": 0.5, "quorum_weight_fraction": 0.05}
+            spec = JobSpec(holdout=cluster.holdout, rounds=4, **quorum, **settings)
+            job = cluster.client.wait_for_job(cluster.client.submit_job(spec).job_id)
+            members = cluster.client.get_job_report(job.job_id).members
+            return {member.name: member for member in members}
+
+        def list_declines(members):
+            return {
+                name: item.detail for name, item in members.items() if item.status == "declined"
+            }
+
+        files = list_member_files(tmp_path / "data")
+        names = sorted(files, key=lambda name: -min(count_member_rows(files[name], "label")))
+        unlabelled, in_cents, stale, honest = names[:4]
+        directory = cluster.directory / "members" / honest
+        check = "member", directory, "--check", "--data", files[honest]
+        assert "'label', from the default" in cluster.run_command(*check).stdout
+        first, rerun = run_job(), run_job()
+        assert list_declines(first) == list_declines(rerun) == {}
+        assert first[honest].data_digest == rerun[honest].data_digest != ""
+
+        for name in set(files) - {stale}:
+            table = pq.read_table(files[name])[1:]
+            table = multiply_column(table, "label", 0 if name == unlabelled else 1)
+            pq.write_table(
+                multiply_column(table, "amount", 100 if name == in_cents else 1), files[name]
+            )
+        next_day = run_job()
+        declines = list_declines(next_day)
+        assert set(declines) == {unlabelled, in_cents, stale}
+        assert "0 of" in declines[unlabelled] and "100 times larger" in declines[in_cents]
+        assert "unchanged since job 1" in declines[stale]
+        assert next_day[unlabelled].update_count == next_day[in_cents].update_count == 0
+        assert next_day[stale].update_count <= 1
+
+        lines = (directory / "records/job-000001.jsonl").read_text().splitlines()
+        events = list(map(json.loads, lines))
+        assert events[0]["sent"]["data_digest"] == first[honest].data_digest
+        sent = {event["base_version"] for event in events if event["event"] == "update"}
+        accepted = {event["base_version"] for event in events if event.get("status") == "accepted"}
+        assert accepted <= sent and len(accepted) == first[honest].update_count > 0
+
+        cluster.client.promote_version(2)
+        wait_until(
+            lambda: load_model(directory / "model.safetensors") == cluster.client.get_model(2)
+        )
+        result = cluster.run_command("compare", 2, directory / "model.safetensors", cluster.holdout)
+        assert "+0.0000" in result.stdout
+        result = cluster.run_command(*check[:-1], files[in_cents])
+        assert result.returncode == 1 and "fault: column 'amount'" in result.stdout
+        assert "'label', from job 3" in result.stdout
+
+        with pytest.raises(JobError, match="no consent to the label 'is_foreign'"):
+            run_job(label="is_foreign", load_timeout_seconds=1)
