@@ -4,15 +4,14 @@ import numpy as np
 import onnxruntime
 import pyarrow as pa
 
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.client.model_file import TrainedModel
 
 
 def create_basis_model(spec, **sizes):
     settings = ModelSettings(hidden_sizes=None, **sizes)
-    network = create_model(settings, spec.input_width, list_continuous_inputs(spec))
+    network = create_spec_model(settings, spec)
     deviation = 0.5 / spec.input_width**0.5
     weights = np.random.default_rng(0).normal(0, deviation, network.parameter_count)
     return TrainedModel(

@@ -4,7 +4,7 @@ import numpy as np
 import onnxruntime
 import pyarrow as pa
 
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.spec import NumericFeature
@@ -12,7 +12,7 @@ from fedauc.data.spec import NumericFeature
 
 def create_trained_model(spec, module=None):
     settings = ModelSettings(hidden_sizes=(64, 64), module=module)
-    parameter_count = create_model(settings, spec.input_width).parameter_count
+    parameter_count = create_spec_model(settings, spec).parameter_count
     weights = np.random.default_rng(0).normal(0, 0.4, parameter_count).astype(np.float32)
     return TrainedModel(
         version=7,

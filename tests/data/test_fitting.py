@@ -99,11 +99,11 @@ def test_damaged_numeric_column_is_rejected_instead_of_ignored(tmp_path, values)
 def test_rare_categories_are_not_in_the_spec_and_the_count_is_limited(tmp_path, monkeypatch):
     values = ["private"] * (fitting.MIN_CATEGORY_ROWS - 1) + [f"shop{i % 150}" for i in INDEXES]
     feature = fit_column(tmp_path, "shop", values[:ROW_COUNT])
-    assert feature.width == 150
+    assert (len(feature.categories), len(feature.lookup_values)) == (16, 150 - 16)
     feature = fit_column(tmp_path, "shop", values[:4] + ["a", "b"] * 998)
     assert feature.categories == ("a", "b")
     monkeypatch.setattr(fitting, "MAX_CATEGORIES", 30)
-    assert fit_column(tmp_path, "shop", values[:ROW_COUNT]).width == 30 - 4 - 3
+    assert fit_column(tmp_path, "shop", [f"shop{i % 99}" for i in INDEXES]).width == 30 - 4 - 3
 
 
 def test_heavy_tail_is_encoded_close_to_a_standard_normal(tmp_path):

@@ -31,6 +31,7 @@ from fedauc.data.inference import (
 )
 from fedauc.data.spec import (
     MAX_INPUT_WIDTH,
+    MAX_LOOKUP_VALUES,
     MAX_MAGNITUDE,
     MAX_TEXT_LENGTH,
     CategoricalFeature,
@@ -44,7 +45,10 @@ from fedauc.data.spellings import compute_canonical_key, merge_spellings
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS = 512  # Over all columns.
-CATEGORIES_PER_COLUMN = 8  # Raises the limit of MAX_CATEGORIES for a table with many text columns.
+MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
+# A column with more values has LARGE_COLUMN_CATEGORIES indicators, and lookup values for the rest.
+MAX_CATEGORIES_PER_COLUMN = 128
+LARGE_COLUMN_CATEGORIES = 16
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
 
 
@@ -104,26 +108,38 @@ def fit_spec(
 def _select_categories(
     counts_by_column: dict[str, Counter[str]], max_width: int
 ) -> list[CategoricalFeature]:
-    """Take each column's most frequent category, then each one's second, up to the limit."""
-    candidates = []
-    for column_index, (column, counts) in enumerate(counts_by_column.items()):
-        frequent = sorted(
-            (-count, compute_canonical_key(value), value)
-            for value, count in counts.items()
-            if count >= MIN_CATEGORY_ROWS and len(value) <= MAX_TEXT_LENGTH
-        )
-        candidates += [
-            (rank, negated_count, column_index, column, key, value)
-            for rank, (negated_count, key, value) in enumerate(frequent)
-        ]
-    limit = min(max(MAX_CATEGORIES, CATEGORIES_PER_COLUMN * len(counts_by_column)), max_width)
-    categories: dict[str, list[tuple[str, str]]] = {}
-    for *_, column, key, value in sorted(candidates)[: max(limit, len(counts_by_column))]:
-        categories.setdefault(column, []).append((key, value))
+    ranked = [_rank_values(counts) for counts in counts_by_column.values()]
+    is_large = [len(values) > MAX_CATEGORIES_PER_COLUMN for values in ranked]
+    limit = min(max(MAX_CATEGORIES, MIN_CATEGORIES_PER_COLUMN * len(ranked)), max_width)
+    sizes = np.array(list(map(len, ranked)), np.intp)
+    widths = _share_limit(
+        np.where(is_large, LARGE_COLUMN_CATEGORIES, sizes), max(limit, len(ranked))
+    )
+    ends = widths + _share_limit(np.where(is_large, sizes - widths, 0), MAX_LOOKUP_VALUES)
     return [
-        CategoricalFeature(column, tuple(value for _, value in sorted(pairs)))
-        for column, pairs in categories.items()
+        CategoricalFeature(
+            column,
+            tuple(sorted(values[:width], key=lambda value: (compute_canonical_key(value), value))),
+            tuple(values[width:end]),
+        )
+        for column, values, width, end in zip(counts_by_column, ranked, widths, ends, strict=True)
+        if width
     ]
+
+
+def _rank_values(counts: Counter[str]) -> list[str]:
+    """Return the values that the spec may list, the most frequent first."""
+    values = [v for v in counts if counts[v] >= MIN_CATEGORY_ROWS and len(v) <= MAX_TEXT_LENGTH]
+    return sorted(values, key=lambda value: (-counts[value], compute_canonical_key(value), value))
+
+
+def _share_limit(requests: NDArray[np.intp], limit: int) -> NDArray[np.intp]:
+    """Return max-min fair shares, so that no column loses all its values to other columns."""
+    shares = np.zeros_like(requests)
+    for rank, index in enumerate(np.argsort(requests, kind="stable")):
+        shares[index] = min(requests[index], limit // (len(requests) - rank))
+        limit -= shares[index]
+    return shares
 
 
 def _limit_indicators(features: list[NumericFeature], max_width: int) -> list[NumericFeature]:

@@ -35,7 +35,13 @@ _IDENTIFIER_NAME = re.compile(
     r"|^(index|unnamed:_\d+)$"
 )
 _CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
-_AGGREGATE_NAME = re.compile(r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same)_")
+# Businesses and places are not personal data, so the spec may list thousands of them.
+_BUSINESS_NAME = re.compile(
+    r"(^|_)(merchant|terminal|store|shop|vendor|acquirer|issuer|atm|branch|bank|product|zip|post"
+    r"|postal|sort)_?(id|name|code|number|num|no)$"
+    r"|(^|_)(mcc|zip|card_bin)$|^(merchant|terminal|store|shop|vendor|acquirer|issuer)$"
+)
+_AGGREGATE_NAME = re.compile(r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same|distance)_")
 _TIME_NAME = re.compile(
     r"(^|_)(timestamp|datetime|date|time|ts|dt|at|epoch|booked|posted|created)(_|$)"
 )
@@ -116,10 +122,17 @@ def infer_column(column: Column) -> ColumnValues:
     text_count = column.count_text_cells()
     is_integer = bool(np.all(present == np.round(present)))
     is_discrete = is_integer or text_count > len(present)
+    is_code = (
+        _is_code_name(name)
+        and is_discrete
+        and (text_count or (present.clip(0, 1) != present).any())
+    )
+    if is_code and _BUSINESS_NAME.search(name):
+        return column.count_categories()
     if _IDENTIFIER_NAME.search(name) and is_discrete:
         return _infer_identifier_column(column)
-    if _is_code_name(name) and is_discrete and (text_count or not np.isin(present, (0, 1)).all()):
-        return _require_concentration(column.count_categories(), is_exempt=name.endswith("mcc"))
+    if is_code:
+        return _require_concentration(column.count_categories())
     if text_count:
         # A few bad cells in a numeric column are an error, not a reason to make it categorical.
         if len(present) > text_count and (not is_integer or len(np.unique(present)) > 128):
@@ -141,7 +154,9 @@ def _split_words(column: str) -> str:
 
 def _is_code_name(name: str) -> bool:
     """Match `mcc`, but not `count_same_mcc`."""
-    return bool(_CODE_NAME.search(name)) and not _AGGREGATE_NAME.search(name)
+    return bool(
+        _CODE_NAME.search(name) or _BUSINESS_NAME.search(name)
+    ) and not _AGGREGATE_NAME.search(name)
 
 
 def _is_date_range(minimum: float, maximum: float) -> bool:
@@ -195,8 +210,8 @@ def _infer_text_column(column: Column, name: str) -> Counter[str]:
     return _require_concentration(counts)
 
 
-def _require_concentration(counts: Counter[str], is_exempt: bool = False) -> Counter[str]:
-    if is_exempt or _is_concentrated(counts):
+def _require_concentration(counts: Counter[str]) -> Counter[str]:
+    if _is_concentrated(counts):
         return counts
     raise UnusableColumnError(FREE_TEXT)
 

@@ -1,0 +1,47 @@
+"""Copies of a row count once towards `min_class_rows`."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fedauc.data.loading import load_member_rows
+from fedauc.data.rows import remove_copies
+from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.training import local
+from fedauc.training.settings import TrainingSettings
+from tests.data.support import write_parquet
+from tests.training.support import Job, create_consortium, draw_rows
+
+SPEC = FeatureSpec((NumericFeature("x", (0, 100), (0, 1)),))
+
+
+@pytest.mark.parametrize(("fraud_count", "expected"), [(5, (5, 50)), (8, (16, 44))])
+def test_file_that_is_present_twice_does_not_reach_the_minimum(tmp_path, fraud_count, expected):
+    for name in ("a.parquet", "b.parquet"):
+        write_parquet(tmp_path / name, {"x": np.arange(30), "label": np.arange(30) < fraud_count})
+    rows = remove_copies(load_member_rows(tmp_path, SPEC, "label", (99, 99), 0), min_class_rows=8)
+    assert rows.row_counts == (len(rows.positive), len(rows.negative)) == expected
+    assert len(np.unique(rows.positive)) == fraud_count
+
+
+def compute_payload(positive):
+    consortium = create_consortium([(len(positive), 100)])
+    consortium.members[0] = consortium.members[0]._replace(positive=positive)
+    job = Job(consortium, TrainingSettings(positive_batch_rows=1))
+    ((_, payload),) = job.compute_payloads().values()
+    return payload
+
+
+def test_copies_of_a_small_class_give_the_update_of_its_distinct_rows():
+    rows = draw_rows(np.random.default_rng(0), 5, is_positive=True)
+    assert compute_payload(np.tile(rows, (2, 1))) == compute_payload(rows)
+
+
+def test_batch_of_mostly_one_row_grows_to_the_minimum_of_distinct_rows(monkeypatch):
+    rows = draw_rows(np.random.default_rng(0), 8, is_positive=True)
+    compute_gradient = Mock(wraps=local.compute_class_gradient)
+    monkeypatch.setattr(local, "compute_class_gradient", compute_gradient)
+    compute_payload(rows[[0] * 200 + list(range(8))])
+    batches = [call.args[3] for call in compute_gradient.call_args_list]
+    assert min(len(np.unique(batch, axis=0)) for batch in batches) == 8
