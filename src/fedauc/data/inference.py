@@ -21,14 +21,6 @@ from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, merge_spe
 MIN_CATEGORY_ROWS = 5
 MAX_CATEGORIES = 384  # Text is categorical if this many values cover half of the rows.
 MAX_CODE_COUNT = 32  # A column named like an identifier is a code up to this many values.
-# The reasons in `FeatureSpec.ignored_columns` for a column that may identify a row or a person.
-IDENTIFYING_REASONS = (
-    IDENTIFIER := "identifier",
-    TIMESTAMP := "timestamp",
-    LARGE_OR_SERIAL := "identifier or timestamp",
-    FREE_TEXT := "identifier or free text",
-    UNREADABLE := "neither numbers nor text",
-)
 _TYPE_REMEDY = "; if the column is not numeric, list it in features.categorical or features.ignore"
 _IDENTIFIER_NAME = re.compile(
     r"(^|_)(id|uuid|guid|iban|pan|(account|acct|card|cc|customer|reference)_?(number|num|no))$"
@@ -112,12 +104,12 @@ def is_named_as_code(column: str) -> bool:
 def infer_column(column: Column) -> ColumnValues:
     for data_type in {batch.get_column(column.name).type for batch in column.batches}:
         if pa.types.is_temporal(data_type) and not pa.types.is_duration(data_type):
-            raise UnusableColumnError(TIMESTAMP)
+            raise UnusableColumnError("timestamp")
     name = _split_words(column.name)
     try:
         present = column.numbers[~np.isnan(column.numbers)]
     except DataError as error:
-        reason = IDENTIFIER if _IDENTIFIER_NAME.search(name) else UNREADABLE
+        reason = "identifier" if _IDENTIFIER_NAME.search(name) else "neither numbers nor text"
         raise UnusableColumnError(reason) from error
     text_count = column.count_text_cells()
     is_integer = bool(np.all(present == np.round(present)))
@@ -139,10 +131,10 @@ def infer_column(column: Column) -> ColumnValues:
             column.require_numbers(_TYPE_REMEDY)
         return _infer_text_column(column, name)
     if len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max()):
-        raise UnusableColumnError(TIMESTAMP)
+        raise UnusableColumnError("timestamp")
     if len(present) and is_integer:
         if len(present) >= 100 and (_is_serial_number(present) or present.min() >= 1e9):
-            raise UnusableColumnError(LARGE_OR_SERIAL)
+            raise UnusableColumnError("identifier or timestamp")
         if _is_spelled_as_code(column, present):
             return column.count_categories()
     return column.numbers
@@ -174,7 +166,7 @@ def _infer_identifier_column(column: Column) -> Counter[str]:
         counts = column.count_categories()
         if len(counts) <= min(MAX_CODE_COUNT, counts.total() / MIN_CATEGORY_ROWS):
             return counts
-    raise UnusableColumnError(IDENTIFIER)
+    raise UnusableColumnError("identifier")
 
 
 def _is_spelled_as_code(column: Column, present: NDArray[np.floating]) -> bool:
@@ -201,7 +193,7 @@ def _infer_text_column(column: Column, name: str) -> Counter[str]:
     has_invalid_date = any(re.fullmatch(r"\d+([-/. ]\d+){2}", value) for value in other_values)
     is_code = (has_invalid_date and not _TIME_NAME.search(name)) or name.endswith("version")
     if 2 * len(other_values) < len(values) and not is_code:
-        raise UnusableColumnError(TIMESTAMP)
+        raise UnusableColumnError("timestamp")
     # Ignoring amounts like `$12.50` or `1,234` as free text would silently lose a feature.
     pattern = r"[-+(]?[$€£¥]? ?-?\d+([.,' ]\d{3})*[.,]\d+ ?([$€£¥%]|[A-Z]{3})?\)?|[$€£¥]\d+|\d+ ?%"
     is_amount = all(re.fullmatch(pattern, value) and value.count(".") < 3 for value in values)
@@ -213,7 +205,7 @@ def _infer_text_column(column: Column, name: str) -> Counter[str]:
 def _require_concentration(counts: Counter[str]) -> Counter[str]:
     if _is_concentrated(counts):
         return counts
-    raise UnusableColumnError(FREE_TEXT)
+    raise UnusableColumnError("identifier or free text")
 
 
 def _is_concentrated(counts: Counter[str]) -> bool:
