@@ -1,15 +1,19 @@
 """The public Python API. docs/jobs.md has an example."""
 
+from typing import TYPE_CHECKING
+
 from fedauc.client.cluster import Cluster, JobError
 from fedauc.client.evaluation import Comparison, Evaluation, compare_models, evaluate_model
 from fedauc.client.model_file import TrainedModel, load_model, save_model
-from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.errors import FedaucError
 from fedauc.member.consent import extend_consent
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, Promotion, VersionSummary
+
+if TYPE_CHECKING:
+    from fedauc.client.onnx_export import export_onnx
 
 __all__ = [
     "Cluster",
@@ -35,3 +39,12 @@ __all__ = [
     "predict_table",
     "save_model",
 ]
+
+
+def __getattr__(name: str) -> object:
+    """Import `onnx` on use: it is large, and its protobuf version can conflict with a program's."""
+    if name != "export_onnx":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from fedauc.client.onnx_export import export_onnx
+
+    return export_onnx
