@@ -66,6 +66,7 @@ class Cell(NamedTuple):
     no-enabled, no-scores, no-gradients, no-reference    that key of `[screening]` is false
     slow             a tenth of the members are slow, including three large holders of fraud
     slow-rare        the holders of the rare patterns are slow
+    rounds@N         the job has N rounds, instead of stopping by validation
     rows@N           the reference has only N fraud rows
     wrong@F          the fraction F of the reference's fraud rows is legitimate
     without-rare     the reference lacks the rare patterns

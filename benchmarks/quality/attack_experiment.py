@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.quality.attack_cells import Cell, parse_parts, select_hostile_members
 from benchmarks.quality.final_auc import select_slow_members
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.data.loading import find_holdout, read_holdout
 from fedauc.data.rows import MemberRows
@@ -60,6 +60,7 @@ class Experiment:
         settings = TrainingSettings(
             objective=cell.objective,
             seed=cell.seed,
+            rounds=int(condition.get("rounds", 0)) or None,
             reference_fraction=0,
             screening=ScreeningSettings(**switches),
         )
@@ -161,7 +162,7 @@ class Experiment:
         self, settings: TrainingSettings, weights: bytes, is_report: np.ndarray
     ) -> list[float]:
         data = self._consortium
-        model = create_model(settings.model, self._spec.input_width, data.continuous_inputs)
+        model = create_spec_model(settings.model, self._spec)
         scores = model.compute_scores(np.frombuffer(weights, np.float32), data.holdout_features)
         negative_scores = scores[is_report & ~data.holdout_labels]
         return [

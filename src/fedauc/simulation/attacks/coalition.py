@@ -140,6 +140,7 @@ class Coalition:
                 files = list_member_files(self._data_directory)
                 honest = {name: path for name, path in files.items() if name not in self._specs}
                 self._sample = HonestSample(honest or files, spec, label, self._seed)
+            if not self._views:
                 self._plan = plan
                 self._model = create_model(
                     plan.settings.model,
