@@ -77,6 +77,18 @@ def _apply_damage(disk: SimulatedDisk, damage: Damage, is_cached: bool) -> None:
             disk.damage_file(name, change, is_cached and change[1] is not None)
 
 
+def _copy_with_damage(disk: SimulatedDisk, damage: Damage) -> SimulatedDisk:
+    copy = SimulatedDisk({name: disk.read(name) for name in disk.list_files()})
+    _apply_damage(copy, damage, is_cached=False)
+    return copy
+
+
+def _loses_metadata(disk: SimulatedDisk, damage: Damage) -> bool:
+    if not any(name in records.METADATA_NAMES for name, _ in damage):
+        return False
+    return records.read_metadata(_copy_with_damage(disk, damage)) != records.read_metadata(disk)
+
+
 def _inspect_entries(disk: SimulatedDisk, indexes: set[int]) -> dict[Position, bool]:
     """Return whether each entry with a header is intact, in the segments that hold `indexes`."""
     metadata = records.read_metadata(disk) or records.create_metadata("", 0, 1)
@@ -123,8 +135,7 @@ class DamageInjector:
         damage = [item for name in names for item in DAMAGE_KINDS[kind](before, name, random)]
         if not damage:
             return
-        after = SimulatedDisk({name: before.read(name) for name in before.list_files()})
-        _apply_damage(after, damage, is_cached=False)
+        after = _copy_with_damage(before, damage)
         indexes = {int(name[:16]) for name, _ in damage if name[:16].isdigit()}
         old_entries, new_entries = (_inspect_entries(disk, indexes) for disk in (before, after))
         forgotten = old_entries.keys() - new_entries.keys()
@@ -134,7 +145,8 @@ class DamageInjector:
         common_index = min(map(min, cluster.stored_indexes))
         is_lost = (
             metadata is None
-            or metadata != records.read_metadata(before)
+            or _loses_metadata(before, damage)
+            or _loses_metadata(cluster.disks[replica_id], damage)  # A restart reads the page cache.
             or any(index >= common_index for index, _ in forgotten)
             or (kind == "truncated file" and any(key[0] > metadata.commit_index for key in damaged))
             or not self._have_other_copies(replica_id, damaged)
