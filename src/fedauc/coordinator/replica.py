@@ -12,11 +12,13 @@ from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.coordinator.health import INTERVAL_SECONDS, Health
+from fedauc.coordinator.job_reports import JobReports
 from fedauc.coordinator.operator_api import OperatorApi
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.coordinator.revocations import RevocationFile
 from fedauc.coordinator.worker_pool import WorkerPool, get_default_worker_count
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
     MAX_CONTROL_MESSAGE_BYTES,
     Job,
@@ -86,6 +88,7 @@ class Replica:
             self._schedule_advance,
         )
 
+        self._reports = JobReports(self.coordinator.archive, self.coordinator.state)
         self._revocations = RevocationFile(config.directory / "revocations.json")
         self._connections: set[Connection] = set()
         self._summaries: OrderedDict[int, VersionSummary] = OrderedDict()
@@ -102,7 +105,7 @@ class Replica:
         server = await serve(
             config.listen_host, port, config.credentials, CONTROL_LIMITS, self._accept_connection
         )
-        dashboard = Dashboard(config, self)
+        dashboard = Dashboard(config, self, self._peers)
         try:
             await asyncio.gather(
                 self.log.run(),
@@ -130,6 +133,12 @@ class Replica:
 
     def get_job_status(self, job: Job) -> JobStatus:
         return self.coordinator.get_job_status(job)
+
+    def get_promoted_version(self) -> int | None:
+        return self.coordinator.state.promoted_version or None
+
+    async def get_report(self, job_id: int) -> JobReport:
+        return await self._reports.get_report(job_id)
 
     def get_summary(self, version: int) -> VersionSummary:
         if version not in self._summaries:

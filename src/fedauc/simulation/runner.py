@@ -143,6 +143,7 @@ class _Simulation:
             self._observer.status,
             self._observer.versions,
             [self._final_statuses.get(id_, "no response") for id_ in self._cluster.replica_ids],
+            self._observer.report,
         )
         return result
 

@@ -1,5 +1,6 @@
 """Dashboards of three replicas on loopback ports, over a state that the test controls."""
 
+import asyncio
 import socket
 from contextlib import ExitStack
 
@@ -9,9 +10,12 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.deployment.config import ReplicaAddress, ReplicaConfig
 from fedauc.pki.authority import Authority
+from fedauc.protocol.job_report import JobReport, MemberOutcome, ScreeningFinding
+from fedauc.protocol.member_messages import DataFinding
 from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
+    ManualPromotion,
     MemberFinding,
     ReplicaStatus,
     VersionSummary,
@@ -23,7 +27,7 @@ PASSWORD = "0123456789abcdef"
 MARKUP = """</script><!-- <img src=x onerror="window.isInjected=true"><b>$data &amp;</b>"""
 
 
-def create_job(last_version, job_id=1, start_version=0):
+def create_job(last_version, job_id=1, start_version=0, **fields):
     return Job(
         job_id=job_id,
         request_id="request",
@@ -35,6 +39,7 @@ def create_job(last_version, job_id=1, start_version=0):
         start_version=start_version,
         last_version=last_version,
         submitted_at=1e9,
+        **fields,
     )
 
 
@@ -57,13 +62,65 @@ def create_summary(version):
     )
 
 
+def create_outcome(name, **fields):
+    defaults = {
+        "status": "participated",
+        "detail": "",
+        "row_counts": (1200, 1_200_000),
+        "row_ceilings": None,
+        "data_digest": "cd" * 16,
+        "software_version": "1.2.3",
+        "update_count": 3,
+        "class_weights": (0.25, 0.125),
+        "data_findings": [],
+        "screening_findings": [],
+    }
+    return MemberOutcome(name=name, **defaults | fields)
+
+
+def create_report(job, healthy_member_count=3):
+    first, last = job.start_version + 1, job.last_version
+    finding = ScreeningFinding("excluded", f"reason {MARKUP}", first, last, last - first + 1)
+    members = [create_outcome(f"bank_{index:04}") for index in range(healthy_member_count)]
+    members += [
+        create_outcome("cents", data_findings=[DataFinding(kind="scale", text=f"scale {MARKUP}")]),
+        create_outcome(
+            f"member {MARKUP}", status="excluded", detail="excluded", screening_findings=[finding]
+        ),
+    ]
+    return JobReport(
+        job=job,
+        software_version="1.2.3",
+        settings={"label": "<img src=x>", "screening": {"enabled": False}},
+        feature_columns=["amount", MARKUP],
+        reference_fraud_row_count=900,
+        margin="The margin is 0.01 AUC.",
+        promoted_version=None,
+        manual_promotions=[ManualPromotion(first, MARKUP, 1e9, "attempt")],
+        members=members,
+    )
+
+
+class MemoryPeers:
+    """Delivers to the replicas in `network`, a dictionary by replica id."""
+
+    def __init__(self, replica_id, network):
+        self.replica_id, self.network, self.handlers = replica_id, network, {}
+        network[replica_id] = self
+
+    def send(self, peer_id, data, topic):
+        if peer := self.network.get(peer_id):
+            asyncio.get_running_loop().call_soon(peer.handlers[topic], self.replica_id, data)
+
+
 class ControlledSource:
     def __init__(self, replica_id, jobs):
         self.replica_id, self.jobs, self.read_count = replica_id, jobs, 0
         self.role = "follower" if replica_id else "leader"
+        self.impairment, self.promoted_version = "", None
 
     def get_status(self):
-        log = LogStatus(self.role, 1, 0, 1, 1)
+        log = LogStatus(self.role, 1, 0, 1, 1, self.impairment, self.impairment)
         version = self.jobs[-1].last_version if self.jobs else 0
         return ReplicaStatus(self.replica_id, log, version, self.role == "leader", 12, [])
 
@@ -78,6 +135,12 @@ class ControlledSource:
     def get_summary(self, version):
         self.read_count += 1
         return create_summary(version)
+
+    def get_promoted_version(self):
+        return self.promoted_version
+
+    async def get_report(self, job_id):
+        return create_report(self.jobs[job_id - 1])
 
 
 class Dashboards:
@@ -103,9 +166,10 @@ class Dashboards:
             config.log_directory.mkdir()
             self.configs.append(config)
             self.sources.append(ControlledSource(replica_id, self.jobs))
-        self.servers = [Dashboard(self.configs[index], self.sources[index]) for index in (0, 1)]
-        self.silent_socket = socket.create_server(("127.0.0.1", ports[2]))
-        for resource in [*self.servers, self.silent_socket]:
-            close_after_test(resource)
+        network = {}
+        self.servers = [
+            close_after_test(Dashboard(config, source, MemoryPeers(config.replica_id, network)))
+            for config, source in zip(self.configs[:2], self.sources[:2], strict=True)
+        ]
         self.port = ports[1]
         self.url = f"https://127.0.0.1:{self.port}"

@@ -2,15 +2,19 @@ import shutil
 from contextlib import asynccontextmanager
 
 import pytest
+from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard.report import write_report_page
+from fedauc.protocol.operator_messages import JobStatus, Promotion
 from tests.coordinator.dashboard.support import (
     MARKUP,
     PASSWORD,
     ControlledSource,
     Dashboards,
     create_job,
+    create_report,
     create_summary,
 )
 from tests.transport.support import run_in_loop
@@ -45,12 +49,19 @@ async def check_content(page, version):
     await expect(page.locator("#tiles")).to_contain_text(
         f"{create_summary(version).metrics.auc:.4f}"
     )
-    await expect(page.locator("#screened td").first).to_have_text(f"member {MARKUP}")
-    await expect(page.locator("#screened td").last).to_have_text(f"reason {MARKUP}")
+    await expect(page.locator("#members td").first).to_have_text(f"member {MARKUP}")
+    await expect(page.locator("#members")).to_contain_text(f"{version}: reason {MARKUP}")
+    await expect(page.locator("#members")).to_contain_text(f"Data: scale {MARKUP}")
     await expect(page.locator("#jobs")).to_contain_text(f"job {MARKUP}")
-    await expect(page.locator("#alerts")).to_contain_text(f"Missing: missing {MARKUP}")
-    await expect(page.locator("#alerts")).to_contain_text(f"{MARKUP}: {MARKUP}")
-    await expect(page.locator("#charts svg")).to_have_count(6)
+    await expect(page.locator("#lineage")).to_contain_text(f"Version 1 by {MARKUP}")
+    await expect(page.locator("#settings")).to_contain_text("screening.enabledfalse")
+    threshold = create_summary(version).metrics.thresholds[0]
+    await expect(page.locator("#thresholds tbody tr").first).to_have_text(
+        f"20%{threshold.score:#.7g}{threshold.recall:.1%}"
+    )
+    await expect(page.locator("#job-alerts")).to_contain_text(f"{MARKUP}: {MARKUP}")
+    await expect(page.locator("#job-alerts")).to_contain_text("need attention: 2 of")
+    await expect(page.locator("#charts svg[role=img]")).to_have_count(6)
     assert await page.locator("img").count() == 0
     assert await page.evaluate("window.isInjected") is None
 
@@ -58,27 +69,125 @@ async def check_content(page, version):
 @run_in_loop
 async def test_live_page_follows_the_job_and_keeps_markup_as_text(tmp_path):
     dashboards = Dashboards(tmp_path)
-    dashboards.silent_socket.close()
     async with open_page(dashboards.url) as page:
         await expect(page.locator("#title")).to_have_text("No job yet")
         await expect(page.locator("#replicas .badge")).to_have_text(
             ["leader", "follower", "unreachable"]
         )
-        for version in (1, 30):
+        for version in (1, 600):  # Above 512 versions, only a sample is plotted.
             dashboards.jobs[:] = [create_job(version)]
             await check_content(page, version)
+        await expect(page.locator("#members")).to_contain_text("in 600 versions from 1 to 600")
+        await expect(page.locator("#alerts")).to_contain_text(f"Missing: missing {MARKUP}")
+        await page.locator("#settings").scroll_into_view_if_needed()
         dashboards.servers[1].close()
-        await expect(page.locator("#alerts")).to_contain_text("not updating")
+        await expect(page.get_by_text("not updating")).to_be_in_viewport()
+        await expect(page.get_by_text("Replica 2 is unreachable")).to_be_in_viewport()
+
+
+def create_daily_jobs():
+    """Job 2 is better than job 1 on the same rows, but has a lower AUC on its own table."""
+    better = Promotion(True, "it is better", 10, 0.87, Estimate(0.01, 0.001, 0.008, 0.012))
+    worse = Promotion(False, "it is worse", 20, 0.88, Estimate(-0.02, 0.001, -0.022, -0.018))
+    results = [
+        (0.9, "a", Promotion(True, "it is the first")),
+        (0.88, "b", better),
+        (0.86, "b", worse),
+    ]
+    jobs = [
+        create_job(
+            *(10 * index + 10, index + 1, 10 * index),
+            state="finished",
+            holdout_auc=auc,
+            table_digests={"holdout": 64 * digit},
+            promotion=promotion,
+        )
+        for index, (auc, digit, promotion) in enumerate(results)
+    ]
+    return [*jobs, create_job(35, 4, 30)]
+
+
+@run_in_loop
+async def test_job_selection_comparison_and_narrow_screens(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += create_daily_jobs()
+    dashboards.sources[1].promoted_version = 20
+    async with open_page(dashboards.url) as page:
+        await page.goto(f"{dashboards.url}/?job=999")
+        await expect(page.locator("#job-alerts")).to_contain_text("has no job 999")
+        await expect(page.locator("#charts")).to_be_hidden()
+
+        await page.locator("#jobs a[href='?job=3']").click()
+        await expect(page.locator("#job-alerts")).to_contain_text("Version 30 was not promoted")
+        await expect(page.locator("#alerts")).to_contain_text("Job 4 is waiting")
+        await expect(page.locator("#jobs [data-label='Held-out AUC']")).to_have_text(
+            ["", "0.8600table bbbbbbbb", "0.8800table bbbbbbbb", "0.9000another table, aaaaaaaa"]
+        )
+        for text in ("+0.0100 from version 10", "version 20 is promoted"):
+            await expect(page.locator("#jobs [data-key='2']")).to_contain_text(text)
+
+        for width in (320, 600, 900, 1160):
+            await page.set_viewport_size({"width": width, "height": 800})
+            overflowing = await page.locator("html, .scroll").evaluate_all(
+                "items => items.filter(e => e.scrollWidth > e.clientWidth).map(e => e.id)"
+            )
+            assert overflowing == [], width
+
+
+@run_in_loop
+async def test_refresh_keeps_the_focus_the_hover_and_a_click_in_progress(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    jobs = create_daily_jobs()
+    dashboards.jobs += jobs[:2]
+
+    async def add_job():
+        dashboards.jobs.append(jobs[len(dashboards.jobs)])
+        await expect(page.locator("#jobs a")).to_have_count(len(dashboards.jobs))
+
+    async with open_page(dashboards.url) as page:
+        link = page.locator("#jobs a[href='?job=1']")
+        await link.focus()
+        await page.locator("#auc svg").first.hover(position={"x": 2, "y": 80})
+        await add_job()
+        await expect(link).to_be_focused()
+        await expect(page.locator("#auc .legend")).to_contain_text("at version 21")
+
+        await link.hover()
+        await page.mouse.down()
+        updated = page.locator("#updated")
+        await expect(updated).not_to_have_text(await updated.text_content())
+        await page.mouse.up()
+        await expect(page.locator("#title")).to_contain_text("Job 1:")
 
 
 @run_in_loop
 async def test_report_file_is_self_contained_and_keeps_markup_as_text(tmp_path):
     status = ControlledSource(0, []).get_job_status(create_job(30))
     versions = [create_summary(version) for version in range(1, 31)]
-    write_report_page(tmp_path / "dashboard.html", status, versions, ["no response"])
-    async with open_page((tmp_path / "dashboard.html").as_uri()) as page:
+    report = create_report(status.job, healthy_member_count=1000)
+    write_report_page(tmp_path / "report.html", status, versions, ["no response"], report)
+    async with open_page((tmp_path / "report.html").as_uri()) as page:
         await check_content(page, 30)
-        await page.locator("#auc svg").hover(position={"x": 2, "y": 50})
-        await expect(page.locator("#auc .legend")).to_have_text(
-            f"AUC {versions[0].metrics.auc:.4f}at version 1"
+        await page.locator("#member-filter").fill("BANK_0999")
+        await expect(page.locator("#members td")).to_have_text(
+            ["bank_0999", "participated", "1,200 / 1,200,000", "25% / 12.5%", "3", "cd" * 6, ""]
         )
+
+
+@run_in_loop
+async def test_auc_axis_shows_a_change_of_0_003(tmp_path):
+    job, summary = create_job(8), create_summary(1)
+    versions = [
+        replace(summary, version=index + 1, metrics=replace(summary.metrics, auc=auc))
+        for index, auc in enumerate([0.55, 0.8, 0.87, 0.89, 0.9, 0.903, 0.903, 0.9])
+    ]
+    write_report_page(tmp_path / "report.html", JobStatus(job), versions, [], create_report(job))
+
+    async def measure_last_step():
+        points = (await page.locator("#auc path").get_attribute("d")).split("L")
+        return float(points[-1].split(",")[1]) - float(points[-2].split(",")[1])
+
+    async with open_page((tmp_path / "report.html").as_uri()) as page:
+        assert await measure_last_step() > 15
+        await page.locator("#full-auc-range").check()
+        assert await measure_last_step() < 2

@@ -6,8 +6,10 @@ import aiohttp
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard import collector, server
 from fedauc.coordinator.dashboard.view import MAX_POINT_COUNT, View, select_versions
+from fedauc.protocol.operator_messages import Promotion
 from fedauc.transport import listener
 from tests.coordinator.dashboard.support import PASSWORD, Dashboards, create_job, create_summary
 from tests.support import wait_until_async
@@ -42,8 +44,10 @@ async def test_only_the_health_endpoints_are_open(tmp_path):
     assert (await send_request(dashboards, "/view", method="POST"))[0] == 405
     assert (await send_request(dashboards, "/../key.pem"))[0] == 404
     assert await send_request(dashboards, "/readyz", None) == (200, "ready\n")
-    dashboards.sources[1].role = "recovering"
-    assert await send_request(dashboards, "/readyz", None) == (503, "unready\n")
+    source = dashboards.sources[1]
+    for role, impairment in [("recovering", ""), ("follower", "its worker 0 has not started")]:
+        source.role, source.impairment = role, impairment
+        assert await send_request(dashboards, "/readyz", None) == (503, "unready\n")
     assert await send_request(dashboards, "/healthz", None) == (200, "alive\n")
 
 
@@ -63,14 +67,20 @@ async def test_follower_shows_why_the_leader_waits_and_who_is_down(tmp_path):
     assert roles == ["leader", "follower", None]
     assert view.status.waiting_reason == "below the quorum"
     assert [point.version for point in view.points] == [4, 5]
-    assert view.screened_members[0].excluded_count == 2
+    assert view.report.job.job_id == 2
     assert (older.newest.version, older.status.waiting_reason) == (3, "")
+
+
+@run_in_loop
+async def test_peer_with_another_password_is_shown_as_healthy(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    (dashboards.configs[0].directory / "dashboard-password").write_text("a changed password")
+    assert (await fetch_view(dashboards)).replicas[0].status.is_serving
 
 
 @run_in_loop
 async def test_view_reads_within_its_budget_and_each_version_once(tmp_path, monkeypatch):
     dashboards = Dashboards(tmp_path)
-    dashboards.silent_socket.close()
     dashboards.jobs.append(create_job(20))
     monkeypatch.setattr(collector, "READ_BUDGET_SECONDS", 0)
     assert [point.version for point in (await fetch_view(dashboards)).points] == [20]
@@ -90,7 +100,9 @@ def test_long_job_is_sampled_and_ends_at_its_newest_version():
 @run_in_loop
 async def test_metrics_parse_as_prometheus_text(tmp_path):
     dashboards = Dashboards(tmp_path)
-    dashboards.jobs.append(create_job(9))
+    promotion = Promotion(False, "it is worse", 3, 0.9, Estimate(-0.01, 0.001, -0.012, -0.008))
+    dashboards.jobs.append(create_job(9, promotion=promotion))
+    dashboards.sources[1].promoted_version = 3
     _, text = await send_request(dashboards, "/metrics")
     samples = {
         (sample.name, *sample.labels.values()): sample.value
@@ -99,7 +111,11 @@ async def test_metrics_parse_as_prometheus_text(tmp_path):
     }
     assert samples["fedauc_holdout_auc",] == create_summary(9).metrics.auc
     assert samples["fedauc_version",] == 9
-    assert samples["fedauc_leader",] == 0
+    assert samples["fedauc_leader",] == samples["fedauc_job_promoted",] == 0
+    assert samples["fedauc_job_auc_change",] == -0.01
+    assert samples["fedauc_promoted_version",] == 3
+    assert samples["fedauc_job_members", "participated"] == 4
+    assert samples["fedauc_members_with_data_findings",] == 1
     assert samples["fedauc_job_state", "running"] == samples["fedauc_excluded_members",] == 1
     assert samples["fedauc_phase_seconds", "collect"] == 0.25
 

@@ -7,27 +7,32 @@ runs out has gaps that the next views fill.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
 
+from fedauc.coordinator.dashboard.peer_status import LocalStatus, PeerStatus
 from fedauc.coordinator.dashboard.view import (
+    MAX_JOB_COUNT,
     MAX_POINT_COUNT,
     ReplicaHealth,
     View,
-    create_view,
+    create_point,
     select_versions,
 )
+from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import Job, JobStatus, ReplicaStatus, VersionSummary
+from fedauc.replication.interface import EntryUnavailableError
 
 READ_BUDGET_SECONDS = 1.0
 MAX_CACHED_SUMMARY_COUNT = 3 * MAX_POINT_COUNT
 
 
 class Source(Protocol):
-    """What one replica knows locally. Every method returns at once, on a follower too."""
+    """What one replica knows locally. No method needs a leader."""
 
     def get_status(self) -> ReplicaStatus: ...
 
@@ -38,23 +43,17 @@ class Source(Protocol):
 
     def get_summary(self, version: int) -> VersionSummary: ...
 
+    def get_promoted_version(self) -> int | None: ...
 
-class LocalStatus(msgspec.Struct, frozen=True):
-    replica: ReplicaStatus
-    job: JobStatus | None  # Of the newest job. Only the leader knows why it waits.
+    async def get_report(self, job_id: int) -> JobReport:
+        """A call continues from where a cancelled one stopped."""
 
 
 class Collector:
-    def __init__(
-        self,
-        config: ReplicaConfig,
-        source: Source,
-        fetch_status: Callable[[int], Awaitable[LocalStatus | None]],
-    ) -> None:
-        """`fetch_status` asks the replica with the given id, and returns None on a failure."""
+    def __init__(self, config: ReplicaConfig, source: Source, peers: Peers) -> None:
         self._config = config
         self._source = source
-        self._fetch_status = fetch_status
+        self._peer_status = PeerStatus(peers, self.get_local_status)
         self._summaries: dict[int, VersionSummary] = {}
         self._read_lock = asyncio.Lock()
 
@@ -70,8 +69,15 @@ class Collector:
                 del self._summaries[next(iter(self._summaries))]
         return self._summaries[version]
 
-    async def collect_view(self, job_id: int | None) -> View:
-        """Show the job `job_id`, or the newest job if there is no such job."""
+    async def read_report(self, job_id: int) -> JobReport | None:
+        """Return None if the read budget does not suffice, or an entry is being repaired."""
+        try:
+            return await asyncio.wait_for(self._source.get_report(job_id), READ_BUDGET_SECONDS)
+        except (TimeoutError, EntryUnavailableError):
+            return None
+
+    async def collect_view(self, requested_job: str | None) -> View:
+        """`requested_job` is a job id as the viewer wrote it. None selects the newest job."""
         replica_ids = range(len(self._config.replicas))
         statuses = await asyncio.gather(*map(self._get_replica_status, replica_ids))
         replicas = [
@@ -79,21 +85,30 @@ class Collector:
             for replica_id, status in enumerate(statuses)
         ]
         jobs = list(self._source.list_jobs())
-        if not jobs:
-            return create_view(time.time(), replicas, [], None, [])
-        job = next((job for job in jobs if job.job_id == job_id), jobs[-1])
-        job_status = JobStatus(job)
-        leaders = [status for status in statuses if status and status.replica.is_serving]
-        leader = max(leaders, key=lambda status: status.replica.log.term, default=None)
-        if leader and leader.job and leader.job.job.job_id == job.job_id:
-            job_status = msgspec.structs.replace(leader.job, job=job)
+        newest_status = _merge_leader_status(jobs[-1], statuses) if jobs else None
+        view = View(
+            generated_at=time.time(),
+            replicas=replicas,
+            jobs=jobs[: -MAX_JOB_COUNT - 1 : -1],
+            promoted_version=self._source.get_promoted_version(),
+            running_status=newest_status if jobs and jobs[-1].state == "running" else None,
+        )
+        job = next((job for job in jobs[::-1] if requested_job in (None, str(job.job_id))), None)
+        if job is None:
+            return msgspec.structs.replace(view, unknown_job=requested_job)
         versions = await self._read_summaries(select_versions(job))
-        return create_view(time.time(), replicas, jobs, job_status, versions)
+        return msgspec.structs.replace(
+            view,
+            status=newest_status if job is jobs[-1] else JobStatus(job),
+            newest=versions[-1] if versions else None,
+            points=[create_point(summary) for summary in versions],
+            report=await self.read_report(job.job_id),
+        )
 
     async def _get_replica_status(self, replica_id: int) -> LocalStatus | None:
         if replica_id == self._config.replica_id:
             return self.get_local_status()
-        return await self._fetch_status(replica_id)
+        return await self._peer_status.fetch_status(replica_id)
 
     async def _read_summaries(self, versions: list[int]) -> list[VersionSummary]:
         deadline = time.monotonic() + READ_BUDGET_SECONDS
@@ -107,3 +122,11 @@ class Collector:
                     summaries.append(self.get_summary(version))
                     await asyncio.sleep(2 * (time.monotonic() - start_time))
         return summaries[::-1]
+
+
+def _merge_leader_status(job: Job, statuses: Sequence[LocalStatus | None]) -> JobStatus:
+    leaders = [status for status in statuses if status and status.replica.is_serving]
+    leader = max(leaders, key=lambda status: status.replica.log.term, default=None)
+    if leader and leader.job and leader.job.job.job_id == job.job_id:
+        return msgspec.structs.replace(leader.job, job=job)
+    return JobStatus(job)

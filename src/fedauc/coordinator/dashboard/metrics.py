@@ -7,8 +7,9 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from fedauc.coordinator.dashboard.collector import LocalStatus
+from fedauc.coordinator.dashboard.peer_status import LocalStatus
 from fedauc.coordinator.dashboard.view import count_excluded_members
+from fedauc.protocol.job_report import JobReport, MemberStatus
 from fedauc.protocol.operator_messages import JobState, VersionSummary
 
 
@@ -16,6 +17,8 @@ from fedauc.protocol.operator_messages import JobState, VersionSummary
 class ReplicaMetrics:
     status: LocalStatus
     newest: VersionSummary | None
+    report: JobReport | None  # Of the newest job.
+    promoted_version: int | None
     certificate_expires_at: float
     disk_free_bytes: int
 
@@ -32,6 +35,10 @@ class ReplicaMetrics:
         if self.newest:
             description = "Phase durations of the newest version's round."
             yield _create_family("phase_seconds", description, "phase", self.newest.phase_seconds)
+        if self.report:
+            outcomes = [member.status for member in self.report.members]
+            values = {name: float(outcomes.count(name)) for name in get_args(MemberStatus)}
+            yield _create_family("job_members", "Members of the newest job.", "outcome", values)
 
     def _list_gauges(self) -> list[tuple[str, str, float]]:
         replica, job, newest = self.status.replica, self.status.job, self.newest
@@ -41,6 +48,7 @@ class ReplicaMetrics:
             ("term", "The consensus term.", replica.log.term),
             ("commit_index", "The newest committed log index.", replica.log.commit_index),
             ("version", "The newest applied model version.", replica.version),
+            ("promoted_version", "The promoted version, or 0.", self.promoted_version or 0),
             ("connected_members", "Members served by the leader.", replica.connected_member_count),
             ("certificate_expiry_timestamp_seconds", "Unix time.", self.certificate_expires_at),
             ("disk_free_bytes", "Free space on the log's file system.", self.disk_free_bytes),
@@ -55,6 +63,16 @@ class ReplicaMetrics:
                 ),
                 ("declined_members", "Members that declined the job.", len(job.declined_members)),
             ]
+        if job and (promotion := job.job.promotion):
+            gauges.append(
+                ("job_promoted", "0 if its promotion was refused.", promotion.is_promoted)
+            )
+            if change := promotion.auc_difference:
+                description = "Its AUC minus the previously promoted version's, on the same rows."
+                gauges.append(("job_auc_change", description, change.value))
+        if self.report:
+            count = sum(bool(member.data_findings) for member in self.report.members)
+            gauges.append(("members_with_data_findings", "In the newest job.", count))
         if newest:
             recall = newest.metrics.recall_at_0_1_percent
             gauges += [

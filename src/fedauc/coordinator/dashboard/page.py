@@ -13,11 +13,13 @@ import msgspec
 
 from fedauc.coordinator.dashboard.view import View
 
+SCRIPT_NAMES = ("dom.js", "charts.js", "tables.js", "alerts.js", "page.js")
+
 
 def render_page(view: View | None) -> str:
     """Embed `view`. Without one, the page polls the server that delivered it."""
     style = _read_asset("style.css")
-    script = _read_asset("charts.js") + _read_asset("page.js")
+    script = "".join(map(_read_asset, SCRIPT_NAMES))
     policy = (
         f"default-src 'none'; script-src {_hash_source(script)}; style-src {_hash_source(style)}; "
         "connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'"

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedauc.coordinator.dashboard.page import render_page
-from fedauc.coordinator.dashboard.view import ReplicaHealth, create_view
+from fedauc.coordinator.dashboard.view import ReplicaHealth, View, create_point
+from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import JobStatus, ReplicaStatus, VersionSummary
 
 
@@ -14,11 +15,21 @@ def write_report_page(
     job_status: JobStatus,
     versions: Sequence[VersionSummary],
     replicas: Sequence[ReplicaStatus | str],
+    report: JobReport,
 ) -> None:
     """Plot all of `versions`. A string in `replicas` stands for a replica that did not answer."""
     health = [
         ReplicaHealth(replica_id, None if isinstance(status, str) else status)
         for replica_id, status in enumerate(replicas)
     ]
-    view = create_view(time.time(), health, [job_status.job], job_status, versions)
+    view = View(
+        generated_at=time.time(),
+        replicas=health,
+        jobs=[job_status.job],
+        promoted_version=report.promoted_version,
+        status=job_status,
+        newest=versions[-1] if versions else None,
+        points=[create_point(summary) for summary in versions],
+        report=report,
+    )
     path.write_text(render_page(view), encoding="utf-8")

@@ -14,23 +14,22 @@ import hmac
 import shutil
 import socket
 
-import aiohttp
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from fedauc.coordinator.dashboard.collector import Collector, LocalStatus, Source
+from fedauc.coordinator.dashboard.collector import Collector, Source
 from fedauc.coordinator.dashboard.metrics import ReplicaMetrics, is_ready
 from fedauc.coordinator.dashboard.page import render_page
+from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
-from fedauc.transport.endpoints import format_address
 from fedauc.transport.listener import Listener, bind_socket
 
 MAX_CONNECTION_COUNT = 64
 CONNECTION_TIMEOUT_SECONDS = 15.0
 CLOSE_CHECK_SECONDS = 1.0  # A connection counts at least this long, which bounds the rate.
-PEER_TIMEOUT_SECONDS = 1.5
+MAX_JOB_TEXT_LENGTH = 20
 
 OPEN_PATHS = ("/healthz", "/readyz")
 RESPONSE_HEADERS = {
@@ -43,9 +42,10 @@ RESPONSE_HEADERS = {
 class Dashboard:
     """Starts listening when it is created, which must be inside the event loop."""
 
-    def __init__(self, config: ReplicaConfig, source: Source) -> None:
+    def __init__(self, config: ReplicaConfig, source: Source, peers: Peers) -> None:
         self._config = config
-        self._collector = Collector(config, source, self._fetch_status)
+        self._source = source
+        self._collector = Collector(config, source, peers)
         self._page = render_page(None)
         self._routes = {
             "/": self._get_page,
@@ -114,9 +114,8 @@ class Dashboard:
         return web.Response(text=self._page, content_type="text/html")
 
     async def _get_view(self, request: web.BaseRequest) -> web.Response:
-        text = request.query.get("job", "")
-        job_id = int(text) if text.isdecimal() and len(text) < 10 else None
-        return _create_json_response(await self._collector.collect_view(job_id))
+        requested_job = request.query.get("job", "")[:MAX_JOB_TEXT_LENGTH] or None
+        return _create_json_response(await self._collector.collect_view(requested_job))
 
     async def _get_status(self, request: web.BaseRequest) -> web.Response:
         return _create_json_response(self._collector.get_local_status())
@@ -127,6 +126,8 @@ class Dashboard:
         metrics = ReplicaMetrics(
             status,
             self._collector.get_summary(version) if version else None,
+            await self._collector.read_report(status.job.job.job_id) if status.job else None,
+            self._source.get_promoted_version(),
             self._config.credentials.identity.expires_at,
             shutil.disk_usage(self._config.log_directory).free,
         )
@@ -141,25 +142,6 @@ class Dashboard:
         if is_ready(self._collector.get_local_status()):
             return web.Response(text="ready\n")
         return web.Response(status=503, text="unready\n")
-
-    async def _fetch_status(self, replica_id: int) -> LocalStatus | None:
-        address = self._config.replicas[replica_id]
-        token = base64.b64encode(b"replica:" + self._config.read_dashboard_password()).decode()
-        try:
-            async with (
-                aiohttp.ClientSession(
-                    timeout=aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
-                ) as session,
-                session.get(
-                    f"https://{format_address(address.host, address.dashboard_port)}/status",
-                    headers={"Authorization": f"Basic {token}"},
-                    ssl=self._config.credentials.get_client_context(),
-                    allow_redirects=False,
-                ) as response,
-            ):
-                return msgspec.json.decode(await response.read(), type=LocalStatus)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-            return None
 
 
 def _create_json_response(value: object) -> web.Response:

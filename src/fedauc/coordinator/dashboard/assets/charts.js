@@ -1,17 +1,10 @@
-"use strict";
-// Line charts in SVG. Children that are strings become text nodes, so they are never markup.
+// Line charts in SVG.
 
 const CHART = { width: 420, height: 170, left: 44, right: 16, top: 12, bottom: 20 };
 
-function createElement(tag, attributes = {}, ...children) {
-  const isSvg = ["svg", "line", "path", "text"].includes(tag);
-  const element = isSvg
-    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
-    : document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
+const pointerOffsets = new Map(); // By chart id, in the units of `CHART`. They outlast a refresh.
+const findMin = (values) => values.reduce((a, b) => Math.min(a, b));
+const findMax = (values) => values.reduce((a, b) => Math.max(a, b));
 
 // Returns about five multiples of 1, 2 or 5 times a power of ten that cover [low, high].
 function computeTicks(low, high, minStep) {
@@ -27,17 +20,15 @@ function createScale(low, high, start, end) {
   return (value) => start + ((value - low) / (high - low || 1)) * (end - start);
 }
 
-// `series` is [{label, color, values}] over `xValues`, and `markers` is [{x, label}].
-// The legend shows the values at `initialIndex`, or under the pointer.
-function createChart({
+// `series` is [{label, color, values}] over `xValues`, and `markers` is [{x, label}]. Values below
+// `minY` are cut off. The legend shows the values at `initialIndex`, or under the pointer.
+function renderChart(id, {
   xValues, series, formatX, formatY, formatTick = String, markers = [], minStep = 0.001,
-  startsAtZero = true, isFilled = false, initialIndex = xValues.length - 1,
+  minY = 0, isFilled = false, initialIndex = xValues.length - 1,
 }) {
   const { width, height, left, right, top, bottom } = CHART;
   const baseline = height - bottom;
-  const values = series.flatMap((item) => item.values);
-  const low = startsAtZero ? 0 : values.reduce((a, b) => Math.min(a, b));
-  const yTicks = computeTicks(low, values.reduce((a, b) => Math.max(a, b)), minStep);
+  const yTicks = computeTicks(minY, findMax(series.flatMap((item) => item.values)), minStep);
   const [firstX, lastX] = [xValues[0], xValues.at(-1)];
   const scaleX = createScale(firstX, lastX, left, width - right);
   const scaleY = createScale(yTicks[0], yTicks.at(-1), baseline, top);
@@ -49,7 +40,7 @@ function createChart({
   const addText = (x, y, anchor, text) =>
     svg.append(createElement("text", { x, y, "text-anchor": anchor }, text));
   const addVerticalLine = (x, className) =>
-    svg.appendChild(createElement("line", { class: className, x1: x, x2: x, y1: top, y2: baseline }));
+    svg.append(createElement("line", { class: className, x1: x, x2: x, y1: top, y2: baseline }));
 
   for (const tick of yTicks) {
     const y = scaleY(tick);
@@ -63,22 +54,29 @@ function createChart({
     addVerticalLine(scaleX(marker.x), "marker");
     if (markers.length <= 4) addText(scaleX(marker.x), top - 3, "middle", marker.label);
   }
+  // A nested `svg` clips its content.
+  const plot = svg.appendChild(createElement("svg", { width, height: baseline + 1 }));
   for (const item of series) {
     const points = item.values.map((value, index) => `${scaleX(xValues[index])},${scaleY(value)}`);
     const outline = `M${points[0]}L${points.join("L")}`;
-    svg.append(createElement("path", { class: `line ${item.color}`, d: outline }));
+    plot.append(createElement("path", { class: `line ${item.color}`, d: outline }));
     if (isFilled) {
       const area = `${outline}V${baseline}H${left}Z`;
-      svg.append(createElement("path", { class: `area ${item.color}`, d: area }));
+      plot.append(createElement("path", { class: `area ${item.color}`, d: area }));
     }
   }
+  addVerticalLine(-10, "cursor");
+  setContent(id, createElement("div", { class: "legend" }), svg);
 
-  const legend = createElement("div", { class: "legend" });
-  const cursor = addVerticalLine(-10, "cursor");
-  function showValues(index, cursorX) {
-    cursor.setAttribute("x1", cursorX);
-    cursor.setAttribute("x2", cursorX);
-    legend.replaceChildren(
+  const container = document.getElementById(id);
+  function showValues() {
+    const pointerX = pointerOffsets.get(id);
+    const distances = pointerX === undefined ? null : xValues.map((x) => Math.abs(scaleX(x) - pointerX));
+    const index = distances ? distances.indexOf(findMin(distances)) : initialIndex;
+    for (const name of ["x1", "x2"]) {
+      container.querySelector(".cursor").setAttribute(name, distances ? scaleX(xValues[index]) : -10);
+    }
+    container.firstChild.replaceChildren(
       ...series.map((item) => {
         const value = index === null ? "" : ` ${formatY(item.values[index])}`;
         return createElement("span", { class: `series ${item.color}` }, item.label + value);
@@ -86,14 +84,14 @@ function createChart({
       createElement("span", { class: "muted" }, index === null ? "" : formatX(xValues[index])),
     );
   }
-  svg.addEventListener("pointermove", (event) => {
-    const box = svg.getBoundingClientRect();
-    const pointerX = ((event.clientX - box.left) / box.width) * width;
-    const distances = xValues.map((x) => Math.abs(scaleX(x) - pointerX));
-    const index = distances.indexOf(distances.reduce((a, b) => Math.min(a, b)));
-    showValues(index, scaleX(xValues[index]));
-  });
-  svg.addEventListener("pointerleave", () => showValues(initialIndex, -10));
-  showValues(initialIndex, -10);
-  return createElement("div", {}, legend, svg);
+  container.lastChild.onpointermove = (event) => {
+    const box = event.currentTarget.getBoundingClientRect();
+    pointerOffsets.set(id, ((event.clientX - box.left) / box.width) * width);
+    showValues();
+  };
+  container.lastChild.onpointerleave = () => {
+    pointerOffsets.delete(id);
+    showValues();
+  };
+  showValues();
 }

@@ -1,53 +1,12 @@
 // Renders a `View` (view.py): the embedded one, or else the server's every two seconds.
 
 const POLL_INTERVAL_MS = 2000;
-const COLORS = {
-  running: "blue", finished: "green", failed: "red", cancelled: "orange",
-  leader: "green", follower: "blue", candidate: "orange", recovering: "orange", unreachable: "red",
-};
+const AUC_AXIS_RANGE = 0.02;
 
 const embeddedView = JSON.parse(document.getElementById("view").textContent);
-const formatCount = (value) => value.toLocaleString("en-US");
-const formatPercent = (value) => `${(100 * value).toFixed(1)}%`;
-const formatPercentTick = (value) => `${+(100 * value).toFixed(2)}%`;
-const formatTime = (seconds) => `${new Date(1000 * seconds).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-const createNote = (text) => createElement("div", { class: "muted" }, text);
-const createBadge = (text) => createElement("span", { class: `badge ${COLORS[text]}` }, text);
+let currentView = null;
 
-function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
-}
-
-function createTable(headings, rows, emptyText) {
-  if (!rows.length) return createNote(emptyText);
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-}
-
-function createAlert(color, title, ...lines) {
-  const paragraphs = lines.map((line) => createElement("p", {}, line));
-  return createElement("div", { class: `alert ${color}` }, createElement("b", {}, title), ...paragraphs);
-}
-
-function renderAlerts({ status, replicas }) {
-  const alerts = [];
-  if (!embeddedView && !replicas.some((replica) => replica.status?.is_serving)) {
-    alerts.push(createAlert("red", "No leader is reachable", "No version can commit without a majority of the replicas. This page may be out of date."));
-  }
-  if (status?.job.reason) {
-    alerts.push(createAlert(COLORS[status.job.state], `Job ${status.job.state}`, status.job.reason));
-  }
-  if (status?.waiting_reason) {
-    const missing = status.missing_members.length ? [`Missing: ${status.missing_members.join(", ")}`] : [];
-    alerts.push(createAlert("orange", "The round is waiting", status.waiting_reason, ...missing));
-  }
-  const declines = Object.entries(status?.declined_members ?? {}).map(([name, reason]) => `${name}: ${reason}`);
-  if (declines.length) alerts.push(createAlert("orange", "Members that declined the job", ...declines));
-  setContent("alerts", ...alerts);
-}
-
-function renderTiles({ status, newest }) {
+function renderTiles({ status, newest, promoted_version: promotedVersion }) {
   if (!newest) return setContent("tiles");
   const { job } = status;
   const { metrics } = newest;
@@ -55,8 +14,8 @@ function renderTiles({ status, newest }) {
   const tiles = [
     ["Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
     ["Recall at 0.1% false positives", formatPercent(metrics.recall_at_0_1_percent), `average precision ${metrics.average_precision.toFixed(3)}`],
-    ["Version", String(newest.version), `digest ${newest.digest.slice(0, 12)}`],
-    ["Round", `${newest.version - job.start_version} / ${job.round_count}`, `${elapsedSeconds} s after submission`],
+    ["Version", String(newest.version), promotedVersion ? `version ${promotedVersion} is promoted` : "no version is promoted"],
+    ["Rounds", formatCount(newest.version - job.start_version), `of at most ${formatCount(job.round_count)}, in ${elapsedSeconds} s`],
     ["Participants", formatCount(newest.participant_count), `of ${formatCount(newest.member_count)} members`],
     ["Score pool", formatCount(newest.pool_size), `mean age ${newest.pool_mean_age.toFixed(1)} versions`],
   ];
@@ -64,22 +23,31 @@ function renderTiles({ status, newest }) {
     createElement("div", { class: "tile" }, createNote(label), createElement("strong", {}, value), createNote(note))));
 }
 
-function createScoreChart(metrics) {
+function renderScoreChart(metrics) {
   const [low, high] = metrics.score_range;
   const binCount = metrics.positive_histogram.length;
   const normalize = (counts) => {
     const total = counts.reduce((a, b) => a + b);
     return counts.map((count) => count / total);
   };
-  return createChart({
+  renderChart("scores", {
     xValues: metrics.positive_histogram.map((_, bin) => low + ((bin + 0.5) * (high - low)) / binCount),
     series: [
       { label: "legitimate", color: "blue", values: normalize(metrics.negative_histogram) },
       { label: "fraud", color: "orange", values: normalize(metrics.positive_histogram) },
     ],
     formatX: (score) => `at score ${score.toFixed(2)}`,
-    formatY: formatPercent, formatTick: formatPercentTick, isFilled: true, initialIndex: null,
+    formatY: formatPercent, formatTick: formatRate, isFilled: true, initialIndex: null,
   });
+}
+
+// The first rounds would flatten the rest, so the axis leaves them out. It includes any later fall.
+function computeAucAxisStart(values) {
+  if (document.getElementById("full-auc-range").checked) return findMin(values);
+  const threshold = findMax(values) - AUC_AXIS_RANGE;
+  const firstIndex = values.findIndex((value) => value >= threshold);
+  // While the AUC still rises quickly, the axis covers the later half of the versions.
+  return findMin(values.slice(Math.min(firstIndex, Math.floor((values.length - 1) / 2))));
 }
 
 function renderCharts({ status, newest, points }) {
@@ -97,7 +65,7 @@ function renderCharts({ status, newest, points }) {
       .map((point) => ({ x: point.version, label: `leader ${point.leader}` })),
   };
   const createSeries = (label, color, field) => ({ label, color, values: points.map((point) => point[field]) });
-  const setChart = (id, options) => setContent(id, createChart({ ...common, ...options }));
+  const setChart = (id, options) => renderChart(id, { ...common, ...options });
   const submission = { version: status.job.start_version, created_at: status.job.submitted_at };
   const gaps = points.map((point, index) => {
     const previous = points[index - 1] ?? submission;
@@ -106,16 +74,15 @@ function renderCharts({ status, newest, points }) {
 
   setChart("auc", {
     series: [createSeries("AUC", "blue", "auc")],
-    formatY: (value) => value.toFixed(4), startsAtZero: false,
+    formatY: (value) => value.toFixed(4), minY: computeAucAxisStart(points.map((point) => point.auc)),
   });
   setChart("recall", {
     series: [createSeries("1%:", "green", "recall_at_1_percent"), createSeries("0.1%:", "blue", "recall_at_0_1_percent")],
-    formatY: formatPercent, formatTick: formatPercentTick,
+    formatY: formatPercent, formatTick: formatRate,
   });
   setChart("participation", {
     series: [
       createSeries("reported", "blue", "participant_count"),
-      createSeries("late", "orange", "late_update_count"),
       createSeries("excluded", "red", "excluded_count"),
     ],
     formatY: formatCount, minStep: 1,
@@ -128,42 +95,22 @@ function renderCharts({ status, newest, points }) {
     series: [{ label: "interval", color: "blue", values: gaps }],
     formatY: (value) => `${value.toFixed(3)} s`,
   });
-  setContent("scores", createScoreChart(newest.metrics));
-}
-
-function renderTables({ replicas, jobs, points, screened_members: screenedMembers }) {
-  setContent("screened-note", `in the ${formatCount(points.length)} plotted versions`);
-  setContent("screened", createTable(
-    ["Member", "Excluded", "Clipped", "Last", "Reasons"],
-    screenedMembers.map((item) => [item.member, item.excluded_count, item.clipped_count, item.last_version, item.reasons.join(", ")]),
-    "No member was excluded or clipped.",
-  ));
-  setContent("replicas", createTable(
-    ["Id", "Role", "Term", "Version", "Members", "Workers", ""],
-    replicas.map(({ replica_id: replicaId, status }) => status
-      ? [replicaId, createBadge(status.log.role), status.log.term, status.version, status.is_serving ? status.connected_member_count : "", status.worker_pids.length, status.log.detail]
-      : [replicaId, createBadge("unreachable"), "", "", "", "", ""]),
-  ));
-  setContent("jobs", createTable(
-    ["Id", "Name", "State", "Objective", "Versions", "Submitted"],
-    jobs.map((job) => [
-      job.job_id,
-      embeddedView ? job.name : createElement("a", { href: `?job=${job.job_id}` }, job.name),
-      createBadge(job.state),
-      job.objective,
-      job.last_version > job.start_version ? `${job.start_version + 1}–${job.last_version}` : "none",
-      formatTime(job.submitted_at),
-    ]),
-    "No job has been submitted.",
-  ));
+  renderScoreChart(newest.metrics);
 }
 
 function renderView(view) {
+  currentView = view;
   const job = view.status?.job;
-  setContent("title", job ? `Job ${job.job_id}: ${job.name}` : "No job yet");
-  setContent("state", job ? createBadge(job.state) : "");
+  const title = job ? `Job ${job.job_id}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
+  setContent("title", title);
+  setContent("state", job ? createStateBadge(job.state) : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
-  for (const render of [renderAlerts, renderTiles, renderCharts, renderTables]) render(view);
+  document.getElementById("newest-link").hidden = !view.jobs.length || view.jobs[0].job_id === job?.job_id;
+  for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
+  for (const render of [
+    renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts,
+    renderMembers, renderJobs, renderReplicas, renderThresholds, renderLineage,
+  ]) render(view);
 }
 
 async function pollView() {
@@ -173,11 +120,13 @@ async function pollView() {
     const response = await fetch(url, { signal: AbortSignal.timeout(15000) });
     if (!response.ok) throw new Error(await response.text());
     renderView(await response.json());
+    setContent("stale");
   } catch (error) {
-    setContent("alerts", createAlert("red", "This page is not updating; try another replica", error.message));
+    setContent("stale", createAlert("red", "This page is not updating; try another replica", error.message));
   }
   setTimeout(pollView, POLL_INTERVAL_MS);
 }
 
+document.addEventListener("input", () => currentView && renderView(currentView));
 if (embeddedView) renderView(embeddedView);
 else pollView();

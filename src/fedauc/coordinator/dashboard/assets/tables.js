@@ -1,0 +1,138 @@
+// The tables of members, jobs, replicas and thresholds, and the job's lineage.
+
+const MAX_MEMBER_ROWS = 200;
+const STATE_COLORS = {
+  running: "blue", finished: "green", failed: "red", cancelled: "orange",
+  leader: "green", follower: "blue", unreachable: "red",
+  participated: "green", pending: "blue", declined: "red", excluded: "red",
+};
+
+const createStateBadge = (state) => createBadge(state.replaceAll("_", " "), STATE_COLORS[state] ?? "orange");
+const requiresAttention = (member) =>
+  Boolean(member.detail || member.data_findings.length || member.screening_findings.length);
+
+function describeScreeningFinding(finding) {
+  const { first_version: first, last_version: last, version_count: count } = finding;
+  const versions = first === last ? `version ${first}` : `${formatCount(count)} versions from ${first} to ${last}`;
+  return `Screening ${finding.action} it in ${versions}: ${finding.reason}`;
+}
+
+function createMemberRow(member) {
+  const findings = [
+    member.status !== "excluded" && member.detail,
+    ...member.data_findings.filter(({ text }) => !member.detail.includes(text)).map(({ text }) => `Data: ${text}`),
+    ...member.screening_findings.map(describeScreeningFinding),
+  ];
+  return [
+    member.name,
+    createStateBadge(member.status),
+    member.row_counts?.map(formatCount).join(" / ") ?? "",
+    member.class_weights.map(formatRate).join(" / "),
+    formatCount(member.update_count),
+    formatDigest(member.data_digest),
+    requiresAttention(member) ? createLines(findings) : "",
+  ];
+}
+
+function renderMembers({ report }) {
+  if (!report) return setContent("members", createNote("The job's records have not been read yet."));
+  const filter = document.getElementById("member-filter").value.trim().toLowerCase();
+  const getRank = (member) => 2 * Boolean(member.detail) + requiresAttention(member);
+  const members = report.members
+    .filter((member) => `${member.name} ${member.status.replaceAll("_", " ")}`.toLowerCase().includes(filter))
+    .sort((a, b) => getRank(b) - getRank(a));
+  const table = createTable(
+    ["Member", "Outcome", "Rows, fraud / legitimate", "Weight", "Updates", "Data digest", "Findings"],
+    members.slice(0, MAX_MEMBER_ROWS).map(createMemberRow),
+    "No member matches the filter.",
+  );
+  const note = `These are the first ${MAX_MEMBER_ROWS} of ${formatCount(members.length)} members. The filter finds the others.`;
+  setContent("members", table, members.length > MAX_MEMBER_ROWS ? createNote(note) : "");
+}
+
+function createAucChange(promotion) {
+  if (!promotion?.auc_difference) return "";
+  const { value, low, high } = promotion.auc_difference;
+  const color = high < 0 ? "red" : low > 0 ? "green" : "";
+  return createLines([
+    createElement("span", { class: color }, `${formatSigned(value)} from version ${promotion.baseline_version}`),
+    createNote(`95% interval ${formatSigned(low)} to ${formatSigned(high)}`),
+  ]);
+}
+
+function createPromotionBadge(job, promotedVersion) {
+  if (job.start_version < promotedVersion && promotedVersion <= job.last_version) {
+    return createBadge(`version ${promotedVersion} is promoted`, "green");
+  }
+  if (!job.promotion) return "";
+  return job.promotion.is_promoted ? createNote("formerly promoted") : createBadge("not promoted", "red");
+}
+
+function renderJobs({ jobs, status, promoted_version: promotedVersion }) {
+  const selected = status?.job ?? jobs[0];
+  function createAuc(job) {
+    if (job.holdout_auc === null) return "";
+    const digest = job.table_digests.holdout;
+    const isSameTable = digest === selected.table_digests.holdout;
+    const table = digest ? `${isSameTable ? "table" : "another table,"} ${digest.slice(0, 8)}` : "unknown table";
+    return createLines([job.holdout_auc.toFixed(4), digest && isSameTable ? createNote(table) : createBadge(table, "orange")]);
+  }
+  setContent("jobs", createTable(
+    ["Id", "Name", "State", "Versions", "Held-out AUC", "AUC change on the same rows", "Promotion", "Submitted"],
+    jobs.map((job) => [
+      job.job_id,
+      embeddedView ? job.name : createElement("a", { href: `?job=${job.job_id}`, "aria-current": job.job_id === status?.job.job_id }, job.name),
+      createStateBadge(job.state),
+      job.last_version > job.start_version ? `${job.start_version + 1}–${job.last_version}` : "none",
+      createAuc(job),
+      createAucChange(job.promotion),
+      createPromotionBadge(job, promotedVersion),
+      formatTime(job.submitted_at),
+    ]),
+    "No job has been submitted.",
+  ));
+}
+
+function renderReplicas({ replicas }) {
+  setContent("replicas", createTable(
+    ["Id", "Role", "Term", "Version", "Members", "Workers"],
+    replicas.map(({ replica_id: replicaId, status }) => status
+      ? [replicaId, createStateBadge(status.log.role), status.log.term, status.version, status.is_serving ? status.connected_member_count : "", status.worker_pids.length]
+      : [replicaId, createStateBadge("unreachable"), "", "", "", ""]),
+  ));
+}
+
+function renderThresholds({ newest }) {
+  setContent("thresholds", createTable(
+    ["False positive rate", "Alert above score", "Recall"],
+    (newest?.metrics.thresholds ?? []).map((item) =>
+      [formatRate(item.false_positive_rate), item.score.toPrecision(7), formatPercent(item.recall)]),
+    "There are no thresholds.",
+  ));
+}
+
+function listSettings(settings, prefix = "") {
+  return Object.entries(settings).flatMap(([key, value]) => value && typeof value === "object" && !Array.isArray(value)
+    ? listSettings(value, `${prefix}${key}.`)
+    : [[prefix + key, value === null ? "" : JSON.stringify(value)]]);
+}
+
+function renderLineage({ status, newest, report }) {
+  if (!status) return;
+  const { job } = status;
+  const manualPromotions = (report?.manual_promotions ?? []).map((item) =>
+    `Version ${item.version} by ${item.operator}, ${formatTime(item.promoted_at)}`);
+  const ignoredColumns = Object.entries(job.ignored_columns).map(([name, reason]) => `${name}: ${reason}`);
+  setContent("lineage", createDefinitionList([
+    ["Start", job.parent_version ? `Warm start from version ${job.parent_version}` : "Cold start"],
+    ["Version digest", newest?.digest],
+    ["Held-out table", job.table_digests.holdout],
+    ["Reference table", job.table_digests.reference],
+    ["Software", report?.software_version],
+    ["Margin", report?.margin],
+    ["Manual promotions", manualPromotions.length && createLines(manualPromotions)],
+    ["Feature columns", report?.feature_columns.join(", ")],
+    ["Ignored columns", ignoredColumns.length && createLines(ignoredColumns)],
+  ]));
+  setContent("settings", createDefinitionList(listSettings(report?.settings ?? {})));
+}
