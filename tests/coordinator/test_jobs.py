@@ -15,6 +15,7 @@ from fedauc import __version__
 from fedauc.api import FedaucError, JobError, JobSpec, load_model
 from fedauc.client.connection import ClusterConnection
 from fedauc.deployment.config import load_operator_config
+from fedauc.deployment.provisioning import enroll_members
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
@@ -88,7 +89,7 @@ def test_invalid_submission_is_refused_with_its_cause(cluster, settings, cause):
 
 
 def test_replica_answers_a_request_past_a_limit(cluster):
-    async def enroll_members():
+    async def publish_roster():
         config = load_operator_config(cluster.directory / "operator")
         connection = ClusterConnection(config, TIMEOUT_SECONDS)
         roster = [Enrollment(str(index), 1, None) for index in range(api.MAX_MEMBER_COUNT + 1)]
@@ -98,7 +99,13 @@ def test_replica_answers_a_request_past_a_limit(cluster):
             connection.close()
 
     with pytest.raises(FedaucError, match=r"^invalid request.*20000.*enrollments"):
-        uvloop.run(enroll_members())
+        uvloop.run(publish_roster())
+
+
+def test_enrollment_past_the_limit_changes_nothing(cluster):
+    with pytest.raises(FedaucError, match="20,009 members; the limit is 20,000"):
+        enroll_members(cluster.directory, [(str(i), None) for i in range(api.MAX_MEMBER_COUNT)])
+    assert len(load_operator_config(cluster.directory / "operator").read_roster()) == 9
 
 
 def test_on_progress_may_call_the_cluster(cluster):

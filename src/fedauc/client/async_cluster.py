@@ -82,8 +82,8 @@ class AsyncCluster:
                 return submission.job
             await asyncio.gather(*map(upload_chunk, submission.missing_chunks))
 
-    async def cancel_job(self, job_id: int) -> api.Job:
-        return await self._call_leader(api.CancelJob(job_id), api.Job)
+    async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
+        return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
 
     async def list_jobs(self) -> list[api.Job]:
         return await self._call_leader(api.ListJobs(), list[api.Job])

@@ -133,9 +133,11 @@ class OperatorApi:
                     await self._commit_record(ChunkStored(request.data))
             case api.SubmitJob():
                 return await self._submit_job(request)
-            case api.CancelJob(job_id):
+            case api.CancelJob(job_id, reason):
                 archive.get_job(job_id)
-                self._coordinator.abort_job(job_id, "cancelled", "cancelled by an operator")
+                self._coordinator.abort_job(
+                    job_id, "cancelled", reason or "cancelled by an operator"
+                )
                 await self._wait_until(lambda: archive.get_job(job_id).state != "running")
                 return archive.get_job(job_id)
             case api.ListJobs():

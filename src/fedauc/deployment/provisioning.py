@@ -52,6 +52,7 @@ from fedauc.pki.certificates import (
     read_certificate,
 )
 from fedauc.pki.identity import Enrollment, Role, validate_name
+from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
 AUTHORITY_KEY_FILE = "ca-key.pem"
@@ -105,6 +106,11 @@ def enroll_applicants(
     authority = _load_authority(operator.directory)
     outputs = []
     with edit_roster(operator.directory) as roster:
+        names = {*roster.members, *(item.name for item in applicants if item.role == "member")}
+        if len(names) > MAX_MEMBER_COUNT:
+            raise ProvisioningError(
+                f"the roster would have {len(names):,} members; the limit is {MAX_MEMBER_COUNT:,}"
+            )
         newest = {(item.identity.role, item.identity.name): item for item in roster.certificates}
         revoked_keys = {item.public_key for item in roster.certificates if item.is_revoked}
         for applicant in applicants:

@@ -13,7 +13,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec, Name
-from fedauc.protocol.member_messages import PROTOCOL_VERSION
+from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
 from fedauc.replication.interface import LogStatus
 
 MAX_MEMBER_COUNT = 20_000
@@ -171,6 +171,7 @@ class CancelJob(Request, frozen=True):
     """Returns `Job` once the job has ended."""
 
     job_id: int
+    reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)] = ""
 
 
 class ListJobs(Request, frozen=True):

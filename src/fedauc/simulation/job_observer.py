@@ -6,6 +6,7 @@ from collections.abc import Callable
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport
+from fedauc.protocol.member_messages import MAX_REASON_LENGTH
 from fedauc.protocol.operator_messages import JobStatus, Progress, VersionSummary
 from fedauc.simulation.recording import Recorder
 
@@ -46,7 +47,8 @@ class JobObserver:
         self.report = await self._client.get_job_report(self.status.job.job_id)
 
     async def cancel_job(self) -> None:
-        await self._client.cancel_job(self.status.job.job_id)
+        reason = f"the simulation stalled: {self.describe_wait()}"[:MAX_REASON_LENGTH]
+        await self._client.cancel_job(self.status.job.job_id, reason)
         await self.follow_job(lambda progress: None)
 
     def describe_wait(self) -> str:
