@@ -11,6 +11,7 @@ import msgspec
 
 from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
+from fedauc.data.rows import Holdout
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
@@ -57,30 +58,40 @@ class AsyncCluster:
         The leader refuses a `request_id` whose job has other settings or tables.
         """
         # Imported here because PyArrow would slow the start of every other command.
-        from fedauc.client.submission import prepare_submission
+        from fedauc.client.submission import create_request, read_job_holdout, score_baseline
 
         spec, request_id = validate_job_spec(spec), request_id or uuid.uuid4().hex
         if not spec.holdout:
             raise JobFileError("the job has no `holdout`: the path of the held-out table")
-        promoted_version = await self.get_promoted_version()
-        parent = promoted = await self.get_model(promoted_version) if promoted_version else None
-        if (parent_version := spec.warm_start_version) != "latest":
-            parent = await self.get_model(parent_version) if parent_version else None
-        (request, chunks), _ = await asyncio.gather(
-            asyncio.to_thread(prepare_submission, spec, request_id, parent, promoted),
-            self.publish_roster(),
+        promoted_task = asyncio.create_task(self._get_promoted_model())
+
+        async def read_table() -> tuple[TrainedModel | None, Holdout]:
+            if (version := spec.warm_start_version) == "latest":
+                parent = await promoted_task
+            else:
+                parent = await self.get_model(version) if version else None
+            return parent, await asyncio.to_thread(read_job_holdout, spec, parent)
+
+        (parent, holdout), promoted, _ = await asyncio.gather(
+            read_table(), promoted_task, self.publish_roster()
         )
-        slots = asyncio.Semaphore(UPLOAD_CONCURRENCY)
-
-        async def upload_chunk(digest: bytes) -> None:
-            async with slots:
-                await self._call_leader(api.PutChunk(chunks[digest]), NoneType)
-
-        while True:
-            submission = await self._call_leader(request, api.Submission)
-            if submission.job:
-                return submission.job
-            await asyncio.gather(*map(upload_chunk, submission.missing_chunks))
+        preparation = asyncio.to_thread(create_request, spec, request_id, holdout, parent)
+        if promoted is None:
+            job, (request, chunks) = None, await preparation
+        else:
+            # The promoted model scores the table while the table is compressed and uploaded.
+            scoring = asyncio.create_task(
+                asyncio.to_thread(score_baseline, spec, promoted, holdout)
+            )
+            request, chunks = await preparation
+            request = msgspec.structs.replace(request, baseline=api.Baseline(promoted.version))
+            job = await self._send_submission(request, chunks)
+            baseline, score_chunks = await scoring
+            request = msgspec.structs.replace(request, baseline=baseline)
+            chunks |= score_chunks
+        while job is None:
+            job = await self._send_submission(request, chunks)
+        return job
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
@@ -124,6 +135,24 @@ class AsyncCluster:
             first_index += len(entries)
             for entry in entries:
                 yield entry
+
+    async def _get_promoted_model(self) -> TrainedModel | None:
+        version = await self.get_promoted_version()
+        return await self.get_model(version) if version else None
+
+    async def _send_submission(
+        self, request: api.SubmitJob, chunks: dict[bytes, bytes]
+    ) -> api.Job | None:
+        """Return the job, or None after uploading the chunks that the leader lacks."""
+        slots = asyncio.Semaphore(UPLOAD_CONCURRENCY)
+
+        async def upload_chunk(digest: bytes) -> None:
+            async with slots:
+                await self._call_leader(api.PutChunk(chunks[digest]), NoneType)
+
+        submission = await self._call_leader(request, api.Submission)
+        await asyncio.gather(*map(upload_chunk, submission.missing_chunks))
+        return submission.job
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """A replica closes the connection on an oversized message, so the client refuses it."""

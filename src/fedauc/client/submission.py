@@ -3,7 +3,7 @@
 import hashlib
 import os
 import uuid
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.model import FloatArray, ModelSettings
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.holdout import read_holdout
 from fedauc.data.rows import Holdout
@@ -32,33 +32,25 @@ from fedauc.training.holdout import (
 )
 
 
-def prepare_submission(
-    spec: JobSpec, request_id: str, parent: TrainedModel | None, promoted: TrainedModel | None
+def create_request(
+    spec: JobSpec, request_id: str, holdout: Holdout, parent: TrainedModel | None
 ) -> tuple[SubmitJob, dict[bytes, bytes]]:
     """`parent` is the model that `spec.warm_start_version` selects. The chunks are by digest."""
-    assert spec.holdout is not None
-    baseline, score_chunks = None, list[bytes]()
     with ThreadPoolExecutor() as executor:
-        digests = executor.submit(_compute_table_digests, spec)
-        if promoted:
-            baseline_rows = executor.submit(_read_baseline_rows, spec, promoted.feature_spec)
-        holdout = _read_holdout(spec, parent)
-        encoding = executor.submit(_encode_tables, spec, holdout)
-        if promoted:
-            baseline, score_chunks = _score_baseline(spec, promoted, holdout, baseline_rows)
-        chunks, probe_rows = encoding.result()
+        table_digests = executor.submit(_compute_table_digests, spec)
+        chunks, probe_rows = _encode_tables(spec, holdout)
+        chunk_digests = list(executor.map(compute_digest, chunks))
     request = SubmitJob(
         request_id,
         _resolve_warm_start(spec, parent),
         holdout.spec,
         probe_rows,
-        [compute_digest(chunk) for chunk in chunks],
+        chunk_digests,
         attempt_id=uuid.uuid4().hex,
-        request_digest=_compute_request_digest(spec, digests.result()),
-        table_digests=digests.result(),
-        baseline=baseline,
+        request_digest=_compute_request_digest(spec, table_digests.result()),
+        table_digests=table_digests.result(),
     )
-    return request, dict(zip(request.list_chunk_digests(), chunks + score_chunks, strict=True))
+    return request, dict(zip(chunk_digests, chunks, strict=True))
 
 
 def _resolve_warm_start(spec: JobSpec, parent: TrainedModel | None) -> JobSpec:
@@ -68,7 +60,7 @@ def _resolve_warm_start(spec: JobSpec, parent: TrainedModel | None) -> JobSpec:
     return msgspec.structs.replace(spec, warm_start_version=parent.version, model=model)
 
 
-def _read_holdout(spec: JobSpec, parent: TrainedModel | None) -> Holdout:
+def read_job_holdout(spec: JobSpec, parent: TrainedModel | None) -> Holdout:
     assert spec.holdout is not None
     read_table = partial(
         read_holdout, spec.holdout, spec.label, spec.features, split_column=spec.split_column
@@ -98,17 +90,19 @@ def _encode_tables(spec: JobSpec, holdout: Holdout) -> EncodedHoldout:
     return encoded
 
 
-def _read_baseline_rows(spec: JobSpec, feature_spec: FeatureSpec) -> Holdout:
+def _encode_baseline_rows(spec: JobSpec, holdout: Holdout, feature_spec: FeatureSpec) -> FloatArray:
     """Encode the rows that the job's label settings select with another model's features."""
     assert spec.holdout is not None
-    labels = spec.features.labels
-    feature_spec = msgspec.structs.replace(feature_spec, labels=labels)
-    return read_holdout(spec.holdout, spec.label, FeatureSettings(labels=labels), feature_spec)
+    if feature_spec.features == holdout.spec.features:
+        return holdout.features
+    settings = FeatureSettings(labels=spec.features.labels, optional=feature_spec.optional_columns)
+    return read_holdout(spec.holdout, spec.label, settings, feature_spec).features
 
 
-def _score_baseline(
-    spec: JobSpec, model: TrainedModel, holdout: Holdout, rows: Future[Holdout]
-) -> tuple[Baseline, list[bytes]]:
+def score_baseline(
+    spec: JobSpec, model: TrainedModel, holdout: Holdout
+) -> tuple[Baseline, dict[bytes, bytes]]:
+    """Score the report rows with the promoted `model`. The chunks are by digest."""
     is_report = compute_report_mask(
         _get_rows(holdout), spec.reference_fraction, bool(spec.reference)
     )
@@ -124,7 +118,10 @@ def _score_baseline(
                 f"it runs the Python code {module!r}, which this job does not name"
             )
         network = model.create_network([module] if module else [])
-        features, weights = rows.result().features, model.get_weights()
+        features, weights = (
+            _encode_baseline_rows(spec, holdout, model.feature_spec),
+            model.get_weights(),
+        )
         # A user's module need not be thread-safe.
         with ThreadPoolExecutor(1 if module else pa.cpu_count()) as executor:
             parts = executor.map(
@@ -132,11 +129,12 @@ def _score_baseline(
             )
             data = np.concatenate(list(parts), dtype=np.float32).tobytes()
     except FedaucError as error:
-        return Baseline(model.version, error=escape_text(str(error))), []
+        return Baseline(model.version, error=escape_text(str(error))), {}
     chunks = [
         data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
     ]
-    return Baseline(model.version, [compute_digest(chunk) for chunk in chunks]), chunks
+    digests = [compute_digest(chunk) for chunk in chunks]
+    return Baseline(model.version, digests), dict(zip(digests, chunks, strict=True))
 
 
 def _compute_request_digest(spec: JobSpec, table_digests: dict[str, str]) -> str:

@@ -165,7 +165,7 @@ class OperatorApi:
         await self._commit_record(MembersEnrolled(changes))
 
     async def _submit_job(self, request: api.SubmitJob) -> api.Submission:
-        state = self._state
+        state, baseline = self._state, request.baseline
         while True:
             if job := find_submitted_job(request, state.jobs):
                 return api.Submission(job)
@@ -173,7 +173,7 @@ class OperatorApi:
                 raise SubmissionError(
                     f"job {running_job.job_id} is running; wait for it or run `fedauc job cancel`"
                 )
-            if state.promoted_version != (request.baseline.version if request.baseline else 0):
+            if state.promoted_version != (baseline.version if baseline else 0):
                 raise SubmissionError(
                     f"version {state.promoted_version} was promoted during the submission; "
                     "submit it again"
@@ -183,7 +183,9 @@ class OperatorApi:
                 raise SubmissionError(
                     f"model.module={module!r} is not in the replica's allowed_modules"
                 )
-            if missing := [d for d in request.list_chunk_digests() if d not in state.chunk_indexes]:
+            missing = [d for d in request.list_chunk_digests() if d not in state.chunk_indexes]
+            is_baseline_pending = baseline and not (baseline.chunk_digests or baseline.error)
+            if missing or is_baseline_pending:
                 return api.Submission(None, missing)
             archive = self._coordinator.archive
             await self._commit_record(

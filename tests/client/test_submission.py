@@ -1,0 +1,58 @@
+import hashlib
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedauc.algorithms.factory import create_model
+from fedauc.api import JobSpec, TrainedModel, predict_table
+from fedauc.client.submission import create_request, read_job_holdout, score_baseline
+from fedauc.protocol.job import convert_settings
+
+
+def create_table(seed):
+    generator = np.random.default_rng(seed)
+    columns = {name: generator.normal(seed, 1, 600) for name in ("amount", "velocity")}
+    return pa.table(columns | {"label": np.arange(600) % 2})
+
+
+def test_baseline_scores_the_rows_that_the_new_job_selects_with_the_old_features(tmp_path):
+    path = tmp_path / "holdout.parquet"
+    pq.write_table(create_table(0), path)
+    fields = {"features": {"optional": ["velocity"]}, "model": {"hidden_sizes": [4]}}
+    old_spec = convert_settings(fields | {"holdout": str(path)}, JobSpec)
+    feature_spec = read_job_holdout(old_spec, None).spec
+    weights = create_model(old_spec.model, feature_spec.input_width).initialize_weights(0)
+    model = TrainedModel(
+        version=1,
+        job_name="old",
+        label="label",
+        feature_spec=feature_spec,
+        model_settings=old_spec.model,
+        weights=weights.tobytes(),
+    )
+
+    labels = np.resize(["fraud", "pending", "legit"], 600)
+    pq.write_table(pa.table({"amount": create_table(1)["amount"], "label": labels}), path)
+    values = {"positive": ["fraud"], "negative": ["legit"], "skip": ["pending"]}
+    fields = {"holdout": str(path), "reference_fraction": 0, "features": {"labels": values}}
+    spec = convert_settings(fields, JobSpec)
+    baseline, chunks = score_baseline(spec, model, read_job_holdout(spec, None))
+    assert not baseline.error
+    scores = predict_table(model, path)
+    expected = np.r_[scores[labels == "fraud"], scores[labels == "legit"]]
+    actual = np.frombuffer(b"".join(chunks.values()), np.float32)
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_digest_of_a_directory_is_that_of_its_sha256sum_lines(tmp_path):
+    lines = ""
+    for day in (1, 2):
+        path = tmp_path / f"day={day}/part.parquet"
+        path.parent.mkdir()
+        pq.write_table(create_table(day), path)
+        lines += f"{hashlib.sha256(path.read_bytes()).hexdigest()}  day={day}/part.parquet\n"
+    for source in (tmp_path, tmp_path / "*/*.parquet"):
+        spec = JobSpec(holdout=str(source))
+        request, _ = create_request(spec, "request", read_job_holdout(spec, None), None)
+        assert request.table_digests == {"holdout": hashlib.sha256(lines.encode()).hexdigest()}
