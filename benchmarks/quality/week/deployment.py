@@ -14,6 +14,8 @@ from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 
 RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "runbook.md"
 REPLICA_COUNT = 3
+# All processes share one machine.
+REPLICA_SETTINGS = "worker_count = 1\nelection_timeout_seconds = 3\n"
 CONNECT_TIMEOUT_SECONDS = 120
 
 
@@ -37,7 +39,7 @@ class Deployment:
         self.run_script(f"fedauc init consortium {addresses}")
         for replica_id in range(REPLICA_COUNT):
             path = directory / f"consortium/replicas/{replica_id}/replica.toml"
-            path.write_text("worker_count = 1\n" + path.read_text())
+            path.write_text(REPLICA_SETTINGS + path.read_text())
             self._start_service(f"replica_{replica_id}", "coordinator", path.parent)
 
     def get_data_path(self, name: str) -> Path:

@@ -25,6 +25,7 @@ FAULT_KINDS = (
 FAULT_SHARE_INCREASE = 0.6
 # Without an earlier job, only a scale that no customer base explains is a fault.
 FIRST_JOB_FAULT_SCALE_FACTOR = 25.0
+FIRST_JOB_FAULT_DISTINCT_COUNT = 100
 LABEL_RATE_FACTOR = 5.0
 FAULT_LABEL_RATE_FACTOR = 10.0
 VOLUME_FACTOR = 3.0
@@ -87,6 +88,7 @@ def _check_columns(
         if not changes:
             is_fault = kind == "scale" and shift.size >= FIRST_JOB_FAULT_SCALE_FACTOR
             is_fault &= not profile.is_case_file  # The held-out table is mostly legitimate.
+            is_fault &= statistics.columns[column].distinct_count >= FIRST_JOB_FAULT_DISTINCT_COUNT
         else:
             min_size = 0 if kind == "scale" else FAULT_SHARE_INCREASE
             is_fault = all(change and change.size >= min_size for _, change in changes)
