@@ -79,6 +79,15 @@ def test_history_is_unchanged(cluster, expected):
     assert actual == expected["versions"]
 
 
+def test_old_job_has_a_report_and_was_promoted(cluster):
+    report = cluster.get_job_report(2)
+    assert (report.software_version, report.settings["local_steps"]) == ("0.1.0", 1)
+    assert report.job.promotion.is_promoted
+    assert {(item.status, sum(item.row_counts)) for item in report.members} == {
+        ("participated", 500)
+    }
+
+
 def test_job_that_was_running_ends_with_a_reason(cluster):
     job = cluster.get_job_status(3).job
     assert (job.state, job.last_version) == ("failed", 24)

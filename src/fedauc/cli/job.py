@@ -81,7 +81,7 @@ def list_jobs(operator: OperatorDirectory, is_json_output: JsonOutput = False) -
             f"{job.start_version + 1}-{job.last_version}"
             if job.last_version > job.start_version
             else "",
-            job.reason,
+            "not promoted" if job.promotion and not job.promotion.is_promoted else job.reason,
         ]
         for job in jobs
     ]
