@@ -8,6 +8,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedauc.data import tables
 from fedauc.data.errors import DataError
 from fedauc.data.loading import (
     count_member_rows,
@@ -93,3 +94,12 @@ def test_truncated_compressed_file_is_refused(tmp_path, codec):
     path.write_bytes(path.read_bytes()[:-3])
     with pytest.raises(DataError, match="cannot be read"):
         count_member_rows(path, "label")
+
+
+def test_small_files_and_row_groups_form_one_batch_that_names_each_file(tmp_path):
+    for index, values in enumerate([["1", "2", "3"], ["4", "five", "6"]]):
+        table = pa.table({"x": values, "label": [0, 1, 0]})
+        pq.write_table(table, tmp_path / f"{index}.parquet", row_group_size=1)
+    (batch,) = tables.Dataset(tmp_path, ["x"]).read_batches(tables.Selection(["x"]))
+    with pytest.raises(DataError, match=r"1\.parquet, row 2, column 'x'"):
+        batch.take_rows(np.array([0, 4])).read_numbers("x")

@@ -5,7 +5,7 @@
 - Each error names the file, the row and the column.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from typing import Literal, Self
 
@@ -37,18 +37,19 @@ class Batch:
     decimal_mark: DecimalMark | None = "."  # None if the file does not show it.
     # CSV and partition columns: their text declares no type, and spaces around it are layout.
     untyped_columns: Collection[str] = ()
+    row_paths: NDArray[np.object_] | None = None  # Set if the rows come from several files.
     _parsed_numbers: dict[str, ParsedNumbers] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:
         return len(self.row_numbers)
 
-    def take_rows(self, indexes: NDArray[np.intp]) -> Self:
-        return replace(self, cells=self.cells.take(indexes), row_numbers=self.row_numbers[indexes])
-
-    def split_rows(self, max_row_count: int) -> Iterator[Self]:
-        for start in range(0, len(self), max_row_count):
-            rows = slice(start, start + max_row_count)
-            yield replace(self, cells=self.cells[rows], row_numbers=self.row_numbers[rows])
+    def take_rows(self, rows: NDArray[np.intp] | slice) -> Self:
+        return replace(
+            self,
+            cells=self.cells[rows] if isinstance(rows, slice) else self.cells.take(rows),
+            row_numbers=self.row_numbers[rows],
+            row_paths=None if self.row_paths is None else self.row_paths[rows],
+        )
 
     def get_column(self, column: str) -> pa.Array:
         values = self.cells.column(column)
@@ -137,7 +138,8 @@ class Batch:
         value = self.get_column(column)[index].as_py()
         detail = "the cell is empty" if value is None else f"found {value!r:.80}"
         row = int(self.row_numbers[index])
-        return DataError(reason, self.path, row=row, column=column, detail=detail)
+        path = self.path if self.row_paths is None else self.row_paths[index]
+        return DataError(reason, path, row=row, column=column, detail=detail)
 
     def _cast_to_text(self, column: str, values: pa.Array) -> pa.Array:
         try:

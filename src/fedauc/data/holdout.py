@@ -127,7 +127,8 @@ def _read_rows(
         _check_row_count(sum(table.row_count or 0 for table in dataset.tables), dataset)
     parts, row_count = [], 0
     for batch in dataset.read_batches(selection):
-        for part in batch.split_rows(_TASK_ROW_COUNT):
+        for start in range(0, len(batch), _TASK_ROW_COUNT):
+            part = batch.take_rows(slice(start, start + _TASK_ROW_COUNT))
             parts.append(select_labelled_rows(part, label, label_values))
             _check_row_count(row_count := row_count + len(parts[-1][0]), dataset)
     if not row_count:

@@ -11,6 +11,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.selection import Selection
 
 _BUFFER_BYTES = 1 << 18
+_MIN_DICTIONARY_GROUP_ROWS = 4096
 _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 
 
@@ -23,22 +24,27 @@ class ParquetReader:
         self._copied_types: dict[str, pa.DataType] = {}
 
     def read_cells(self, selection: Selection, batch_row_count: int) -> Iterator[pa.RecordBatch]:
-        dictionary_columns = [
-            name
-            for name in selection.columns
-            if name not in selection.copied_columns and self._has_dictionary_text(name)
-        ]
-        units = {
-            name: self.get_copied_type(name).unit
-            for name in selection.copied_columns
-            if self._is_int96(name)
-        }
         # A reader has one unit for all INT96 columns, so those in microseconds need a second one.
-        extra_names = [name for name, unit in units.items() if unit == "us"]
-        extra_batches = self._read_columns(extra_names, batch_row_count, int96_unit="us")
+        extra_names = [
+            name
+            for name in selection.copied_columns
+            if self._is_int96(name) and self.get_copied_type(name).unit == "us"
+        ]
+        # A dictionary is faster to read than text, but it ends each batch with its row group.
+        min_row_count = _MIN_DICTIONARY_GROUP_ROWS * self.metadata.num_row_groups
+        dictionary_columns = []
+        if self.metadata.num_rows >= min_row_count:
+            names = (name for name in selection.columns if name not in selection.copied_columns)
+            dictionary_columns = list(filter(self._has_dictionary_text, names))
+        extra_columns = {
+            name: pa.chunked_array(c[name] for c in self._read_columns([name], int96_unit="us"))
+            for name in extra_names
+        }
         for cells in self._read_columns(selection.columns, batch_row_count, dictionary_columns):
-            for name, extra_cells in _zip_columns(next(extra_batches)) if extra_names else ():
-                cells = cells.drop_columns(name).append_column(name, extra_cells)
+            for name, values in extra_columns.items():
+                index = cells.column_names.index(name)
+                cells = cells.set_column(index, name, values[: len(cells)].combine_chunks())
+                extra_columns[name] = values[len(cells) :]
             yield cells
 
     def get_copied_type(self, name: str) -> pa.DataType:
@@ -69,9 +75,7 @@ class ParquetReader:
                 page_checksum_verification=True,
             ) as file,
         ):
-            # Batches end with their row group, so that two readers yield the same rows.
-            for index in range(self.metadata.num_row_groups):
-                yield from file.iter_batches(batch_row_count, [index], names, use_threads=False)
+            yield from file.iter_batches(batch_row_count, columns=names, use_threads=False)
 
     def _has_dictionary_text(self, name: str) -> bool:
         """Arrow cannot read the DELTA encodings into a dictionary."""
@@ -101,7 +105,3 @@ class ParquetReader:
             reason = "no timestamp type holds both nanoseconds and years outside 1678 to 2261"
             raise DataError(reason, self._path, column=name)
         return "ns" if has_nanoseconds else "us"
-
-
-def _zip_columns(cells: pa.RecordBatch) -> Iterator[tuple[str, pa.Array]]:
-    return zip(cells.column_names, cells.columns, strict=True)

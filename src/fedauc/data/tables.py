@@ -19,6 +19,7 @@ from fedauc.data.batch import Batch, convert_to_plain_type
 from fedauc.data.csv_layout import CsvLayout, detect_layout
 from fedauc.data.csv_reading import read_csv_batches
 from fedauc.data.errors import DataError
+from fedauc.data.merging import merge_small_batches
 from fedauc.data.parquet_reading import ParquetReader
 from fedauc.data.selection import Selection
 from fedauc.data.sources import detect_format, list_source_files, parse_partitions
@@ -177,8 +178,8 @@ class Dataset:
         return list(names.values())
 
     def read_batches(self, selection: Selection) -> Iterator[Batch]:
-        for table in self.tables:
-            yield from table.read_batches(selection)
+        batches = (batch for table in self.tables for batch in table.read_batches(selection))
+        return merge_small_batches(batches) if len(self.paths) > 1 else batches
 
     def _open_file(self, path: Path) -> Table:
         with _report_read_errors(str(path)):

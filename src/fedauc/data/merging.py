@@ -1,0 +1,42 @@
+"""Merges the batches of small files, because converting a batch costs 1 ms whatever its size."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from itertools import groupby
+
+import numpy as np
+import pyarrow as pa
+
+from fedauc.data.batch import Batch
+
+MIN_ROW_COUNT = 8192
+
+
+def merge_small_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
+    """Keep the order of the rows."""
+    for _, similar_batches in groupby(
+        batches, lambda batch: (batch.cells.schema, batch.decimal_mark, batch.untyped_columns)
+    ):
+        pending, row_count = [], 0
+        for batch in similar_batches:
+            pending.append(batch)
+            if (row_count := row_count + len(batch)) >= MIN_ROW_COUNT:
+                yield _concatenate_batches(pending)
+                pending, row_count = [], 0
+        if pending:
+            yield _concatenate_batches(pending)
+
+
+def _concatenate_batches(batches: list[Batch]) -> Batch:
+    if len(batches) == 1:
+        return batches[0]
+    table = pa.Table.from_batches([batch.cells for batch in batches])
+    # The union of the dictionaries may not fit their index type.
+    columns = [c.cast(c.type.value_type) if pa.types.is_dictionary(c.type) else c for c in table]
+    paths = np.array([batch.path for batch in batches], object)
+    return replace(
+        batches[0],
+        cells=pa.record_batch([c.combine_chunks() for c in columns], table.column_names),
+        row_numbers=np.concatenate([batch.row_numbers for batch in batches]),
+        row_paths=paths.repeat(list(map(len, batches))),
+    )
