@@ -4,10 +4,11 @@ It measures learning and screening, not time or fault tolerance. A run is determ
 """
 
 from collections.abc import Callable, Container, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,9 +28,9 @@ from fedauc.training.interface import (
     TrainingPlan,
 )
 from fedauc.training.local import create_local_trainer
+from fedauc.training.payload import admit_payload
 from fedauc.training.settings import TrainingSettings
-
-_SUMMARY_BATCH_SIZE = 32
+from testing.unmasked_sum import SumTrace, sum_updates
 
 # Returns None for a member that never reports.
 TrainerFactory = Callable[[MemberPlan, MemberRows], LocalTrainer | None]
@@ -75,6 +76,7 @@ class RoundResult(NamedTuple):
     snapshot: Snapshot
     metrics: Metrics | None  # None for a version that `evaluation_interval` skips.
     member_indexes: list[int]  # Of the applied updates, as the rows of `snapshot.coefficients`.
+    trace: SumTrace
 
 
 def load_consortium(
@@ -111,13 +113,15 @@ def run_rounds(
     create_trainer: TrainerFactory | None = None,
     slow_members: Container[int] = (),
     outages: Mapping[int, Container[int]] | None = None,
+    two_replica_versions: Container[int] = (),
     initial_weights: bytes | None = None,
     evaluation_interval: int = 1,
 ) -> Iterator[RoundResult]:
     """Yield each version of a job. Members compute the next round only when it is requested.
 
     `slow_members` report only in waiting rounds. `outages` gives the base versions during which a
-    member does not report. A malformed update is dropped. The final version is always evaluated.
+    member does not report, and `two_replica_versions` those without a separate screener. A
+    malformed update is dropped. The final version is always evaluated.
     """
     engine, outages = TrainingEngine(), outages or {}
     plan, chunks = consortium.create_job(settings)
@@ -129,39 +133,28 @@ def run_rounds(
     }
     snapshot = engine.create_initial_snapshot(plan, initial_weights, chunks)
     trainer = engine.create_trainer(plan, 0, snapshot, {}, chunks)
-    aggregator = engine.create_aggregator(plan)
+    generator = np.random.default_rng(settings.seed)
     evaluator = engine.create_evaluator(plan, chunks)
 
     for version in range(settings.get_round_limit()):
-        aggregator.load_context(snapshot.context)
-        member_indexes = []
-        updates: list[Any] = []
+        updates = {}
         for index, local_trainer in local_trainers.items():
             if version in outages.get(index, ()):
                 continue
             if index in slow_members and not snapshot.is_waiting_round:
                 continue
             payload = local_trainer.compute_update(snapshot.broadcast, version)
-            try:
-                updates.append(aggregator.decode_update(index, version, payload))
-            except MalformedUpdateError:
-                continue
-            member_indexes.append(index)
-        summaries = [
-            summary
-            for start in range(0, len(updates), _SUMMARY_BATCH_SIZE)
-            for summary in aggregator.summarize_updates(
-                updates[start : start + _SUMMARY_BATCH_SIZE]
-            )
-        ]
-        coefficients = trainer.compute_coefficients(
-            np.array(member_indexes, np.int64), np.full(len(updates), version), summaries
+            with suppress(MalformedUpdateError):
+                updates[index] = admit_payload(payload, len(snapshot.weights) // 4)
+        has_screener = version not in two_replica_versions
+        trace = sum_updates(
+            trainer, snapshot, updates, generator, settings.min_sum_rows, has_screener
         )
-        weights = trainer.apply_step([aggregator.sum_updates(updates, coefficients)])
+        weights = trainer.apply_step(trace.opened)
         snapshot = trainer.create_snapshot()
         metrics = None
         if snapshot.is_final or (version + 1) % evaluation_interval == 0:
             metrics = engine.compute_metrics([evaluator.score_holdout(weights)])
-        yield RoundResult(version + 1, snapshot, metrics, member_indexes)
+        yield RoundResult(version + 1, snapshot, metrics, list(updates), trace)
         if snapshot.is_final:
             return

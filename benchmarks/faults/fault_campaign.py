@@ -59,12 +59,10 @@ def run_campaign(
     replica_count: Annotated[int, typer.Option("--replicas")] = 3,
     cycle_count: Annotated[int, typer.Option("--cycles", min=1)] = 2,
     seed: int = 0,
-    receipt_delay_seconds: Annotated[float, typer.Option(help="Lower gives more receipts.")] = 0.5,
 ) -> None:
     scenario = create_scenario(cycle_count, seed)
     job = {
         "rounds": VERSIONS_PER_FAULT * (len(scenario["fault"]) + 3),
-        "receipt_delay_seconds": receipt_delay_seconds,
     }
     output_directory.mkdir(parents=True, exist_ok=True)
     job_path, scenario_path = output_directory / "job.toml", output_directory / "scenario.toml"

@@ -47,7 +47,7 @@ class Behavior:
 def _create_large_update() -> bytes:
     """The base version is never reached, so the worker holds the update."""
     update = Update(1, 1 << 40, bytes(MAX_UPDATE_BYTES - 1000))
-    return encode_frames(encode_message(Subscribe(None, update)))
+    return encode_frames(encode_message(Subscribe(None))) + encode_frames(encode_message(update))
 
 
 def _create_subscription() -> bytes:

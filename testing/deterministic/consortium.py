@@ -31,12 +31,15 @@ class Consortium:
         self._generator = np.random.default_rng(random.getrandbits(32))
         row_counts = [(40, 0), (0, 200)]
         row_counts += [
-            (random.randint(8, 60), random.randint(50, 400)) for _ in range(random.randint(1, 4))
+            (random.randint(1, 60), random.randint(50, 400)) for _ in range(random.randint(1, 4))
         ]
         self.enrollments = [
             Enrollment(f"member_{index}", index + 1, counts)
             for index, counts in enumerate(row_counts)
         ]
+        self._quorum_fraction = random.choice((0.5, 2 / 3, 2 / 3, 1.0))
+        is_small = (2 * np.array(row_counts[-1]) < np.sum(row_counts, axis=0)).all()
+        self.is_last_member_optional = bool(is_small) and self._quorum_fraction < 1
         self._rows = [self._draw_member_rows(counts) for counts in row_counts]
         features = np.concatenate(self._draw_member_rows((4, 12))[:2])
         self.chunks = encode_holdout_chunks(features, np.arange(len(features)) < 4)
@@ -49,26 +52,23 @@ class Consortium:
         random = self._random
         spec = JobSpec(
             rounds=random.randint(2, 16),
+            min_sum_rows=1,
             max_score_age=random.choice((2, 32)),
             model=ModelSettings(hidden_sizes=(4,)),
-            quorum_fraction=random.choice((0.5, 2 / 3, 2 / 3, 1.0)),
+            quorum_fraction=self._quorum_fraction,
             connect_timeout_seconds=0.3,
             load_timeout_seconds=0.6,
             straggler_timeout_seconds=random.choice((0.01, 0.25)),
             slow_member_timeout_seconds=random.choice((0.05, 0.6)),
-            receipt_delay_seconds=random.choice((0.0, 0.05, 0.3, 2.0)),
         )
         digests = [compute_digest(chunk) for chunk in self.chunks]
         return SubmitJob(f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests)
 
-    def compute_payload(self, assignment: Assignment, model: Model, is_different: bool) -> bytes:
+    def compute_payload(self, assignment: Assignment, model: Model) -> bytes:
         member_index = assignment.plan.member_index
         rows = self._rows[member_index]
         if not self.uses_real_engine:
-            salt = self._random.randbytes(8) if is_different else b""
-            return create_payload(member_index, model.version, rows.row_counts, salt)
-        if is_different:
-            rows = self._draw_member_rows(rows.row_counts)
+            return create_payload(member_index, model.version, rows.row_counts)
         assert model.broadcast is not None
         trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
         return trainer.compute_update(model.broadcast, model.version)

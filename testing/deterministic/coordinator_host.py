@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from typing import Any
 
 import msgspec
 
@@ -10,13 +12,15 @@ from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
 from fedauc.rounds.records import VersionCommitted
+from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.training.interface import Engine
-from testing.deterministic.cluster import ReplicaProcess
+from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
 from testing.deterministic.scheduler import Channel, Process
 
 _LOCAL_DELAY_SECONDS = 0.002
+_MAX_TASK_SECONDS = 0.02
 
 
 class WorkerProcess(Process):
@@ -68,7 +72,12 @@ class WorkerProcess(Process):
 
 class CoordinatorHost:
     def __init__(
-        self, process: ReplicaProcess, engine: Engine, worker_count: int, checkpoints: list[bytes]
+        self,
+        process: ReplicaProcess,
+        engine: Engine,
+        worker_count: int,
+        checkpoints: list[bytes],
+        send_to_peer: Callable[[int, RoleMessage], None],
     ) -> None:
         """`checkpoints` are this replica's earlier ones. It starts from any of them, or none."""
         self.process = process
@@ -81,13 +90,20 @@ class CoordinatorHost:
         if checkpoints and scheduler.draw_boolean(0.7):
             encoded = scheduler.random.choice(checkpoints)
             checkpoint = msgspec.msgpack.decode(encoded, type=ReplicatedState)
+        self._tasks = Channel(process, self._run_task, _MAX_TASK_SECONDS)
         environment = Environment(
-            process.replica_id,
-            engine,
-            worker_count,
-            self._send_to_workers,
-            process.get_time,
-            lambda: scheduler.now,
+            replica_id=process.replica_id,
+            replica_count=len(process.store.metadata.incarnations),
+            engine=engine,
+            worker_count=worker_count,
+            send=self._send_to_workers,
+            send_to_peer=send_to_peer,
+            peer_timeout_seconds=ELECTION_TIMEOUT_SECONDS,
+            start_task=self._start_task,
+            draw_secret=scheduler.random.randbytes,
+            sign_key=lambda key: bytes([process.replica_id]),
+            get_monotonic_time=process.get_time,
+            get_wall_time=lambda: scheduler.now,
         )
         self.coordinator = Coordinator(environment, process.node, checkpoint, self._save_checkpoint)
         self.workers = [self._create_worker(index) for index in range(worker_count)]
@@ -98,6 +114,10 @@ class CoordinatorHost:
             self.process.call_later(
                 self.process.scheduler.random.random() * 0.001, self._advance_coordinator
             )
+
+    def handle_peer_message(self, peer_id: int, message: RoleMessage) -> None:
+        self.coordinator.handle_peer_message(peer_id, message)
+        self.handle_change()
 
     def stop(self) -> None:
         # A worker notices the death of its replica only after a moment.
@@ -121,6 +141,16 @@ class CoordinatorHost:
             self.handle_change()
 
         return WorkerProcess(self.process, self._engine, handle_message)
+
+    def _start_task(self, function: Callable[[], Any]) -> Future[Any]:
+        future: Future[Any] = Future()
+        self._tasks.send((function, future))
+        return future
+
+    def _run_task(self, task: tuple[Callable[[], Any], Future[Any]]) -> None:
+        function, future = task
+        future.set_result(function())
+        self.handle_change()
 
     def _send_to_workers(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         for worker_index in worker_indexes:

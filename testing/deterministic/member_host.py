@@ -1,7 +1,7 @@
 """A member around the real `MemberSession`, with a connection to each replica.
 
 While `misbehaviour_probability` is positive, it also repeats updates, sends a second payload under
-one ID, and goes offline on a receipt.
+one ID, damages its masks, and goes offline on a receipt.
 """
 
 from collections import Counter
@@ -18,7 +18,9 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.rounds.ingest import MemberLink
 from fedauc.simulation.recording import RecordedSession, Recorder
+from fedauc.simulation.simulated_member import create_conflicting_update
 from testing.deterministic.coordinator_host import WorkerProcess
+from testing.deterministic.privacy_checker import PrivacyChecker
 from testing.deterministic.scheduler import Channel, Process, Scheduler
 
 
@@ -64,20 +66,22 @@ class MemberHost:
         recorder: Recorder,
         replica_count: int,
         find_worker: Callable[[int], WorkerProcess | None],
-        compute_payload: Callable[[Assignment, Model, bool], bytes],
+        compute_payload: Callable[[Assignment, Model], bytes],
+        privacy_checker: PrivacyChecker,
         counts: Counter[str],
     ) -> None:
-        """The last argument of `compute_payload` asks for a second, different payload."""
         self.name = name
         self.serial = serial
         self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
+        self.may_damage_masks = False  # Only where the others are a quorum.
         self.connections: dict[int, Connection] = {}
         self._scheduler = scheduler
         self._recorder = recorder
         self._replica_count = replica_count
         self._find_worker = find_worker
         self._compute_payload = compute_payload
+        self._privacy_checker = privacy_checker
         self._counts = counts
         self._max_compute_seconds = scheduler.draw_duration(0.01, 0.4)
         self._start_process()
@@ -107,7 +111,13 @@ class MemberHost:
 
     def _start_process(self) -> None:
         self.process = Process(self._scheduler)
-        self.session = RecordedSession(self.name, self._send_message, self._recorder)
+        self.session = RecordedSession(
+            self.name,
+            self._send_message,
+            self._recorder,
+            verify_key=lambda key, signature: signature[0],
+            draw_secret=self._scheduler.random.randbytes,
+        )
         self._is_computing = False
         for replica_id in range(self._replica_count):
             self._connect_later(replica_id)
@@ -124,7 +134,26 @@ class MemberHost:
             self._connect_later(replica_id)
 
     def _send_message(self, replica_id: int, message: MemberMessage) -> None:
-        self.connections[replica_id].outbound.send(message)
+        self._privacy_checker.check_member_message(replica_id, message)
+        draw_boolean, connection = self._scheduler.draw_boolean, self.connections[replica_id]
+        if isinstance(message, Update) and draw_boolean(self.misbehaviour_probability):
+            send_extra = partial(self._send_extra, replica_id, self.session.get_mask_key())
+            seconds = self._scheduler.draw_duration(0.001, 0.3)
+            if self.may_damage_masks and draw_boolean(0.5):
+                send_extra("wrong mask", create_conflicting_update(message, bit_index=30))
+            elif draw_boolean(0.6):
+                update = create_conflicting_update(message)
+                self.process.call_later(seconds, send_extra, "second payload", update)
+            else:
+                self.process.call_later(seconds, send_extra, "repeated update", message)
+        connection.outbound.send(message)
+
+    def _send_extra(self, replica_id: int, mask_key: bytes, name: str, update: Update) -> None:
+        model = self.session.model
+        if self.session.leader_id == replica_id and model and model.version == update.base_version:
+            self._counts[name] += 1
+            self._recorder.record_sent(self.name, replica_id, update, mask_key)
+            self.connections[replica_id].outbound.send(update)
 
     def _start_task(self) -> None:
         if not self._is_computing and (model := self.session.get_task()):
@@ -137,17 +166,4 @@ class MemberHost:
         if assignment is not self.session.assignment:
             self._start_task()
             return
-        self.session.submit_update(model, self._compute_payload(assignment, model, False))
-        if self._scheduler.draw_boolean(self.misbehaviour_probability):
-            is_different = self._scheduler.draw_boolean(0.6)
-            payload = self._compute_payload(assignment, model, is_different)
-            update = Update(model.job_id, model.version, payload)
-            seconds = self._scheduler.draw_duration(0.001, 0.3)
-            self.process.call_later(seconds, self._send_again, model, update, is_different)
-
-    def _send_again(self, model: Model, update: Update, is_different: bool) -> None:
-        leader_id = self.session.leader_id
-        if leader_id is not None and self.session.model is model:
-            self._counts["second payload" if is_different else "repeated update"] += 1
-            self._recorder.record_sent(self.name, leader_id, update)
-            self._send_message(leader_id, update)
+        self.session.submit_update(model, self._compute_payload(assignment, model))

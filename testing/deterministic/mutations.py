@@ -1,22 +1,26 @@
 """Deliberate bugs, patched in from outside, that show that the simulation can fail."""
 
+import dataclasses
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-import msgspec
-
+from fedauc.masking.opening import RangeCheck
+from fedauc.member.session import MemberSession
 from fedauc.replication import records, startup
 from fedauc.replication.election import Election
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.store import LogStore
+from fedauc.rounds.epochs import Epochs
+from fedauc.rounds.helper import Helper
 from fedauc.rounds.ingest import Ingest
+from fedauc.rounds.masked_sum import MaskedSum
 from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.shard import Shard
-from fedauc.training.trainer import RoundTrainer
+from fedauc.rounds.roles import _Epoch
+from fedauc.training import trainer
 from testing.deterministic.schedule import WorkloadName
 
 
@@ -70,20 +74,38 @@ def _require_one_member(original: Any, quorum: Quorum, member_indexes: list[int]
     quorum.required_count = 1
 
 
-def _sum_first_update_twice(original: Any, shard: Shard, message: Any) -> None:
-    row_bytes = len(message.coefficients) // len(message.member_indexes)
-    doubled = msgspec.structs.replace(
-        message,
-        member_indexes=message.member_indexes[:1] + message.member_indexes,
-        coefficients=message.coefficients[:row_bytes] + message.coefficients,
-    )
-    original(shard, doubled)
-
-
-def _tag_scores_with_next_version(
-    original: Any, trainer: RoundTrainer, *arguments: object
+def _sum_updates_twice(
+    original: Any, masked_sum: MaskedSum, sums: Any, *arguments: object
 ) -> object:
-    segment = original(trainer, *arguments)
+    return original(masked_sum, sums[:1] + sums, *arguments)
+
+
+def _resend_masked_payload(original: Any, session: Any, leader_id: int, key: object) -> None:
+    if session._update:
+        session._send(leader_id, session._update)
+    original(session, leader_id, key)
+
+
+def _skip_range_check(original: Any, check: RangeCheck) -> object:
+    passed, failed = original(check)
+    return passed + failed, []
+
+
+def _offer_update_of_any_epoch(original: Any, ingest: Any, key: Any) -> None:
+    for link in ingest._subscribers.values():
+        if link.update and link.update.payload:
+            link.update = dataclasses.replace(link.update, helper_key=key.public_key)
+    original(ingest, key)
+
+
+def _open_sum_again(original: Any, helper: Any, message: object) -> None:
+    if len(helper._partial_sums) == helper._environment.worker_count:
+        helper._opening, helper._partial_sums = None, []
+    original(helper, message)
+
+
+def _tag_scores_with_next_version(original: Any, *arguments: object) -> object:
+    segment = original(*arguments)
     segment.groups["scoring_version"] += 1
     return segment
 
@@ -110,8 +132,26 @@ MUTATIONS = {
         lambda original, leader, callback: leader._reads.append((0, callback)),
     ),
     "no-member-quorum": Mutation("system", Quorum, "set_members", _require_one_member),
-    "double-sum": Mutation("training", Shard, "_sum_updates", _sum_first_update_twice),
+    "double-sum": Mutation("training", MaskedSum, "open_sum", _sum_updates_twice),
+    "resent-masked-payload": Mutation(
+        "system", MemberSession, "_handle_helper_key", _resend_masked_payload
+    ),
+    "noise-seed-to-leader": Mutation(
+        "system",
+        _Epoch,
+        "_list_possible_screeners",
+        lambda original, epoch: [*original(epoch), epoch._leader_id],
+    ),
+    "small-groups-at-helper": Mutation(
+        "system", Epochs, "can_screen_small_groups", lambda original, epochs, screener_id: True
+    ),
+    "second-opening": Mutation("system", Helper, "_open_sum", _open_sum_again),
+    "no-range-check": Mutation("system", RangeCheck, "check_updates", _skip_range_check),
+    "update-of-old-epoch": Mutation("system", Ingest, "_start_epoch", _offer_update_of_any_epoch),
+    "no-helper-replacement": Mutation(
+        "system", Epochs, "_break_epoch", lambda original, epochs, reason: None
+    ),
     "wrong-pool-tag": Mutation(
-        "training", RoundTrainer, "_create_segment", _tag_scores_with_next_version
+        "training", trainer, "_create_segment", _tag_scores_with_next_version
     ),
 }

@@ -17,6 +17,7 @@ from testing.deterministic.consortium import Consortium
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
 from testing.deterministic.faults import Faults
 from testing.deterministic.member_host import Connection, MemberHost
+from testing.deterministic.role_network import RoleNetwork
 from testing.deterministic.scheduler import ViolationError
 from testing.deterministic.tracing_engine import check_aggregate
 
@@ -31,6 +32,7 @@ class SystemWorkload:
         self._consortium = Consortium(random, uses_real_engine)
         self._worker_count = random.randint(1, 3)
         self._hosts: dict[int, CoordinatorHost] = {}
+        self._network = RoleNetwork(cluster, self._hosts)
         self._checkpoints: list[list[bytes]] = [[] for _ in range(cluster.replica_count)]
         self._events: list[Event] = []
         self._payloads: list[bytes] = []
@@ -48,10 +50,12 @@ class SystemWorkload:
                 cluster.replica_count,
                 self._find_worker,
                 self._consortium.compute_payload,
+                self._network.checker,
                 cluster.counts,
             )
             for enrollment in self._consortium.enrollments
         ]
+        self._members[-1].may_damage_masks = self._consortium.is_last_member_optional
         self._last_job_id: int | None = None  # The operator submits no job after this one.
         self.faults: Faults = {
             "worker kill": self._kill_worker,
@@ -90,8 +94,14 @@ class SystemWorkload:
         if violations := check_history(self._events, entries, read_payload):
             raise ViolationError("; ".join(sorted(violations)))
         for record in map(decode_record, entries):
-            if isinstance(record, VersionCommitted) and not uses_real_engine:
-                check_aggregate(record)
+            if isinstance(record, VersionCommitted):
+                has_two_replicas = record.masking.helper == record.masking.screener
+                self._cluster.counts["version without a screener"] += has_two_replicas
+                liar_index = len(self._members) - 1
+                if any(refusal.member_index != liar_index for refusal in record.refusals):
+                    raise ViolationError(f"version {record.version} refuses an honest update")
+                if not uses_real_engine:
+                    check_aggregate(record)
         if any(
             (state.digest, state.jobs) != (states[0].digest, states[0].jobs) for state in states
         ):
@@ -116,7 +126,13 @@ class SystemWorkload:
             self._consortium.create_engine(),
             self._checkpoints[process.replica_id],
         )
-        host = CoordinatorHost(process, engine, self._worker_count, checkpoints)
+        host = CoordinatorHost(
+            process,
+            engine,
+            self._worker_count,
+            checkpoints,
+            partial(self._network.send, process.replica_id),
+        )
         self._hosts[process.replica_id] = host
         return host
 
@@ -174,13 +190,19 @@ class SystemWorkload:
         leader = self._cluster.find_leader()
         return self._hosts[leader.replica_id] if leader else None
 
+    def _draw_role_host(self) -> CoordinatorHost | None:
+        """Return the leader, or any replica, which may be the helper."""
+        if self._scheduler.draw_boolean(0.5) and self._hosts:
+            return self._random.choice(list(self._hosts.values()))
+        return self._draw_host()
+
     def _kill_worker(self) -> None:
-        if host := self._draw_host():
+        if host := self._draw_role_host():
             worker_index = self._random.randrange(self._worker_count)
             host.kill_worker(worker_index, self._scheduler.draw_duration(0.005, 0.5))
 
     def _pause_worker(self) -> None:
-        if host := self._draw_host():
+        if host := self._draw_role_host():
             worker = self._random.choice(host.workers)
             worker.pause()
             self._scheduler.call_later(self._scheduler.draw_duration(0.01, 1.5), worker.resume)

@@ -1,64 +1,52 @@
-"""An `Engine` without arithmetic, whose aggregate lists the payloads that went into it.
+"""An `Engine` without learning, in which each member's gradient has a coordinate of its own.
 
 It makes a schedule several times faster than the real engine does, and a payload that is summed
 twice or not at all shows exactly.
 """
 
 import hashlib
-import struct
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.protocol.member_messages import compute_payload_digest
+from fedauc.masking.plan import SumPlan, create_plan
+from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.rounds.records import VersionCommitted
-from fedauc.training.interface import MemberPlan, Snapshot, TrainingPlan
+from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
+from fedauc.training.payload import Update, encode_update
+from fedauc.training.summaries import Summaries
 from testing.deterministic.scheduler import ViolationError
 
-_PAYLOAD = struct.Struct("<IIII8s")  # Member index, base version, row counts, random bytes.
+_PARAMETER_COUNT = 16
+_VECTOR_COUNT = 12
 _POOL_VERSION_COUNT = 3
 _METRICS = compute_metrics(np.array([1, 3], np.float32), np.array([0, 2], np.float32))
 
 
-def create_payload(
-    member_index: int, base_version: int, row_counts: tuple[int, int], salt: bytes
-) -> bytes:
-    return _PAYLOAD.pack(member_index, base_version, *row_counts, salt)
+def create_payload(member_index: int, base_version: int, row_counts: tuple[int, int]) -> bytes:
+    gradients = np.zeros((2, _PARAMETER_COUNT), np.float32)
+    gradients[:, member_index] = _compute_gradient_value(base_version)
+    positive, negative = (np.zeros(min(count, 1), np.int16) for count in row_counts)
+    return encode_update(Update(row_counts, row_counts, gradients, (positive, negative)))
 
 
 def check_aggregate(record: VersionCommitted) -> None:
-    aggregate = bytes.fromhex(record.snapshot.aggregate.decode())
-    payloads = [_PAYLOAD.pack(*fields) for fields in _PAYLOAD.iter_unpack(aggregate)]
-    if sorted(map(compute_payload_digest, payloads)) != sorted(u.digest for u in record.updates):
+    expected = np.zeros((_PARAMETER_COUNT, 2))
+    for update in record.updates:
+        expected[update.member_index] = update.row_counts
+    expected *= _compute_gradient_value(record.version - 1) / expected.sum(axis=0)
+    aggregate = np.frombuffer(record.snapshot.aggregate, np.float32)
+    if not np.allclose(aggregate, expected.T.ravel(), rtol=0.01, atol=1e-3):
         raise ViolationError(f"version {record.version} did not sum exactly its listed updates")
 
 
-class _Decoded(NamedTuple):
-    payload: bytes
-    row_counts: tuple[int, int]
+def _compute_gradient_value(base_version: int) -> float:
+    return 1 + base_version % 8 / 8
 
 
-class _Worker:
-    """The aggregator and the evaluator."""
-
-    def load_context(self, context: bytes) -> None:
-        self._context = context
-
-    def decode_update(self, member_index: int, base_version: int, payload: bytes) -> _Decoded:
-        fields = _PAYLOAD.unpack(payload)
-        if fields[:2] != (member_index, base_version):
-            raise ViolationError(f"update {fields[:2]} was taken for {member_index, base_version}")
-        return _Decoded(payload, fields[2:4])
-
-    def summarize_updates(self, updates: Sequence[Any]) -> list[bytes]:
-        return [self._context for _ in updates]
-
-    def sum_updates(self, updates: Sequence[Any], coefficients: NDArray[np.float32]) -> bytes:
-        return b"".join(update.payload for update in updates)
-
+class _Evaluator:
     def score_holdout(self, weights: bytes) -> bytes:
         return weights
 
@@ -68,27 +56,33 @@ class _Trainer:
         self._plan = plan
         self._version = version
         self._weights = weights
-        self._aggregate = b""
-        self._update_count = 0
+        self._aggregate = self._coefficients = b""
 
-    def prepare_round(self) -> None:
-        pass
+    def prepare_round(self, generator: np.random.Generator) -> Vectors:
+        values = generator.standard_normal((_VECTOR_COUNT, _PARAMETER_COUNT), np.float32)
+        return quantize_vectors(values, _VECTOR_COUNT, generator)
 
-    def compute_coefficients(
+    def plan_sum(
         self,
-        member_indexes: NDArray[np.int64],
-        base_versions: NDArray[np.int64],
-        summaries: Sequence[bytes],
-    ) -> NDArray[np.float32]:
-        if set(summaries) != {self._weights}:
-            raise ViolationError(f"a summary was not computed on version {self._version}")
-        self._update_count = len(summaries)
-        return np.ones((len(summaries), 2), np.float32)
+        summaries: Summaries,
+        key_indexes: NDArray[np.int64],
+        has_screener: bool,
+        generator: np.random.Generator,
+    ) -> tuple[SumPlan, bytes]:
+        counts = summaries.batch_sizes, summaries.row_counts.astype(np.float64)
+        is_distrusted = np.zeros(len(key_indexes), np.bool_)
+        plan = create_plan(
+            summaries.member_indexes, key_indexes, *counts, is_distrusted, has_screener, generator
+        )
+        return plan, self._weights
 
-    def apply_step(self, partial_sums: Sequence[bytes]) -> bytes:
+    def apply_step(self, opened: OpenedSum) -> bytes:
+        if opened.screening_reply != self._weights:
+            raise ViolationError(f"the screener did not answer version {self._version}'s request")
         self._version += 1
+        self._aggregate = opened.aggregate.gradients.tobytes()
+        self._coefficients = opened.aggregate.coefficients.tobytes()
         # Hexadecimal text, because the history checker requires finite float32 values.
-        self._aggregate = b"".join(partial_sums).hex().encode()
         self._weights = hashlib.sha256(self._weights + self._aggregate).hexdigest().encode()
         return self._weights
 
@@ -98,13 +92,13 @@ class _Trainer:
         return Snapshot(
             weights=self._weights,
             broadcast=self._weights,
-            context=self._weights,
+            gradient_norms=(1.0, 1.0),
             state=b"%d" % self._version,
             pool_entries=b"%d" % self._version,
             pool_versions=versions,
             pool_size=len(versions),
             pool_mean_age=0.0,
-            coefficients=np.ones((self._update_count, 2), np.float32).tobytes(),
+            coefficients=self._coefficients,
             aggregate=self._aggregate,
             findings=[],
             is_final=self._version == start_version + self._plan.settings.get_round_limit(),
@@ -115,7 +109,9 @@ class TracingEngine:
     def create_initial_snapshot(
         self, plan: TrainingPlan, weights: bytes | None, chunks: Iterable[bytes] = ()
     ) -> Snapshot:
-        return _Trainer(plan, plan.start_version, weights or bytes(32)).create_snapshot()
+        return _Trainer(
+            plan, plan.start_version, weights or bytes(4 * _PARAMETER_COUNT)
+        ).create_snapshot()
 
     def create_trainer(
         self,
@@ -130,11 +126,13 @@ class TracingEngine:
             raise ViolationError(f"version {version} resumed with another version's state or pool")
         return _Trainer(plan, version, snapshot.weights)
 
-    def create_aggregator(self, plan: TrainingPlan) -> _Worker:
-        return _Worker()
+    def screen_products(
+        self, request: bytes, products: NDArray[np.float64]
+    ) -> tuple[NDArray[np.float64], bytes]:
+        return np.ones(len(products)), request
 
-    def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> _Worker:
-        return _Worker()
+    def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> _Evaluator:
+        return _Evaluator()
 
     def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics:
         if len(set(shard_scores)) != 1:

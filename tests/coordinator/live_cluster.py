@@ -65,7 +65,7 @@ def run_members(directory, member_files):
         members = []
         for name, path in member_files.items():
             config = load_member_config(directory / "members" / name)
-            config.data = str(path)
+            config.data, config.allow_single_replica = str(path), len(config.replicas) == 1
             members.append(Member(config))
         tasks = [asyncio.create_task(member.run()) for member in members]
         await stopped.wait()

@@ -6,7 +6,7 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.protocol.member_messages import Update, decode_member_message, encode_message
+from fedauc.protocol.member_messages import decode_member_message, encode_message
 from fedauc.rounds.ingest import ProtocolError
 from tests.rounds.harness import System
 
@@ -20,9 +20,9 @@ mutations = st.lists(
 def test_job_finishes_whatever_one_member_sends(mutations_by_round):
     system = System()
     system.start_job(rounds=3)
-    sender, template = system.members[0], system.members[1]
-    for version, round_mutations in enumerate(mutations_by_round):
-        data = bytearray(encode_message(Update(1, version, template.compute_payload())))
+    sender = system.members[0]
+    for round_mutations in mutations_by_round:
+        data = bytearray(encode_message(sender.create_update(system.members[1].session.model)))
         for offset, replacement, keeps_length in round_mutations:
             data[offset : offset + (len(replacement) if keeps_length else 1)] = replacement
         with suppress(msgspec.DecodeError, UnicodeDecodeError, ProtocolError):

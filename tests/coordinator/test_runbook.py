@@ -74,10 +74,9 @@ def runbook(tmp_path):
         yield Runbook(cluster, stack)
 
 
-def test_rolling_restart_keeps_the_versions_and_no_raw_update(runbook):
+def test_rolling_restart_keeps_the_versions(runbook):
     cluster = runbook.cluster
-    cluster.submit_job(rounds=ENDLESS_ROUND_COUNT, receipt_delay_seconds=0, **SMALL_JOB)
-    wait_until(lambda: list(cluster.directory.glob("replicas/*/log/*.attachment")))
+    cluster.submit_job(rounds=ENDLESS_ROUND_COUNT, **SMALL_JOB)
     cluster.wait_for_versions(3)
     reported = runbook.client.list_versions()[:3]
     for replica_id in range(3):
@@ -88,7 +87,6 @@ def test_rolling_restart_keeps_the_versions_and_no_raw_update(runbook):
         cluster.wait_for_versions(3)
     runbook.client.cancel_job(1)
     assert runbook.client.list_versions()[:3] == reported
-    wait_until(lambda: not list(cluster.directory.glob("replicas/*/log/*.attachment")))
 
 
 def test_submission_during_a_leader_crash_starts_one_job(runbook):

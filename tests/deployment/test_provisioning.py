@@ -156,10 +156,10 @@ def test_invalid_roster_file_names_the_line(tmp_path, text, message):
     ("old", "new", "message"),
     [
         ("format_version = 1", "format_version = 2", "format_version"),
-        ("min_class_rows = 8", "min_class_row = 8", "unknown field `min_class_row`"),
-        ("min_class_rows = 8", "min_class_rows = 0", "min_class_rows"),
-        ("min_class_rows = 8", 'proxy = "proxy.example:3128"', "proxy must have the form"),
-        ("min_class_rows = 8", "min_class_rows =", "line"),
+        ("min_class_rows = 1", "min_class_row = 8", "unknown field `min_class_row`"),
+        ("min_class_rows = 1", "min_class_rows = 0", "min_class_rows"),
+        ("min_class_rows = 1", 'proxy = "proxy.example:3128"', "proxy must have the form"),
+        ("min_class_rows = 1", "min_class_rows =", "line"),
     ],
 )
 def test_invalid_configuration_names_the_file_and_the_key(deployment, old, new, message):

@@ -41,6 +41,13 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-leadership-confirmation", "a read saw entry"),
         ("no-member-quorum", "member-quorum"),
         ("double-sum", "aggregate"),
+        ("resent-masked-payload", "a payload and its mask"),
+        ("noise-seed-to-leader", "noise seed"),
+        ("small-groups-at-helper", "under 512 rows"),
+        ("second-opening", "opened an update twice"),
+        ("no-range-check", "did not sum exactly"),
+        ("update-of-old-epoch", "refuses an honest update"),
+        ("no-helper-replacement", "liveness"),
         ("wrong-pool-tag", "score-pool"),
     ],
 )

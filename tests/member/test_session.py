@@ -1,22 +1,34 @@
+from types import SimpleNamespace
+
 import pytest
 
+from fedauc.masking.streams import KeyPair
 from fedauc.member.session import MemberSession, SessionError
 from fedauc.protocol.member_messages import (
     Assignment,
+    Decline,
+    HelperKey,
     Leadership,
     Model,
     Receipt,
     Reply,
     Subscribe,
     Update,
+    compute_payload_digest,
 )
+from testing.deterministic.tracing_engine import create_payload
 
-ASSIGNMENT = Assignment(1, "job", "label", None, None)
+ASSIGNMENT = Assignment(1, "job", "label", None, SimpleNamespace(member_index=0))
+PAYLOAD = create_payload(0, 5, (40, 40))
 
 
 def create_model(version, digest=None, parent_digest=None):
     digest, parent_digest = digest or bytes([version]), parent_digest or bytes([version - 1])
     return Model(1, version, digest, parent_digest, b"weights")
+
+
+def create_helper_key(helper_id):
+    return HelperKey(1, 16, KeyPair(bytes([helper_id]) * 32).public_key, bytes([helper_id]))
 
 
 @pytest.fixture
@@ -26,7 +38,10 @@ def sent():
 
 @pytest.fixture
 def session(sent):
-    session = MemberSession(lambda replica_id, message: sent.append((replica_id, message)))
+    session = MemberSession(
+        lambda replica_id, message: sent.append((replica_id, message)),
+        lambda key, signature: signature[0],
+    )
     session.handle_message(0, Leadership(1))
     session.handle_message(0, Reply(None, ASSIGNMENT, create_model(5)))
     return session
@@ -36,14 +51,49 @@ def test_first_subscription_asks_for_a_linearizable_read(session, sent):
     assert sent == [(0, Subscribe(None))]
 
 
-def test_update_is_repeated_to_each_new_leader_until_it_has_a_receipt(session, sent):
-    session.submit_update(session.get_task(), b"payload")
+def test_update_waits_for_a_helper_key_and_is_repeated_in_its_epoch(session, sent):
+    session.submit_update(session.get_task(), PAYLOAD)
+    assert len(sent) == 1
+    session.handle_message(0, create_helper_key(1))
+    session.handle_disconnect(0)
+    session.handle_message(0, Leadership(1))
+    session.handle_message(0, create_helper_key(1))
+    assert isinstance(sent[1][1], Update) and sent[3] == sent[1]
+
+
+def test_new_leader_is_asked_for_the_receipt_and_never_gets_the_old_payload(session, sent):
+    session.handle_message(0, create_helper_key(1))
+    session.submit_update(session.get_task(), PAYLOAD)
     session.handle_message(1, Leadership(2))
-    assert sent[-1] == (1, Subscribe((1, 5, False), Update(1, 5, b"payload")))
+    session.handle_message(1, create_helper_key(2))
+    digest = compute_payload_digest(sent[1][1].payload)
+    assert sent[2:] == [(1, Subscribe((1, 5, False), (1, 5, digest)))]
+    session.submit_update(session.get_task(), PAYLOAD)
+    assert sent[3][1].payload != sent[1][1].payload
     session.handle_message(1, Reply(Receipt(1, 5, "accepted", b""), None, None))
     session.handle_message(2, Leadership(3))
     assert sent[-1] == (2, Subscribe((1, 5, False)))
     assert session.get_task() is None
+
+
+def test_previous_leaders_helper_key_is_not_used(session, sent):
+    session.handle_message(1, Leadership(2))
+    session.handle_message(0, create_helper_key(1))
+    session.submit_update(session.get_task(), PAYLOAD)
+    assert all(isinstance(message, Subscribe) for _, message in sent)
+
+
+def test_leader_that_is_its_own_helper_is_declined(session, sent):
+    session.handle_message(0, create_helper_key(0))
+    session.submit_update(session.get_task(), PAYLOAD)
+    ((_, decline),) = sent[1:]
+    assert isinstance(decline, Decline) and "allow_single_replica" in decline.reason
+
+
+def test_invalid_payload_does_not_leave_the_member(session, sent):
+    session.handle_message(0, create_helper_key(1))
+    session.submit_update(session.get_task(), PAYLOAD + b"x")
+    assert sent[-1][1].payload == b""
 
 
 def test_lower_term_does_not_displace_the_leader(session):

@@ -1,6 +1,9 @@
 """Joins the real state machines and engine in memory, over a log that commits on demand."""
 
 from collections import deque
+from concurrent.futures import Future
+from functools import partial
+from random import Random
 
 import numpy as np
 
@@ -10,11 +13,12 @@ from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.member.session import MemberSession
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import Reply
+from fedauc.protocol.member_messages import HelperKey, Reply, Update
 from fedauc.protocol.operator_messages import SubmitJob
 from fedauc.replication.interface import LogStatus
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.helper import HelperShard
 from fedauc.rounds.ingest import Ingest, MemberLink
 from fedauc.rounds.records import (
     ChunkStored,
@@ -23,10 +27,12 @@ from fedauc.rounds.records import (
     compute_digest,
     decode_record,
 )
+from fedauc.rounds.roles import ReplicaRoles
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
 from fedauc.training.local import create_local_trainer
+from fedauc.training.masked_payload import Masker
 
 FEATURE_SPEC = FeatureSpec(tuple(NumericFeature(name, (-9.0, 9.0), (-9.0, 9.0)) for name in "ab"))
 
@@ -38,27 +44,22 @@ def generate_rows(seed, row_count, mean):
 
 class MemoryLog:
     def __init__(self):
-        self.entries, self.attachments, self.reads = [b""], {}, []
+        self.entries, self.reads = [b""], []
         self.term, self.commit_index, self.has_majority = 1, 1, True
 
     def get_status(self):
         return LogStatus("leader", self.term, 0, self.commit_index, len(self.entries))
 
-    def propose_entry(self, data, attachment=None):
+    def propose_entry(self, data):
         self.entries.append(data)
-        if attachment is not None:
-            self.attachments[len(self.entries)] = attachment
         return len(self.entries)
 
     def read_entry(self, index):
         assert 1 <= index <= self.commit_index
         return self.entries[index - 1]
 
-    def read_attachment(self, index):
-        return self.attachments[index]
-
     def release_attachments(self, last_index):
-        self.attachments = {i: data for i, data in self.attachments.items() if i > last_index}
+        pass
 
     def confirm_leadership(self, callback):
         self.reads.append(callback)
@@ -84,7 +85,11 @@ class ManualMember:
         )
         self.rows = MemberRows(positive, negative, row_counts)
         self.link, self.receipts, self.close_reason = None, [], None
-        self.session = MemberSession(lambda replica_id, message: self.send(message))
+        self.session = MemberSession(
+            lambda _, message: self.send(message), **system.session_options
+        )
+        self.updates = []  # Those that were sent.
+        self.change_update = lambda update: update
 
     def connect(self, worker_index=None):
         self.disconnect()
@@ -105,28 +110,79 @@ class ManualMember:
             self.session.handle_disconnect(0)
 
     def send(self, message):
+        if isinstance(message, Update):
+            message = self.change_update(message)
+            self.updates.append(message)
         self.ingest.handle_member_message(self.link, message)
 
     def receive_message(self, link, message):
         if link is self.link:
             if isinstance(message, Reply) and message.receipt:
                 self.receipts.append(message.receipt)
+            if isinstance(message, HelperKey):
+                self.helper_key = message
             self.session.handle_message(0, message)
 
-    def compute_payload(self):
+    def compute_payload(self, model=None):
+        model = model or self.session.model
         trainer = create_local_trainer(self.session.assignment.plan, self.rows, noise_seed=0)
-        return trainer.compute_update(self.session.model.broadcast, self.session.model.version)
+        return trainer.compute_update(model.broadcast, model.version)
+
+    def create_update(self, model=None):
+        """Return an update under a new mask key, without the session."""
+        model, key = model or self.session.model, self.helper_key
+        payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_payload(
+            self.compute_payload(model), model.version, key.parameter_count, model.gradient_norms
+        )
+        return Update(model.job_id, model.version, payload, key.public_key)
 
     def send_update(self):
         self.session.submit_update(self.session.get_task(), self.compute_payload())
 
 
+class Peer:
+    """Another replica, reduced to its masking roles and one worker."""
+
+    def __init__(self, system, replica_id):
+        self.is_reachable = True
+        self.received = []
+        self.shard = HelperShard(partial(system.call_soon, self.handle_worker_message))
+
+        def send(worker_indexes, message):
+            system.call_soon(self.shard.handle_message, message)
+
+        self.roles = ReplicaRoles(system.create_environment(replica_id, 1, send))
+
+    def handle_worker_message(self, message):
+        self.roles.handle_worker_message(message)
+
+    def handle_peer_message(self, sender_id, message):
+        if self.is_reachable:
+            self.received.append(message)
+            self.roles.handle_request(sender_id, message)
+
+
+def run_task(function):
+    future = Future()
+    future.set_result(function())
+    return future
+
+
 class System:
-    def __init__(self, row_counts=((50, 200),) * 6):
+    """Replica 0 leads. Replica 1 is the helper and replica 2 the screener, until one fails."""
+
+    def __init__(self, row_counts=((50, 200),) * 6, replica_count=3, allow_single_replica=False):
+        self.replica_count, self.draw_secret = replica_count, Random(0).randbytes
+        self.session_options = {
+            "verify_key": lambda key, signature: signature[0],
+            "allow_single_replica": allow_single_replica,
+            "draw_secret": self.draw_secret,
+        }
         self.now, self.log, self.queue, self.engine = 0.0, MemoryLog(), deque(), TrainingEngine()
         self.members = [
             ManualMember(self, index, counts) for index, counts in enumerate(row_counts)
         ]
+        self.peers = {index: Peer(self, index) for index in range(1, replica_count)}
         self.restart()
         roster = [Enrollment(m.name, m.index + 1, m.rows.row_counts) for m in self.members]
         self.coordinator.propose_record(MembersEnrolled(roster))
@@ -147,9 +203,31 @@ class System:
             for ingest in [self.ingests[index] for index in worker_indexes]:
                 self.queue.append(lambda ingest=ingest: ingest.handle_coordinator_message(message))
 
-        environment = Environment(0, self.engine, 2, send, lambda: self.now, lambda: self.now)
+        environment = self.create_environment(0, 2, send)
         self.coordinator = Coordinator(environment, self.log, checkpoint)
         self.run_until_idle()
+
+    def call_soon(self, function, *arguments):
+        self.queue.append(partial(function, *arguments))
+
+    def create_environment(self, replica_id, worker_count, send):
+        def deliver_message(peer_id, message):
+            self.peers.get(peer_id, self.coordinator).handle_peer_message(replica_id, message)
+
+        return Environment(
+            replica_id=replica_id,
+            replica_count=self.replica_count,
+            engine=self.engine,
+            worker_count=worker_count,
+            send=send,
+            send_to_peer=partial(self.call_soon, deliver_message),
+            peer_timeout_seconds=0.4,
+            start_task=run_task,
+            draw_secret=self.draw_secret,
+            sign_key=lambda key: bytes([replica_id]),
+            get_monotonic_time=lambda: self.now,
+            get_wall_time=lambda: self.now,
+        )
 
     def create_ingest(self, index):
         def deliver_message(message):

@@ -11,14 +11,16 @@ from tests.rounds.harness import System
 
 @pytest.fixture
 def system():
-    """Two jobs of four versions, with receipts between some versions."""
+    """Two jobs of four versions, with a new term's entry between some versions."""
     system = System()
     for _ in range(2):
         system.start_job(rounds=4)
         for round_index in range(4):
-            system.send_updates([0, 1])
-            system.run_until_idle(3 * (round_index % 2))
-            system.send_updates([2, 3, 4, 5])
+            if round_index % 2:
+                system.restart()
+                for member in system.members:
+                    member.connect()
+            system.send_updates()
     return system
 
 

@@ -1,8 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import Update
 from fedauc.rounds.ingest import MESSAGES_PER_MODEL, ProtocolError
-from fedauc.rounds.records import CertificatesRevoked, JobAborted, UpdatesAccepted
+from fedauc.rounds.records import CertificatesRevoked
 from tests.rounds.harness import System
 
 ALL_MEMBERS = list(range(6))
@@ -19,11 +20,13 @@ def list_statuses(member):
     return [receipt.status for receipt in member.receipts]
 
 
-def test_fast_round_answers_with_the_commit_and_logs_no_payload(system):
-    system.send_updates()
+def test_update_is_answered_only_by_its_version(system):
+    system.send_updates([0])
+    system.run_until_idle(60)
+    assert system.members[0].receipts == []
+    system.send_updates(ALL_MEMBERS[1:])
     assert system.list_participants() == [ALL_MEMBERS]
     assert all(list_statuses(member) == ["accepted"] for member in system.members)
-    assert system.list_records(UpdatesAccepted) == []
 
 
 def test_nothing_is_answered_without_a_replica_majority(system):
@@ -43,20 +46,18 @@ def test_retry_through_another_worker_counts_once(system):
 
 def test_retry_after_failover_gets_the_same_answer(system):
     member = system.members[0]
-    update = Update(1, 0, member.compute_payload())
     system.send_updates()
     system.restart()
     member.connect()
-    member.send(update)
+    member.send(member.updates[0])
     system.run_until_idle(60)
     assert member.receipts[0] == member.receipts[1]
-    assert system.list_records(UpdatesAccepted) == []
 
 
 def test_second_payload_under_one_id_is_a_conflict(system):
     member = system.members[0]
     system.send_updates([0])
-    member.send(Update(1, 0, system.members[1].compute_payload()))
+    member.send(member.create_update())
     system.send_updates(ALL_MEMBERS[1:])
     assert list_statuses(member) == ["conflict"]
     assert member.receipts[0].detail == system.list_records()[0].updates[0].digest.hex()
@@ -65,51 +66,33 @@ def test_second_payload_under_one_id_is_a_conflict(system):
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_replay_of_an_older_update_is_superseded(system, has_failover):
     member = system.members[0]
-    replay = Update(1, 0, member.compute_payload())
     system.send_updates()
     system.send_updates()
     if has_failover:
         system.restart()
         for other_member in system.members:
             other_member.connect()
-    member.send(replay)
+    member.send(member.updates[0])
     system.run_until_idle()
     system.send_updates()
     assert list_statuses(member) == ["accepted", "accepted", "superseded", "accepted"]
     assert [record.updates[0].base_version for record in system.list_records()] == [0, 1, 2]
 
 
-def test_receipted_update_survives_its_sender_and_the_leader(system):
-    system.send_updates([0])
-    system.run_until_idle(2.5)
-    assert list_statuses(system.members[0]) == ["accepted"]
-    system.restart()
-    for member in system.members[1:]:
-        member.connect()
-    system.send_updates(ALL_MEMBERS[1:])
-    assert system.list_participants() == [ALL_MEMBERS]
-    assert system.log.attachments == {}
-
-
 def test_round_is_reopened_when_a_worker_dies(system):
-    system.send_updates([0])
-    system.run_until_idle(2.5)
-    system.send_updates([1, 2])
+    system.send_updates([0, 1, 2])
     system.replace_worker(0)
-    for member in system.members[2::2]:
+    for member in system.members[::2]:
         member.connect()
-    system.send_updates([3, 4, 5])
+    system.send_updates()
     assert system.list_participants() == [ALL_MEMBERS]
 
 
-def test_cancellation_records_the_outcome_of_each_receipt(system):
+def test_cancellation_expires_the_unanswered_updates(system):
     system.send_updates([0, 3])
-    system.run_until_idle(2.5)
     system.coordinator.abort_job(1, "cancelled", "test")
     system.run_until_idle()
-    (record,) = system.list_records(JobAborted)
-    assert {update.member_index for update in record.discarded_updates} == {0, 3}
-    assert system.log.attachments == {}
+    assert list_statuses(system.members[3]) == ["expired"]
     assert all(member.session.assignment is None for member in system.members)
 
 
@@ -125,14 +108,14 @@ def test_update_counts_only_in_the_round_of_its_base_version(system, age, status
 
 
 def test_malformed_update_is_refused_recorded_and_not_awaited(system):
-    system.members[0].send(Update(1, 0, b"not an update"))
+    system.members[0].send(Update(1, 0, b"not an update", system.members[0].helper_key.public_key))
     system.send_updates(ALL_MEMBERS[1:])
     assert list_statuses(system.members[0]) == ["malformed"]
     assert [finding.member_index for finding in system.list_records()[0].refusals] == [0]
 
 
 def test_update_for_an_unpublished_version_is_not_applied(system):
-    system.members[0].send(Update(1, 5, system.members[0].compute_payload()))
+    system.members[0].send(replace(system.members[0].create_update(), base_version=5))
     system.send_updates(ALL_MEMBERS[1:])
     system.run_until_idle(60)
     assert system.list_participants() == [ALL_MEMBERS[1:]]

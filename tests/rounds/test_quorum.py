@@ -117,7 +117,7 @@ def test_status_names_no_wait_while_the_last_update_is_fetched_for_its_receipt()
 
 
 def test_new_leader_waits_only_the_straggler_timeout_after_a_slow_quorum():
-    system = start_second_round(receipt_delay_seconds=60)
+    system = start_second_round()
     system.restart()
     system.run_until_idle(3)
     for member in system.members[:4]:

@@ -13,7 +13,7 @@ def record_traffic(recorder):
     update = Update(1, 0, b"payload")
     recorder.record_sent("bank", 0, update)
     recorder.emit(Disconnected(recorder.get_time(), "bank", 0))
-    recorder.record_sent("bank", 1, Subscribe(None, update))
+    recorder.record_sent("bank", 1, Subscribe(None))
     reply = Reply(Receipt(1, 0, "accepted", b"digest"), None, Model(1, 1, b"new", b"old", b"x"))
     recorder.record_reply("bank", 1, reply, False)
 

@@ -11,9 +11,11 @@ def test_events_and_payloads_are_read_back(tmp_path):
     path = tmp_path / "host.jsonl"
     with open_recorder(path, log_payloads=True) as recorder:
         recorder.record_sent("bank", 0, Update(1, 3, b"first"))
-        recorder.record_sent("bank", 2, Subscribe((1, 4, False), Update(1, 4, b"second")))
+        recorder.record_sent("bank", 2, Subscribe((1, 4, False)))
+        recorder.record_sent("bank", 2, Update(1, 4, b"second"), b"key")
     _, first, subscription, second = read_events(path)
-    assert subscription == SubscribeSent(second.time, "bank", 2, (1, 4, False))
+    assert subscription == SubscribeSent(subscription.time, "bank", 2, (1, 4, False))
+    assert second.mask_key == b"key".hex()
     payloads = [PayloadFiles(tmp_path).read_payload(event.payload) for event in (first, second)]
     assert payloads == [b"first", b"second"]
 

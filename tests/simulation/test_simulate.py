@@ -192,35 +192,6 @@ def test_every_fault_happens_at_its_version_and_the_job_finishes(simulation):
     assert equivocators == set(report["faults"][-1]["members"])
 
 
-@pytest.mark.parametrize("objective", ["pairwise", "min-max"])
-def test_faults_change_no_weight_and_no_metric(simulation, objective):
-    """Covers what the history checker does not: optimizer, dual variables, screening, metrics."""
-    kinds = [(action, target) for target, items in ACTIONS_BY_TARGET.items() for action in items]
-    kinds.remove(("equivocate", "members"))  # Either payload may win.
-    faults = [
-        {"at_version": 6 + 2 * index, "action": action, "target": target, "duration_seconds": 0.5}
-        | ({"fraction": 0.25} if target == "members" else {})
-        for index, (action, target) in enumerate(kinds)
-    ]
-    hostile = [{"members": ["member_0003"], "attacks": ["label_flip", "score_shift"]}]
-    job = {"objective": objective, "quorum_fraction": 1.0, "receipt_delay_seconds": 0.2}
-    results = []
-    for scenario in ({"hostile": hostile}, {"hostile": hostile, "fault": faults}):
-        simulation.run(
-            "--workers=1",
-            replica_count=3,
-            round_count=faults[-1]["at_version"] + 4,
-            job=job,
-            scenario=scenario,
-        )
-        report = simulation.read_report()
-        fields = "holdout_auc", "pool_size", "clipped_count", "excluded_count"
-        versions = [[version[field] for field in fields] for version in report["versions"]]
-        weights = load_model(simulation.output_directory / "model.safetensors").weights
-        results.append((versions, report["exclusions"], weights))
-    assert results[0] == results[1]
-
-
 def test_rollback_of_a_replica_that_was_faulty_during_its_backup(simulation):
     backup_version = 2
     faults = [

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from fedauc.data.rows import MemberRows
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.local import create_local_trainer
+from fedauc.training.payload import admit_payload
 from testing.in_process import Consortium
+from testing.unmasked_sum import sum_updates
 
 INPUT_WIDTH = 6
 # Unequal sizes, a fraud-only member, a fraud-free member and an empty member.
@@ -65,7 +67,6 @@ class Job:
         self.trainer = self.engine.create_trainer(
             self.plan, self.version, snapshot, pool, self.chunks
         )
-        self.aggregator = self.engine.create_aggregator(self.plan)
 
     def compute_payloads(self):
         """Return (base_version, payload) by member index."""
@@ -76,19 +77,14 @@ class Job:
         }
 
     def apply_payloads(self, payloads):
-        self.aggregator.load_context(self.snapshots[self.version].context)
-        updates = [
-            self.aggregator.decode_update(index, *entry) for index, entry in payloads.items()
-        ]
-        coefficients = self.trainer.compute_coefficients(
-            np.array(list(payloads)),
-            np.array([base for base, _ in payloads.values()]),
-            self.aggregator.summarize_updates(updates),
-        )
-        shards = [slice(0, 3), slice(3, None)]
-        self.trainer.apply_step(
-            [self.aggregator.sum_updates(updates[s], coefficients[s]) for s in shards]
-        )
+        snapshot, generator = self.snapshots[self.version], np.random.default_rng(self.version)
+        updates = {
+            index: admit_payload(payload, len(snapshot.weights) // 4)
+            for index, (_, payload) in payloads.items()
+        }
+        min_sum_rows = self.plan.settings.min_sum_rows
+        self.trace = sum_updates(self.trainer, snapshot, updates, generator, min_sum_rows)
+        self.trainer.apply_step(self.trace.opened)
         self.version += 1
         self.snapshots[self.version] = self.trainer.create_snapshot()
         return self.snapshots[self.version]

@@ -11,6 +11,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import MIN_MAX_MARGIN, PARTIAL_AUC_LAMBDA
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
+from fedauc.training.payload import decode_update
 from fedauc.training.settings import TrainingSettings
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
@@ -55,7 +56,10 @@ def compute_libauc_loss(objective, positive, negative):
         for compute_loss in (compute_all_pairs_loss, compute_libauc_loss)
     ],
 )
-def test_gradient_with_fresh_pool_and_full_batches_matches_oracle(objective, compute_loss):
+def test_gradient_with_fresh_pool_and_full_batches_matches_oracle(
+    objective, compute_loss, monkeypatch
+):
+    monkeypatch.setattr("fedauc.algorithms.noise.MIN_ROW_DEVIATION", 0)
     consortium = create_consortium(ROW_COUNTS)
     settings = TrainingSettings(
         objective=objective,
@@ -68,7 +72,9 @@ def test_gradient_with_fresh_pool_and_full_batches_matches_oracle(objective, com
     initial_weights = np.random.default_rng(0).normal(0, 0.4, model.parameter_count)
     job = Job(consortium, settings, weights=initial_weights.astype(np.float32).tobytes())
     weights = decode_broadcast(job.run_round().broadcast).weights
-    actual = np.frombuffer(job.run_round().aggregate, np.float32).reshape(2, -1).sum(axis=0)
+    payloads = [payload for _, payload in job.compute_payloads().values()]
+    gradients = [decode_update(payload, model.parameter_count).gradients for payload in payloads]
+    actual = np.einsum("ic,icp->p", ROW_COUNTS / np.sum(ROW_COUNTS, axis=0), gradients)
 
     vector = torch.tensor(weights, dtype=torch.float64, requires_grad=True)
     parts = vector.split([int(np.prod(shape)) for shape in model.parameter_shapes.values()])

@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import decode_segment
 from fedauc.algorithms.scores import MAX_SCORE_CODE
+from fedauc.masking.quantization import TYPICAL_NORM, compute_batch_scales
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import TrainingError
@@ -41,7 +42,8 @@ def test_aggregate_and_pool_follow_the_documented_rules(capacity, max_score_age)
     job_settings = TrainingSettings(
         model=MODEL, pool_capacity=capacity, max_score_age=max_score_age
     )
-    job = Job(create_consortium(), job_settings)
+    row_counts = [(300, 0), (0, 900), (0, 0), (40, 500), (90, 60), (32, 250), (60, 300)]
+    job = Job(create_consortium(row_counts), job_settings)
     pool = []  # (adding version, scoring version), newest first.
     for version in range(1, 9):
         payloads = job.compute_payloads()
@@ -49,8 +51,11 @@ def test_aggregate_and_pool_follow_the_documented_rules(capacity, max_score_age)
         coefficients = get_coefficients(snapshot)
         updates = [decode_update(payload, PARAMETER_COUNT) for _, payload in payloads.values()]
         expected = np.einsum("ic,icp->cp", coefficients, [update.gradients for update in updates])
-        actual = np.frombuffer(snapshot.aggregate, np.float32)
-        np.testing.assert_allclose(actual, expected.ravel(), atol=1e-6)
+        actual = np.frombuffer(snapshot.aggregate, np.float32).reshape(2, -1)
+        # A member's rounding is below one unit, and the helper's noise is at most half of one.
+        units = np.array(job.snapshots[version - 1].gradient_norms)[:, None] / TYPICAL_NORM
+        unit_counts = coefficients / compute_batch_scales(job.trace.plan.batch_sizes.clip(1))
+        assert (np.abs(actual - expected) < (unit_counts.sum(axis=0) * 1.5)[:, None] * units).all()
 
         expected_entries = [
             (payloads[index][0], index, class_index, code)
@@ -110,7 +115,7 @@ def test_round_with_one_class_keeps_the_weights():
 
 def test_consortium_without_fraud_fails_with_the_cause():
     job = Job(create_consortium([(0, 50), (0, 80)]), TrainingSettings(model=MODEL))
-    with pytest.raises(TrainingError, match="no member reported fraud rows"):
+    with pytest.raises(TrainingError, match="0 distinct fraud rows"):
         job.run_round()
 
 

@@ -1,7 +1,7 @@
 """fedauc's own training engine as a Flower strategy, so that only the system differs.
 
 The optimizer, schedule, batch sizes and payload format are imported, and follow fedauc's defaults.
-Screening and the privacy threshold are off, because Flower offers neither.
+Screening and masking are off, because Flower offers neither.
 """
 
 import math
@@ -14,12 +14,15 @@ import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
+from fedauc.masking.opening import Aggregate
 from fedauc.protocol.job import convert_settings
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.interface import TrainingPlan
+from fedauc.training.interface import OpenedSum, TrainingPlan
 from fedauc.training.local import create_local_trainer
+from fedauc.training.payload import admit_payload
 from fedauc.training.settings import TrainingSettings
+from fedauc.training.summaries import Summaries
 
 DEFAULT_OVERRIDES = {"objective": "cross-entropy", "screening": {"enabled": False}}
 
@@ -41,9 +44,7 @@ class OneStep:
         self._trainer = self._engine.create_trainer(
             self._plan, 0, snapshot, {}, federation.holdout.chunks
         )
-        self._aggregator = self._engine.create_aggregator(self._plan)
-        self._aggregator.load_context(snapshot.context)
-        self._version = 0
+        self._generator = np.random.default_rng(self._plan.settings.seed)
         self.round_count = self._plan.settings.get_round_limit()
         self.model = create_model(
             self._plan.settings.model, federation.input_width, federation.continuous_inputs
@@ -65,23 +66,27 @@ class OneStep:
         return MemberTask(plan.row_limits, partial(create_local_trainer, plan, min_class_rows=1))
 
     def apply_updates(self, member_indexes: Sequence[int], payloads: Sequence[bytes]) -> None:
-        updates = [
-            self._aggregator.decode_update(index, self._version, payload)
-            for index, payload in zip(member_indexes, payloads, strict=True)
-        ]
+        views = [admit_payload(payload, self.model.parameter_count) for payload in payloads]
         indexes = np.array(member_indexes, np.int64)
-        coefficients = self._trainer.compute_coefficients(
+        summaries = Summaries(
             indexes,
-            np.full_like(indexes, self._version),
-            self._aggregator.summarize_updates(updates),
+            np.array([view.row_counts for view in views]),
+            np.array([view.batch_sizes for view in views]),
+            np.array([list(map(len, view.score_codes)) for view in views]),
+            np.concatenate([codes for view in views for codes in view.score_codes]),
         )
-        weights = coefficients / self._rates[indexes, None]
-        weights *= coefficients.sum(axis=0) / np.maximum(weights.sum(axis=0), 1e-30)
-        self._trainer.apply_step(
-            [self._aggregator.sum_updates(updates, weights.astype(np.float32))]
-        )
+        vectors = self._trainer.prepare_round(self._generator)
+        _, request = self._trainer.plan_sum(summaries, indexes, True, self._generator)
+        products = np.zeros((len(views), 2, len(vectors.scales)))
+        _, reply = self._engine.screen_products(request, products)
+        weights = summaries.row_counts / self._rates[indexes, None]
+        coefficients = (weights / np.maximum(weights.sum(axis=0), 1e-30)).astype(np.float32)
+        gradients = np.zeros((2, self.model.parameter_count), np.float32)
+        for position, class_index in np.argwhere(coefficients):
+            gradient = views[position].get_gradient(class_index)
+            gradients[class_index] += coefficients[position, class_index] * gradient
+        aggregate = Aggregate(gradients, coefficients, (1.0, 1.0))
+        self._trainer.apply_step(OpenedSum(aggregate, summaries, reply))
         snapshot = self._trainer.create_snapshot()
-        self._aggregator.load_context(snapshot.context)
-        self._version += 1
         self.weights, self.broadcast = snapshot.weights, snapshot.broadcast
         self.is_final = snapshot.is_final

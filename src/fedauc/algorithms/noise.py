@@ -15,6 +15,9 @@ from fedauc.algorithms.model import FloatArray, Jacobian, Model, split_blocks
 from fedauc.algorithms.scores import interpolate_table
 
 MAX_CORRELATED_COLUMNS = 96  # Bounds the factor to 10 KB. The most correlated columns are chosen.
+# Where dropout is weaker, rows get random weights. Without any noise, the difference of two sums on
+# the same weights would be the gradient of the members that only one of them holds.
+MIN_ROW_DEVIATION = 0.2
 
 
 class Correlations(NamedTuple):
@@ -54,7 +57,11 @@ class Noise(NamedTuple):
         for block_scores, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
             jacobian = self.compute_jacobian(model, weights, block, generator)
             block_scores[:] = jacobian.scores
-            gradient += jacobian.sum_gradients(interpolate_table(table, jacobian.scores))
+            coefficients = interpolate_table(table, jacobian.scores)
+            if self.dropout < MIN_ROW_DEVIATION:
+                deviation = math.sqrt(MIN_ROW_DEVIATION**2 - self.dropout**2)
+                coefficients *= 1 + _draw_uniform(generator, deviation, len(block))
+            gradient += jacobian.sum_gradients(coefficients)
         return scores, gradient
 
     def _draw_dropout(self, generator: np.random.Generator, *shape: int) -> FloatArray:

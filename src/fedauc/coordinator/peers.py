@@ -23,6 +23,7 @@ _TOPIC_PREFIX = b"\xff" * 16
 class Topic(enum.IntEnum):
     LOG = 0
     HEALTH = 1
+    ROLES = 2
     STATUS = 3
 
 

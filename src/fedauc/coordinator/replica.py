@@ -4,9 +4,15 @@ import asyncio
 import importlib
 import logging
 import math
+import secrets
 import time
 from collections import OrderedDict
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from typing import Any
+
+import msgspec
 
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.coordinator.dashboard.server import Dashboard
@@ -30,6 +36,7 @@ from fedauc.replication.service import LogService
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.records import VersionCommitted, VersionRecord
+from fedauc.rounds.role_messages import RoleMessage, decode_role_message
 from fedauc.rounds.worker_messages import WorkerMessage
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
@@ -70,9 +77,22 @@ class Replica:
         self._health = Health(self._broadcast_health)
         self._peers.handlers[Topic.LOG] = self.log.receive_message
         self._peers.handlers[Topic.HEALTH] = self._health.handle_report
+        self._peers.handlers[Topic.ROLES] = self._handle_role_message
+        self._executor = ThreadPoolExecutor(1, "trainer")
         engine = TrainingEngine()
         environment = Environment(
-            config.replica_id, engine, worker_count, self._workers.send, time.monotonic, time.time
+            replica_id=config.replica_id,
+            replica_count=len(config.replicas),
+            engine=engine,
+            worker_count=worker_count,
+            send=self._workers.send,
+            send_to_peer=self._send_role_message,
+            peer_timeout_seconds=config.election_timeout_seconds,
+            start_task=self._start_task,
+            draw_secret=secrets.token_bytes,
+            sign_key=config.credentials.sign_key,
+            get_monotonic_time=time.monotonic,
+            get_wall_time=time.time,
         )
         self._checkpoint_path = config.directory / "checkpoint"
         self.coordinator = Coordinator(
@@ -117,6 +137,8 @@ class Replica:
         finally:
             server.close()
             dashboard.close()
+            self._executor.shutdown(cancel_futures=True)
+            self._failure.cancel()  # Stops the coordinator.
 
     def get_status(self) -> ReplicaStatus:
         return ReplicaStatus(
@@ -177,6 +199,22 @@ class Replica:
     def _broadcast_health(self, report: bytes) -> None:
         for peer_id in self._peers.peer_ids:
             self._peers.send(peer_id, report, Topic.HEALTH)
+
+    def _send_role_message(self, peer_id: int, message: RoleMessage) -> None:
+        data = msgspec.msgpack.encode(message)
+        if peer_id == self.config.replica_id:
+            self._loop.call_soon(self._handle_role_message, peer_id, data)
+        else:
+            self._peers.send(peer_id, data, Topic.ROLES)
+
+    def _handle_role_message(self, peer_id: int, data: bytes) -> None:
+        self.coordinator.handle_peer_message(peer_id, decode_role_message(data))
+        self._schedule_advance()
+
+    def _start_task(self, function: Callable[[], Any]) -> Future[Any]:
+        future = self._executor.submit(function)
+        future.add_done_callback(lambda _: self._loop.call_soon_threadsafe(self._schedule_advance))
+        return future
 
     def _handle_worker_messages(self, worker_index: int, messages: list[WorkerMessage]) -> None:
         for message in messages:

@@ -91,7 +91,10 @@ class MemberConfig(ClientConfig, kw_only=True):
     role = "member"
 
     data: str | None = None  # A file, a directory or a glob.
-    min_class_rows: Annotated[int, Meta(ge=1)] = 8
+    min_class_rows: Annotated[int, Meta(ge=1)] = 1
+    # Lets this member join a one-replica test cluster. It is off because that replica can unmask
+    # updates and compute rows from them (journal/masking.md).
+    allow_single_replica: bool = False
     allowed_modules: list[str] = []
 
 

@@ -16,10 +16,12 @@ from fedauc.member.session import MemberSession
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.member_messages import (
     Assignment,
+    Decline,
     MemberMessage,
     PromotedModel,
     ReplicaMessage,
     Reply,
+    Update,
     decode_replica_message,
     encode_message,
 )
@@ -42,7 +44,9 @@ class Member:
         """`executor` reads the files, so that the connections stay responsive meanwhile."""
         self.config = config
         self.name = config.credentials.identity.name
-        self.session = MemberSession(self.send_message)
+        self.session = MemberSession(
+            self._send_and_record, config.credentials.verify_key, config.allow_single_replica
+        )
         self.connections: dict[int, Connection] = {}
         self.session.promoted_version = read_promoted_version(config.directory)
         self._intake = DataIntake(config)
@@ -111,6 +115,13 @@ class Member:
         connection.on_close = handle_close
         if self._logged_errors.pop(replica_id, None):
             logger.info("%s: connected to replica %d", self.name, replica_id)
+
+    def _send_and_record(self, replica_id: int, message: MemberMessage) -> None:
+        self.send_message(replica_id, message)
+        if isinstance(message, Update):
+            self._record.add_update(message.job_id, message.base_version, message.payload)
+        elif isinstance(message, Decline):
+            self._record.add_decline(message.job_id, message.reason)
 
     def _log_connection_error(self, replica_id: int, reason: str) -> None:
         if self._logged_errors.get(replica_id) != reason:
@@ -189,7 +200,6 @@ class Member:
             self._trainer = None
             self._decline_job(model.job_id, error)
         else:
-            self._record.add_update(model.job_id, model.version, payload)
             self.session.submit_update(model, payload)
 
     def _decline_job(self, job_id: int, error: Exception) -> None:

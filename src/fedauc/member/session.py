@@ -1,11 +1,15 @@
 """A member's side of the protocol, without I/O.
 
 The member follows the connected replica that announces the highest term. It has at most one update
-without a receipt, and repeats it to every new leader. It never goes back to an older model, and
-refuses a model that contradicts the digest of the newest one that it has seen.
+without a receipt, and asks every new leader for that receipt. It never goes back to an older model,
+and refuses a model that contradicts the digest of the newest one that it has seen.
+
+Only masked payloads leave a session, and each goes to one leader only: the next leader may be the
+helper that holds its mask. Under a new `HelperKey`, an unanswered update is computed again.
 """
 
 import logging
+import secrets
 from collections.abc import Callable
 
 from fedauc.errors import FedaucError
@@ -14,6 +18,7 @@ from fedauc.protocol.member_messages import (
     Assignment,
     DataReport,
     Decline,
+    HelperKey,
     Leadership,
     MemberMessage,
     Model,
@@ -23,9 +28,17 @@ from fedauc.protocol.member_messages import (
     Reply,
     Subscribe,
     Update,
+    compute_payload_digest,
 )
+from fedauc.training.interface import MalformedUpdateError
+from fedauc.training.masked_payload import Masker
 
 logger = logging.getLogger(__name__)
+
+SINGLE_REPLICA_REASON = (
+    "the cluster has a single replica, which could compute this member's rows from its updates; "
+    "to accept that, set allow_single_replica = true in member.toml"
+)
 
 
 class SessionError(FedaucError):
@@ -35,12 +48,25 @@ class SessionError(FedaucError):
 class MemberSession:
     """After each event, the caller answers `get_task` with `submit_update` or `decline_job`."""
 
-    def __init__(self, send: Callable[[int, MemberMessage], None]) -> None:
+    def __init__(
+        self,
+        send: Callable[[int, MemberMessage], None],
+        verify_key: Callable[[bytes, bytes], int],
+        allow_single_replica: bool = False,
+        draw_secret: Callable[[int], bytes] = secrets.token_bytes,
+    ) -> None:
+        """`verify_key` is `Credentials.verify_key`."""
         self.model: Model | None = None  # The newest model that this member has seen.
         self.assignment: Assignment | None = None  # Set while the job of `model` runs.
         self.leader_id: int | None = None
         self.promoted_version = 0  # The caller sets it when it has stored a `PromotedModel`.
         self._send = send
+        self._verify_key = verify_key
+        self._allow_single_replica = allow_single_replica
+        self._draw_secret = draw_secret
+        self._helper_key: HelperKey | None = None  # From the current leader, and verified.
+        self._masker: Masker | None = None
+        self._unsent: tuple[Model, bytes] | None = None  # A payload that waits for a `HelperKey`.
         self._terms: dict[int, int] = {}
         self._leader_term = 0
         self._update: Update | None = None
@@ -56,11 +82,10 @@ class MemberSession:
         return model if (model.job_id, model.version) > self._last_update_id else None
 
     def submit_update(self, model: Model, payload: bytes) -> None:
-        """`model` came from `get_task`. Newer models may have arrived since."""
+        """`payload` is unmasked. `model` came from `get_task`, and may not be the newest."""
         self._last_update_id = model.job_id, model.version
-        self._update, self._decline = Update(model.job_id, model.version, payload), None
-        if self.leader_id is not None:
-            self._send(self.leader_id, self._update)
+        self._unsent = model, payload
+        self._send_update()
 
     def report_data(self, report: DataReport) -> None:
         if report != self._report and self.leader_id is not None:
@@ -87,6 +112,8 @@ class MemberSession:
         elif isinstance(message, Leadership):
             self._terms[replica_id] = message.term
             self._select_leader()
+        elif isinstance(message, HelperKey) and replica_id == self.leader_id:
+            self._handle_helper_key(replica_id, message)
         elif isinstance(message, Notice):
             logger.warning("replica %d: %s", replica_id, message.text)
 
@@ -95,12 +122,49 @@ class MemberSession:
         if term == self._leader_term:
             return
         self._leader_term, self.leader_id = term, replica_id if term else None
+        self._helper_key = None
         if term:
-            newest = self.model.position if self.model else None
+            newest, unanswered = self.model.position if self.model else None, None
+            if update := self._update:
+                digest = compute_payload_digest(update.payload)
+                unanswered = update.job_id, update.base_version, digest
             self._send(
                 replica_id,
-                Subscribe(newest, self._update, self._decline, self._report, self.promoted_version),
+                Subscribe(newest, unanswered, self._decline, self._report, self.promoted_version),
             )
+
+    def _handle_helper_key(self, leader_id: int, key: HelperKey) -> None:
+        helper_id = self._verify_key(key.public_key, key.signature)
+        if helper_id == leader_id and not self._allow_single_replica:
+            logger.error("cannot take part in job %d: %s", key.job_id, SINGLE_REPLICA_REASON)
+            self.decline_job(key.job_id, SINGLE_REPLICA_REASON)
+            return
+        self._helper_key = key
+        if self._update and self._update.helper_key == key.public_key:
+            self._send(leader_id, self._update)
+        elif self._update:
+            self._update, self._last_update_id = None, (0, 0)
+        self._send_update()
+
+    def _send_update(self) -> None:
+        key, assignment = self._helper_key, self.assignment
+        if not (self._unsent and key and assignment) or self.leader_id is None:
+            return
+        model, payload = self._unsent
+        if not key.job_id == model.job_id == assignment.job_id:
+            return
+        if self._masker is None or not self._masker.can_mask(key.public_key, model.version):
+            self._masker = Masker(key.public_key, assignment.plan.member_index, self._draw_secret)
+        try:
+            masked = self._masker.mask_payload(
+                payload, model.version, key.parameter_count, model.gradient_norms
+            )
+        except MalformedUpdateError as error:
+            logger.warning("cannot mask an update: %s", error)
+            masked = b""  # The leader records a refusal, and sends the next model.
+        self._update = Update(model.job_id, model.version, masked, key.public_key)
+        self._unsent = self._decline = None
+        self._send(self.leader_id, self._update)
 
     def _handle_receipt(self, receipt: Receipt) -> None:
         if self._update and (receipt.job_id, receipt.base_version) == self._last_update_id:

@@ -25,7 +25,7 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 _FORMER_KEYS = {
     *("learning_rate", "regularization", "local_steps", "max_update_age", "final_update_age"),
     *("screening.scores", "screening.gradients", "screening.influence", "screening.collusion"),
-    *("screening.work_audit", "screening.scaling_audit"),
+    *("screening.work_audit", "screening.scaling_audit", "receipt_delay_seconds"),
 }
 
 
@@ -52,7 +52,6 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     load_timeout_seconds: Seconds = 30.0
     straggler_timeout_seconds: Seconds = 0.25
     slow_member_timeout_seconds: Seconds = 6.0
-    receipt_delay_seconds: Seconds = 2.0
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0, le=30 * 86_400)] = 6 * 3600.0
 
     def get_training_settings(self) -> TrainingSettings:

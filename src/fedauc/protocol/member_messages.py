@@ -45,6 +45,7 @@ class Update(Message, frozen=True):
     job_id: Number
     base_version: Number
     payload: bytes
+    helper_key: bytes = b""  # The `HelperKey.public_key` for which `payload` is masked.
 
 
 class Decline(Message, frozen=True):
@@ -76,7 +77,8 @@ class Subscribe(Message, frozen=True):
     """Opens work with a leader. `newest=None` asks for a linearizable read."""
 
     newest: Position | None
-    update: Update | None = None  # The update that has no receipt yet.
+    # The job ID, base version and payload digest of the update that has no receipt yet.
+    unanswered: tuple[Number, Number, Annotated[bytes, msgspec.Meta(max_length=16)]] | None = None
     decline: Decline | None = None
     report: DataReport | None = None
     promoted_version: Number = 0  # Of the `PromotedModel` that the member holds.
@@ -121,10 +123,20 @@ class Model(Message, frozen=True):
     parent_digest: bytes
     broadcast: bytes | None  # None once the job has ended.
     is_new_data_expected: bool = False  # Most members reported `has_new_data` before this version.
+    gradient_norms: tuple[float, float] = (1.0, 1.0)  # See `Snapshot.gradient_norms`.
 
     @property
     def position(self) -> Position:
         return self.job_id, self.version, self.broadcast is None
+
+
+class HelperKey(Message, frozen=True):
+    """Starts an epoch, and follows each `Subscribe` during one. See docs/privacy.md."""
+
+    job_id: int
+    parameter_count: int
+    public_key: bytes
+    signature: bytes  # By the helper's certificate.
 
 
 class Receipt(Message, frozen=True):
@@ -158,7 +170,7 @@ class Notice(Message, frozen=True):
 
 
 MemberMessage = Subscribe | Update | Decline | DataReport | GetSchema
-ReplicaMessage = Leadership | Reply | PromotedModel | Notice | Schema
+ReplicaMessage = Leadership | HelperKey | Reply | PromotedModel | Notice | Schema
 
 
 class _Envelope(msgspec.Struct, gc=False):

@@ -99,6 +99,9 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     pool_mean_age: float
     findings: list[MemberFinding]
     phase_seconds: dict[str, float]
+    # Replica IDs; None for a version of fedauc 0.1.0. They are equal if fewer than three were live.
+    helper: int | None = None
+    screener: int | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

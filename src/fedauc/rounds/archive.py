@@ -3,8 +3,6 @@
 import bisect
 from typing import TypeVar
 
-import msgspec
-
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
 from fedauc.protocol.stored_model import StoredModel
@@ -16,7 +14,6 @@ from fedauc.rounds.records import (
     JobDescription,
     JobStarted,
     RecordError,
-    StoredUpdate,
     VersionCommitted,
     VersionRecord,
     compute_digest,
@@ -65,9 +62,6 @@ class Archive:
 
     def read_chunk(self, index: int) -> bytes:
         return self._read_typed_record(index, ChunkStored).data
-
-    def read_stored_updates(self, index: int) -> list[StoredUpdate]:
-        return msgspec.msgpack.decode(self._log.read_attachment(index), type=list[StoredUpdate])
 
     def cache_snapshot(self, index: int, snapshot: Snapshot) -> None:
         self._cached_snapshot = index, snapshot
@@ -119,6 +113,7 @@ class Archive:
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
         roster, snapshot = self._state.roster, record.snapshot
+        masking = record.masking if isinstance(record, VersionCommitted) else None
         return VersionSummary(
             version=record.version,
             job_id=record.job_id,
@@ -137,6 +132,8 @@ class Archive:
                 for finding in findings
             ],
             phase_seconds=record.phase_seconds,
+            helper=masking.helper if masking else None,
+            screener=masking.screener if masking else None,
         )
 
     def _read_typed_record(self, index: int, record_type: type[RecordType]) -> RecordType:

@@ -18,6 +18,7 @@ from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
@@ -35,6 +36,14 @@ from fedauc.rounds.records import (
     encode_record,
 )
 from fedauc.rounds.report_collector import ReportCollector
+from fedauc.rounds.role_messages import (
+    HelperResult,
+    RoleFailure,
+    RoleMessage,
+    RoleRequest,
+    RoleResult,
+)
+from fedauc.rounds.roles import ReplicaRoles
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import (
     ConfirmRead,
@@ -91,6 +100,8 @@ class Coordinator:
         self._elected_term = 0
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: JobLeader | None = None
+        self._epochs = Epochs(environment, 0)
+        self._roles = ReplicaRoles(environment)
         self._abort: tuple[int, AbortState, str] | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
         self._unpublished: list[UpdateRecord] | None = None
@@ -98,7 +109,11 @@ class Coordinator:
         self._reads: list[tuple[int, Callable[[], None]]] = []
 
     def get_deadline(self) -> float:
-        return min(self._deadline, self._leader.deadline if self._leader else math.inf)
+        return (
+            min(self._deadline, self._leader.deadline, self._epochs.deadline)
+            if self._leader
+            else self._deadline
+        )
 
     def count_subscribers(self) -> int:
         return sum(map(len, self._subscribers))
@@ -113,12 +128,12 @@ class Coordinator:
         status = self._log.get_status()
         return status.role == "leader" and status.term == self.serving_term
 
-    def propose_record(self, record: Record, attachment: bytes | None = None) -> int:
+    def propose_record(self, record: Record) -> int:
         """Return the record's log index. It is committed once applied in the same serving term."""
         if isinstance(record, VersionCommitted | JobAborted):
             self._propose_reports()
         entry = encode_record(record)
-        index = self._log.propose_entry(entry, attachment)
+        index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
         return index
 
@@ -138,7 +153,8 @@ class Coordinator:
             self._stop_rounds()
 
     def handle_worker_restart(self, worker_index: int) -> None:
-        """Reopen the round, because the updates that the worker held are gone."""
+        """Reopen the round, because the updates or keys that the worker held are gone."""
+        self._roles.handle_worker_failure()
         self._workers_without_roster.add(worker_index)
         self._worker_job_ids[worker_index] = 0
         self._worker_start_counts[worker_index] += 1
@@ -148,6 +164,11 @@ class Coordinator:
             self._stop_rounds()
 
     def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
+        if isinstance(message, HelperResult):
+            self._roles.handle_worker_message(message)
+            return
+        if isinstance(message, Failure):
+            self._roles.handle_worker_failure()
         if not self.is_serving():
             return
         match message:
@@ -156,13 +177,23 @@ class Coordinator:
             case MemberReport(name, report):
                 self._collect_report(name, report)
                 if self._leader:
-                    self._leader.record_rows_loaded(name, report.job_id)
+                    self._leader.attendance.record_rows_loaded(name, report.job_id)
             case RequestRead(read_id):
                 self._read_for_worker(worker_index, read_id)
             case Failure():
                 self.abort_job(message.job_id, "failed", message.reason)
             case _ if self._leader:
                 self._leader.handle_message(worker_index, message)
+
+    def handle_peer_message(self, peer_id: int, message: RoleMessage) -> None:
+        if isinstance(message, RoleRequest):
+            self._roles.handle_request(peer_id, message)
+        elif self._leader and self.is_serving() and message.epoch_id == self._epochs.epoch_id:
+            self._epochs.record_reply(peer_id, message)
+            if isinstance(message, RoleFailure):
+                self.abort_job(self._epochs.job_id, "failed", message.reason)
+            elif isinstance(message, RoleResult):
+                self._leader.handle_role_result(message)
 
     def advance_state(self) -> None:
         self._deadline = math.inf
@@ -218,7 +249,7 @@ class Coordinator:
         self._abort, self._unpublished, self._proposals, self._reads = None, None, {}, []
         self._workers_without_term = set()
         self._subscribers = [{} for _ in self._subscribers]
-        self._reports = ReportCollector(0)
+        self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
         self._stop_rounds()
 
     def _stop_rounds(self) -> None:
@@ -235,9 +266,8 @@ class Coordinator:
             else:
                 entry = self._log.read_entry(index)
                 record = decode_record(entry)
-            had_receipts = bool(state.receipts)
             state.apply_record(record, entry)
-            if had_receipts and not state.receipts:
+            if isinstance(record, UpdatesAccepted):
                 self._log.release_attachments(index)
             self._observe_record(record)
 
@@ -245,14 +275,17 @@ class Coordinator:
         if isinstance(record, MembersEnrolled | CertificatesRevoked):
             self._workers_without_roster.update(range(self._environment.worker_count))
             if self._leader:
-                self._leader.update_members()
-        elif isinstance(record, JobStarted | JobAborted | UpdatesAccepted | VersionCommitted):
+                self._leader.attendance.update_members()
+        elif isinstance(record, JobStarted | JobAborted | VersionCommitted):
+            if self.state.get_running_job() is None:
+                self._roles.end_job(record.job_id)
             self._unpublished = self._unpublished or []
-            if isinstance(record, UpdatesAccepted | VersionCommitted) and self.serving_term:
+            if isinstance(record, VersionCommitted) and self.serving_term:
                 self._unpublished += record.updates
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(self.state.applied_index, record.snapshot)
             self._committed_version = record
+            self._epochs.record_commit()
             if record.snapshot.is_final:
                 self._leader = None
 
@@ -309,48 +342,60 @@ class Coordinator:
     def _create_publication(self, accepted: list[UpdateRecord]) -> Publish:
         state, model = self.state, None
         if state.is_newest_job_loadable():
-            job, broadcast = state.jobs[-1], None
+            job, snapshot = state.jobs[-1], None
             if state.get_running_job():
-                broadcast = self.archive.read_snapshot(state.snapshot_index).broadcast
+                snapshot = self.archive.read_snapshot(state.snapshot_index)
             model = Model(
                 job.job_id,
                 state.version,
                 state.digest,
                 state.parent_digest,
-                broadcast,
+                snapshot.broadcast if snapshot else None,
                 job.is_new_data_expected,
+                snapshot.gradient_norms if snapshot else (1.0, 1.0),
             )
-        receipted_members = {update.member_index for update in state.list_receipts()}
-        deferred_members = self._leader.list_deferred_members() if self._leader else set()
-        return Publish(model, accepted, receipted_members, deferred_members)
+        deferred_members = (
+            self._leader.attendance.list_deferred_members() if self._leader else set()
+        )
+        return Publish(model, accepted, deferred_members)
 
     def _lead_job(self) -> None:
         record, self._committed_version = self._committed_version, None
         job = self.state.get_running_job()
         if job and self.serving_term and self.state.applied_index >= self._barrier_index:
             if self._abort and self._abort[0] == job.job_id:
-                self.propose_record(JobAborted(*self._abort, self.state.list_receipts()))
+                self.propose_record(JobAborted(*self._abort))
                 self._stop_rounds()
             else:
-                self._run_rounds(job, record)
+                self._run_rounds(job)
         if record and self._on_version:
             self._on_version(record, self.state.digest)
 
-    def _run_rounds(self, job: Job, committed_version: VersionCommitted | None) -> None:
+    def _start_epoch(self, job: Job) -> JobLeader:
+        if self._epochs.job_id != job.job_id:
+            self._epochs = Epochs(self._environment, job.job_id)
+        self._epochs.start_epoch((self.serving_term, next(self._round_ids)))
+        leader = JobLeader(
+            self._environment,
+            self.state,
+            self.archive,
+            self._epochs,
+            self._round_ids,
+            self.propose_record,
+        )
+        for subscribers in self._subscribers:
+            for name, decline in subscribers.items():
+                leader.attendance.set_presence(name, True, decline)
+        return leader
+
+    def _run_rounds(self, job: Job) -> None:
         try:
-            if self._leader is None:
-                self._leader = JobLeader(
-                    self._environment,
-                    self.state,
-                    self.archive,
-                    self._round_ids,
-                    self.propose_record,
-                )
-                for subscribers in self._subscribers:
-                    for name, decline in subscribers.items():
-                        self._leader.set_presence(name, True, decline)
-            elif committed_version:
-                self._leader.handle_commit(committed_version)
+            self._leader = self._leader or self._start_epoch(job)
+            self._epochs.advance_state()
+            if self._epochs.is_broken:
+                self._stop_rounds()
+                self._deadline = -math.inf
+                return
             self._leader.advance_state()
             self._check_deadlines(job)
         except EntryUnavailableError:
@@ -395,4 +440,6 @@ class Coordinator:
         if self._leader and (
             message.is_subscribed or not any(message.name in names for names in self._subscribers)
         ):
-            self._leader.set_presence(message.name, message.is_subscribed, message.decline)
+            self._leader.attendance.set_presence(
+                message.name, message.is_subscribed, message.decline
+            )

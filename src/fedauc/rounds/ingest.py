@@ -1,8 +1,8 @@
 """A worker's share of the members: their subscriptions, receipts and models.
 
-Members are answered only from committed state (`Publish`). An update without an answer is offered
-to every round until committed state gives it one, so the leader never has to track a retry, and
-dropping a round loses nothing.
+Members are answered only from committed state (`Publish`). An update without an answer is held
+until committed state gives it one, so the leader never has to track a retry. If a round is dropped,
+the next epoch's `HelperKey` makes the members compute their updates again.
 """
 
 from collections.abc import Callable
@@ -14,6 +14,7 @@ from fedauc.protocol.member_messages import (
     DataReport,
     Decline,
     GetSchema,
+    HelperKey,
     Leadership,
     MemberMessage,
     Model,
@@ -26,10 +27,11 @@ from fedauc.protocol.member_messages import (
     Reply,
     Schema,
     Subscribe,
-    Update,
     compute_payload_digest,
 )
+from fedauc.rounds.helper import HelperShard
 from fedauc.rounds.records import UpdateRecord
+from fedauc.rounds.role_messages import AddKeys, OpenSum, StartRound
 from fedauc.rounds.shard import HeldUpdate, Shard
 from fedauc.rounds.worker_messages import (
     ConfirmRead,
@@ -40,7 +42,10 @@ from fedauc.rounds.worker_messages import (
     OpenRound,
     Presence,
     Publish,
+    RefuseUpdate,
     RequestRead,
+    SetHelperKey,
+    SetHelperSecrets,
     SetPromotedModel,
     SetRoster,
     SetTerm,
@@ -92,7 +97,8 @@ class Ingest:
         self._model: Model | None = None
         self._promoted: PromotedModel | None = None
         self._accepted: dict[int, UpdateRecord] = {}
-        self._receipted_members: set[int] = set()
+        self._helper_key: HelperKey | None = None
+        self._helper_shard = HelperShard(send)
         self._deferred_members: set[int] = set()
         self._member_indexes: dict[str, int] = {}
         self._requested_read_id = self._confirmed_read_id = 0
@@ -133,8 +139,15 @@ class Ingest:
         else:
             if link.has_declined:
                 self._report_presence(link, None)
-            self._hold_update(link, message)
+            digest = compute_payload_digest(message.payload)
+            update_id = message.job_id, message.base_version
+            self._hold_update(
+                link, HeldUpdate(*update_id, digest, message.helper_key, message.payload)
+            )
         self._serve_link(link)
+        # The key follows the receipt, so that the member does not repeat an answered update.
+        if isinstance(message, Subscribe) and self._helper_key:
+            link.send(self._helper_key)
 
     def handle_coordinator_message(self, message: CoordinatorMessage) -> None:
         match message:
@@ -147,8 +160,8 @@ class Ingest:
                 self._set_term(message.term)
             case SetPromotedModel():
                 self._promoted = PromotedModel(message.model)
-                for link in list(self._subscribers.values()):
-                    self._send_promoted_model(link)
+                for subscriber in list(self._subscribers.values()):
+                    self._send_promoted_model(subscriber)
             case SetRoster():
                 self._set_roster(message)
             case LoadJob():
@@ -157,6 +170,16 @@ class Ingest:
             case ConfirmRead():
                 self._confirmed_read_id = max(self._confirmed_read_id, message.read_id)
                 self._serve_subscribers()
+            case SetHelperKey():
+                self._start_epoch(message.key)
+            case RefuseUpdate():
+                link = self._subscribers.get(message.name)
+                if link and link.update and link.update.digest == message.digest:
+                    self._send_reply(
+                        link, _create_receipt(link.update, "malformed", message.reason)
+                    )
+            case SetHelperSecrets() | StartRound() | AddKeys() | OpenSum():
+                self._helper_shard.handle_message(message)
             case _ if self.shard:
                 self.shard.handle_message(message)
                 if isinstance(message, OpenRound):
@@ -169,8 +192,8 @@ class Ingest:
 
     def flush_updates(self) -> None:
         """Offer the updates that have arrived to the open round, as one batch."""
-        shard, model = self.shard, self._model
-        if not (self._unoffered and shard and shard.is_open and model):
+        shard, model, key = self.shard, self._model, self._helper_key
+        if not (self._unoffered and shard and shard.is_open and model and key):
             return
         links, self._unoffered = self._unoffered, {}
         for link in links:
@@ -178,7 +201,7 @@ class Ingest:
             if (
                 update is None
                 or member_index is None
-                or member_index in self._receipted_members
+                or update.helper_key != key.public_key
                 or (update.job_id, update.base_version) > (model.job_id, model.version)
             ):
                 continue
@@ -199,8 +222,18 @@ class Ingest:
         for link in [link for link in self._links if link.serial in self._revoked_serials]:
             self._close_link(link, f"the certificate of member {link.name!r} is revoked")
 
+    def _start_epoch(self, key: HelperKey) -> None:
+        self._helper_key = key
+        if self.shard:
+            self.shard.end_round()
+        for link in list(self._subscribers.values()):
+            link.message_allowance = MESSAGES_PER_MODEL
+            if link.update:
+                self._working_links.add(link)
+            link.send(key)
+
     def _set_term(self, term: int) -> None:
-        self._term, self._model, self._accepted = term, None, {}
+        self._term, self._model, self._accepted, self._helper_key = term, None, {}, None
         self._subscribers, self._unoffered, self._promoted = {}, {}, None
         if self.shard:
             self.shard.end_round()
@@ -215,7 +248,6 @@ class Ingest:
             self._working_links.clear()
         self._model = message.model
         self._accepted.update({update.member_index: update for update in message.accepted})
-        self._receipted_members = message.receipted_members
         self._deferred_members = message.deferred_members
         self._serve_subscribers()
 
@@ -235,8 +267,8 @@ class Ingest:
         self._send_promoted_model(link)
         if message.report:
             self._send(MemberReport(link.name, message.report))
-        if message.update:
-            self._hold_update(link, message.update)
+        if message.unanswered:
+            self._hold_update(link, HeldUpdate(*message.unanswered))
 
     def _send_promoted_model(self, link: MemberLink) -> None:
         if self._promoted and link.promoted_version != self._promoted.model.version:
@@ -247,9 +279,8 @@ class Ingest:
         link.has_declined = decline is not None
         self._send(Presence(link.name, True, decline))
 
-    def _hold_update(self, link: MemberLink, update: Update) -> None:
-        digest = compute_payload_digest(update.payload)
-        link.update = HeldUpdate(update.job_id, update.base_version, digest, update.payload)
+    def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
+        link.update = update
         link.is_model_requested = True
         self._unoffered[link] = None
         self._working_links.discard(link)
@@ -318,7 +349,7 @@ class Ingest:
         if member_index is None and link.noticed_job_id != model.job_id:
             link.noticed_job_id = model.job_id
             link.send(Notice(f"job {model.job_id} started before {link.name!r} was enrolled"))
-        if member_index is None or member_index in self._receipted_members:
+        if member_index is None:
             return None
         return None if member_index in self._deferred_members else model
 

@@ -1,69 +1,70 @@
-"""The leader's side of a job's rounds: collect, sum, evaluate, commit.
+"""The leader's side of a job's rounds: prepare, collect, screen, sum, step, evaluate, commit.
 
-A `JobLeader` is built from committed state alone, and is discarded when leadership changes, a
-worker dies or the job ends. Two rules give exactly-once updates:
+A `JobLeader` serves one epoch. It is built from committed state alone, and is discarded when
+leadership changes, a worker, the helper or the screener fails, or the job ends. A round takes the
+first update of each member, and only the version that lists an update accepts it.
 
-- A round takes the first update of each member, and its version lists them.
-- A receipt is proposed only for an update of the open round, and before that round's version. Log
-  order therefore puts every receipt into the next version, whichever leader computes it.
+The rounds are one generator, which yields its next deadline whenever it must wait. The trainer's
+long computations run as tasks, so that they do not delay the log's heartbeats.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
-from typing import Literal
+from functools import partial
+from typing import TypeVar
 
-import msgspec
 import numpy as np
 
-from fedauc.protocol.member_messages import Decline
+from fedauc.masking.streams import KEY_BYTES
+from fedauc.protocol.member_messages import HelperKey
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.archive import Archive
+from fedauc.rounds.attendance import Attendance
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.epochs import Epochs
+from fedauc.rounds.masked_sum import MaskedSum, MemberKeys
 from fedauc.rounds.promotion import decide_promotion
-from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.records import Record, UpdateRecord, UpdatesAccepted, VersionCommitted
+from fedauc.rounds.records import Masking, Record, UpdateRecord, VersionCommitted
+from fedauc.rounds.role_messages import RoleResult
 from fedauc.rounds.state import ReplicatedState
-from fedauc.rounds.timing import RoundTimer
 from fedauc.rounds.worker_messages import (
     Arrivals,
     Evaluate,
-    ExportedUpdates,
-    ExportUpdates,
-    InviteMembers,
     OpenRound,
     PartialSum,
     Refusal,
-    RestoreUpdates,
+    RefuseUpdate,
     RoundMessage,
+    SetHelperKey,
     ShardScores,
     SumUpdates,
 )
 from fedauc.screening.interface import Finding
-from fedauc.training.interface import Snapshot, TrainingError
+from fedauc.training.interface import Snapshot, Trainer
+from fedauc.training.reference import select_coordinator_chunks
+from fedauc.training.summaries import Summary
 
-EXPORT_INTERVAL_SECONDS = 0.1  # Groups a slow round's arrivals into few log entries.
-MAX_NAMED_MEMBERS = 10
-OVERDUE_SECONDS = 1.0  # The status explains a round that has been open for longer.
+# A wrapped value passes with a small probability, so a member gets few attempts in an epoch.
+MAX_FAILED_CHECKS = 2
+RANGE_FAILURE = "its mask does not match its key, or its values wrap around"
+
+Result = TypeVar("Result")
+Steps = Generator[float, None, Result]
 
 
 @dataclass
 class _Round:
     round_id: int
-    has_reported: np.typing.NDArray[np.bool_]
     phase_start_time: float
-    phase: Literal["collect", "sum", "evaluate", "commit"] = "collect"
     phase_seconds: dict[str, float] = field(default_factory=dict)
-    # The worker, record and summary of each member's update.
-    updates: dict[int, tuple[int, UpdateRecord, bytes]] = field(default_factory=dict)
-    refusals: dict[int, str] = field(default_factory=dict)
-    unreceipted_members: list[int] = field(default_factory=list)
-    restoring_members: set[int] = field(default_factory=set)
-    exporting_count: int = 0
-    export_time: float = -math.inf
-    results: dict[int, bytes | None] = field(default_factory=dict)  # By worker, in this phase.
-    snapshot: Snapshot | None = None
+    is_collecting: bool = True
+    masked_sum: MaskedSum | None = None
+    # The worker, record and summary of each member's first update.
+    arrivals: dict[int, tuple[int, UpdateRecord, Summary]] = field(default_factory=dict)
+    member_indexes: list[int] = field(default_factory=list)  # Those that passed the range check.
+    results: dict[int, bytes] = field(default_factory=dict)  # By worker, in this phase.
 
 
 class JobLeader:
@@ -72,289 +73,209 @@ class JobLeader:
         environment: Environment,
         state: ReplicatedState,
         archive: Archive,
+        epochs: Epochs,
         round_ids: Iterator[int],
-        propose_record: Callable[[Record, bytes | None], int],
+        propose_record: Callable[[Record], int],
     ) -> None:
         self._environment = environment
         self._state = state
         self._archive = archive
+        self._epochs = epochs
         self._round_ids = round_ids
         self._propose_record = propose_record
-        self._job = job = archive.read_job(state.jobs[-1])
-        snapshot = archive.read_snapshot(state.snapshot_index)
-        pool = {
-            version: archive.read_snapshot(index).pool_entries
-            for version, index in state.pool_indexes.items()
-        }
-        stored_updates = [archive.read_stored_updates(index) for index in state.receipts]
-        chunks = (archive.read_chunk(job.chunk_indexes[digest]) for digest in job.chunk_digests)
-        self._trainer = environment.engine.create_trainer(
-            job.plan, state.version, snapshot, pool, chunks
-        )
-
-        member_count = len(job.plan.row_ceilings)
-        now = environment.get_monotonic_time()
-        self._quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)
-        is_job_start = state.version == job.plan.start_version
-        self._timer = RoundTimer(job.spec, self._quorum, is_job_start, now)
-        self._row_counts: dict[int, tuple[int, int]] = {}
-        self._is_connected = np.zeros(member_count, np.bool_)
-        self._is_excluded = np.zeros(member_count, np.bool_)
-        self._declines: dict[int, str] = {}
+        self._job = archive.read_job(state.jobs[-1])
+        self._keys = MemberKeys()
+        self._failed_check_counts: Counter[int] = Counter()
         self._commit_seconds = 0.0
+        self.attendance = Attendance(environment, state, self._job)
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
-        self.update_members()
-        for update in state.accepted.values():
-            if update.job_id == job.job_id:
-                self._declare_row_counts(update)
-
-        environment.broadcast_message(InviteMembers())  # A previous leader may have deferred some.
-        self._round = self._open_round(snapshot, now)
-        self._round.restoring_members = {update.member_index for update in state.list_receipts()}
-        for position, updates in enumerate(stored_updates):
-            environment.send([position % environment.worker_count], RestoreUpdates(updates))
-
-    def list_deferred_members(self) -> set[int]:
-        """Return the slow members that must not receive the newest model."""
-        return set(np.flatnonzero(self._timer.is_deferred).tolist())
-
-    def update_members(self) -> None:
-        active_members = self._state.list_active_members()
-        members = self._job.members
-        self._quorum.set_members([members[name] for name in members if name in active_members])
-
-    def set_presence(self, name: str, is_connected: bool, decline: Decline | None) -> None:
-        member_index = self._job.members.get(name)
-        if member_index is None:
-            return
-        if is_connected and not self._is_connected[member_index]:
-            self._timer.record_model_request(member_index, self._environment.get_monotonic_time())
-        self._is_connected[member_index] = is_connected
-        if decline and decline.job_id == self._job.job_id:
-            self._declines[member_index] = decline.reason
-        elif is_connected:
-            self._declines.pop(member_index, None)
-
-    def record_rows_loaded(self, name: str, job_id: int) -> None:
-        if job_id == self._job.job_id and name in self._job.members:
-            now = self._environment.get_monotonic_time()
-            self._timer.record_rows_loaded(self._job.members[name], now)
+        snapshot = archive.read_snapshot(state.snapshot_index)
+        self._round = self._open_round(snapshot, [])
+        self._steps = self._run_rounds(snapshot)
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         current = self._round
         if isinstance(message, Refusal):  # An update expires after its round has ended.
-            now = self._environment.get_monotonic_time()
-            self._timer.record_answers([message.member_index], now)
+            self.attendance.record_answers([message.member_index])
             if message.reason is None:
-                self._timer.record_model_request(message.member_index, now)
+                self.attendance.record_model_request(message.member_index)
         if message.round_id != current.round_id:
             return
-        match message, current.phase:
-            case Arrivals(), "collect":
-                self._add_updates(worker_index, message)
-            case Refusal(reason=str(reason)), _:
-                current.refusals[message.member_index] = reason
-            case ExportedUpdates(), "collect":
-                current.exporting_count -= len(message.updates)
-                record = UpdatesAccepted([update.record for update in message.updates])
-                self._propose_record(record, msgspec.msgpack.encode(message.updates))
-            case (PartialSum(data=data), "sum") | (ShardScores(data=data), "evaluate"):
+        match message:
+            case Arrivals() if current.is_collecting and current.masked_sum:
+                self._add_arrivals(current.masked_sum, worker_index, message)
+            case Refusal(reason=str(reason)):
+                self.attendance.refusals[message.member_index] = reason
+            case PartialSum(data=data) | ShardScores(data=data):
                 current.results[worker_index] = data
 
-    def handle_commit(self, record: VersionCommitted) -> None:
-        """Open the next round on the version that this leader proposed."""
-        now = self._environment.get_monotonic_time()
-        self._commit_seconds = now - self._round.phase_start_time
-        self._is_excluded[:] = False
-        for finding in record.snapshot.findings + record.refusals:
-            self._is_excluded[finding.member_index] |= finding.action == "excluded"
-        self._round = self._open_round(record.snapshot, now)
+    def handle_role_result(self, message: RoleResult) -> None:
+        if self._round.masked_sum:
+            self._round.masked_sum.handle_result(message)
 
     def advance_state(self) -> None:
         """Do what is due. Raises `TrainingError` if the job cannot continue."""
-        self.deadline = math.inf
-        if self._round.phase == "collect":
-            self._collect_updates()
-        elif self._round.phase != "commit" and None not in self._round.results.values():
-            results = [result for result in self._round.results.values() if result is not None]
-            if self._round.phase == "sum":
-                self._apply_step(results)
-            else:
-                self._propose_version(results)
+        self.deadline = next(self._steps, math.inf)
 
     def get_status(self, job: Job) -> JobStatus:
-        roster = self._state.roster
-        declines = {roster[index].name: reason for index, reason in self._declines.items()}
-        open_seconds = self._environment.get_monotonic_time() - self._timer.open_time
-        missing_indexes = np.flatnonzero(self._quorum.is_member & ~self._round.has_reported)
-        is_overdue = self._round.phase == "collect" and open_seconds >= OVERDUE_SECONDS
-        if not (is_overdue and missing_indexes.size):
-            return JobStatus(job, declined_members=declines)
-        shortfall = self._quorum.find_shortfall(self._round.has_reported)
-        reason = f"no quorum: updates from {shortfall}" if shortfall else "waiting for slow members"
-        return JobStatus(job, reason, [roster[index].name for index in missing_indexes], declines)
+        return self.attendance.get_status(job, self._round.is_collecting)
 
-    def _open_round(self, snapshot: Snapshot, now: float) -> _Round:
-        round_id = next(self._round_ids)
-        self._timer.open_round(snapshot.is_waiting_round, now)
-        self._environment.broadcast_message(OpenRound(round_id, snapshot.context))
-        return _Round(round_id, np.zeros_like(self._is_connected), now)
+    def _run_rounds(self, snapshot: Snapshot) -> Steps[None]:
+        environment, job, archive = self._environment, self._job, self._archive
+        while (pong := self._epochs.get_helper_pong()) is None:
+            yield math.inf
+        key = HelperKey(job.job_id, len(snapshot.weights) // 4, pong.public_key, pong.signature)
+        environment.broadcast_message(SetHelperKey(key))
 
-    def _declare_row_counts(self, update: UpdateRecord) -> None:
-        self._row_counts[update.member_index] = update.row_counts
-        self._quorum.declare_row_counts(update.member_index, update.row_counts)
-
-    def _add_updates(self, worker_index: int, message: Arrivals) -> None:
-        current, member_indexes = self._round, []
-        for update, summary in zip(message.updates, message.summaries, strict=True):
-            member_index = update.member_index
-            if member_index in current.updates:
-                continue
-            current.updates[member_index] = worker_index, update, summary
-            member_indexes.append(member_index)
-            if self._row_counts.get(member_index) != update.row_counts:
-                self._declare_row_counts(update)
-            if member_index in current.restoring_members:
-                current.restoring_members.remove(member_index)
-            else:
-                current.unreceipted_members.append(member_index)
-        if member_indexes:
-            current.has_reported[member_indexes] = True
-            self._timer.record_answers(member_indexes, self._environment.get_monotonic_time())
-
-    def _collect_updates(self) -> None:
-        current, now = self._round, self._environment.get_monotonic_time()
-        delay = self._job.spec.receipt_delay_seconds
-        receipt_time = max(
-            self._timer.open_time + delay, current.export_time + min(delay, EXPORT_INTERVAL_SECONDS)
+        pool = {
+            version: archive.read_snapshot(index).pool_entries
+            for version, index in self._state.pool_indexes.items()
+        }
+        chunks = select_coordinator_chunks(
+            archive.read_chunk(job.chunk_indexes[digest]) for digest in job.chunk_digests
         )
-        if current.exporting_count or current.restoring_members:
-            return
-        if current.unreceipted_members and now >= receipt_time:
-            self._export_updates()
-            return
-        close_time = self._compute_close_time(now)
-        if close_time <= now:
-            self._close_round()
-            return
-        self.deadline = min(close_time, receipt_time if now < receipt_time else math.inf)
-        if close_time == math.inf:  # The quorum may need the slow members.
-            if self._timer.get_invitation_time() <= now:
-                self._timer.invite_deferred_members(now)
-                self._environment.broadcast_message(InviteMembers())
-            self.deadline = min(self.deadline, self._timer.get_invitation_time())
+        arguments = job.plan, self._state.version, snapshot, pool, chunks
+        trainer = yield from self._run_task(partial(environment.engine.create_trainer, *arguments))
+        while True:
+            record = yield from self._run_round(trainer, snapshot)
+            self._propose_record(record)
+            while self._state.version < record.version:
+                yield math.inf
+            self._commit_seconds = environment.get_monotonic_time() - self._round.phase_start_time
+            snapshot = record.snapshot
+            self._round = self._open_round(snapshot, snapshot.findings + record.refusals)
 
-    def _compute_close_time(self, now: float) -> float:
-        current, quorum = self._round, self._quorum
-        if (
-            len(current.updates) + len(self._declines)
-            < quorum.required_count
-            <= quorum.member_count
-        ):
-            return math.inf
-        is_awaited = quorum.is_member & ~current.has_reported
-        is_awaited[list(self._declines)] = False
-        if quorum.find_shortfall(current.has_reported):
-            if not is_awaited.any():
-                raise TrainingError(self._explain_failure())
-            return math.inf
-        is_awaited &= ~self._is_excluded
-        is_awaited[list(current.refusals)] = False
-        return self._timer.compute_close_time(is_awaited, self._is_connected, now)
+    def _open_round(self, snapshot: Snapshot, findings: list[Finding]) -> _Round:
+        self.attendance.open_round(snapshot.is_waiting_round, findings)
+        return _Round(next(self._round_ids), self._environment.get_monotonic_time())
 
-    def _explain_failure(self) -> str:
-        shortfall = self._quorum.find_shortfall(self._round.has_reported)
-        message = f"every member has answered, but there are updates from {shortfall}"
-        if self._declines:
-            names = [self._state.roster[index].name for index in sorted(self._declines)]
-            message += (
-                f". {len(names)} declined the job, among them "
-                f"{', '.join(names[:MAX_NAMED_MEMBERS])}; "
-                f"{names[0]} reports: {self._declines[min(self._declines)]}"
-            )
-        return message
+    def _run_round(self, trainer: Trainer, parent: Snapshot) -> Steps[VersionCommitted]:
+        current, environment = self._round, self._environment
+        generator = np.random.default_rng(int.from_bytes(environment.draw_secret(KEY_BYTES)))
+        vectors = yield from self._run_task(partial(trainer.prepare_round, generator))
+        current.masked_sum = masked_sum = MaskedSum(
+            self._epochs, self._keys, self._job.plan, self._state.version, parent, vectors
+        )
+        environment.broadcast_message(OpenRound(current.round_id, vectors))
+        self._record_phase("prepare")
 
-    def _group_by_worker(self, member_indexes: list[int]) -> dict[int, list[int]]:
-        """Return the positions in `member_indexes` of the updates that each worker holds."""
-        positions = defaultdict(list)
-        for position, member_index in enumerate(member_indexes):
-            positions[self._round.updates[member_index][0]].append(position)
-        return dict(sorted(positions.items()))
+        screener_id = yield from self._collect_updates(masked_sum)
+        summaries = {index: current.arrivals[index][2] for index in current.member_indexes}
+        self._record_phase("collect")
 
-    def _export_updates(self) -> None:
+        masked_sum.request_screening(trainer, summaries, screener_id, generator)
+        while masked_sum.screening is None:
+            yield math.inf
+        self._record_phase("decide")
+
+        partial_sums = yield from self._sum_updates(masked_sum, masked_sum.screening.levels)
+        opened, masking = masked_sum.open_sum(partial_sums, summaries, generator)
+        self._record_phase("sum")
+
+        weights = yield from self._run_task(partial(trainer.apply_step, opened))
+        environment.broadcast_message(Evaluate(current.round_id, weights))
+        self._record_phase("step")
+        snapshot = yield from self._run_task(trainer.create_snapshot)
+        self._record_phase("snapshot")
+        shard_scores = yield from self._gather_results(environment.worker_count)
+        self._record_phase("evaluate")
+        return self._create_version(snapshot, masking, shard_scores)
+
+    def _collect_updates(self, masked_sum: MaskedSum) -> Steps[int]:
+        """Return the screener's replica ID when the round closes."""
         current = self._round
-        member_indexes, current.unreceipted_members = current.unreceipted_members, []
-        current.exporting_count = len(member_indexes)
-        current.export_time = self._environment.get_monotonic_time()
-        for worker_index, positions in self._group_by_worker(member_indexes).items():
-            message = ExportUpdates([member_indexes[position] for position in positions])
+        while True:
+            passed, failed = masked_sum.range_check.check_updates()
+            current.member_indexes += passed
+            for member_index in passed:
+                self.attendance.record_report(current.arrivals[member_index][1])
+            for member_index in failed:
+                self._refuse_update(member_index)
+            deadline = self.attendance.advance_round()
+            if deadline is None and (screener_id := self._epochs.select_screener()) is not None:
+                current.is_collecting = False
+                current.member_indexes.sort()
+                return screener_id
+            yield math.inf if deadline is None else deadline
+
+    def _add_arrivals(self, masked_sum: MaskedSum, worker_index: int, message: Arrivals) -> None:
+        arrivals, summaries, products = self._round.arrivals, {}, []
+        self.attendance.record_answers([update.member_index for update in message.updates])
+        for update, summary, update_products in zip(
+            message.updates, message.summaries, message.products, strict=True
+        ):
+            if update.member_index in arrivals:
+                continue
+            arrivals[update.member_index] = worker_index, update, summary
+            if self._failed_check_counts.get(update.member_index, 0) >= MAX_FAILED_CHECKS:
+                self._refuse_update(update.member_index)
+            else:
+                summaries[update.member_index] = summary
+                products.append(update_products)
+        if summaries:
+            masked_sum.add_updates(summaries, b"".join(products))
+
+    def _refuse_update(self, member_index: int) -> None:
+        worker_index, update, _ = self._round.arrivals[member_index]
+        self._failed_check_counts[member_index] += 1
+        self.attendance.refusals[member_index] = RANGE_FAILURE
+        name = self._state.roster[member_index].name
+        self._environment.send([worker_index], RefuseUpdate(name, update.digest, RANGE_FAILURE))
+
+    def _sum_updates(self, masked_sum: MaskedSum, levels: bytes) -> Steps[list[bytes]]:
+        """Return the workers' partial sums, once the helper's has arrived too."""
+        held_members = defaultdict(set)
+        for member_index in self._round.member_indexes:
+            held_members[self._round.arrivals[member_index][0]].add(member_index)
+        for worker_index, member_indexes in held_members.items():
+            message = SumUpdates(member_indexes, masked_sum.plan.data, levels)
             self._environment.send([worker_index], message)
+        while not masked_sum.is_openable():
+            yield math.inf
+        return (yield from self._gather_results(len(held_members)))
+
+    def _gather_results(self, worker_count: int) -> Steps[list[bytes]]:
+        results = self._round.results
+        while len(results) < worker_count:
+            yield math.inf
+        return [results.pop(worker_index) for worker_index in sorted(results)]
+
+    def _run_task(self, function: Callable[[], Result]) -> Steps[Result]:
+        future = self._environment.start_task(function)
+        while not future.done():
+            yield math.inf
+        result: Result = future.result()
+        return result
 
     def _record_phase(self, name: str) -> None:
         now = self._environment.get_monotonic_time()
         self._round.phase_seconds[name] = now - self._round.phase_start_time
         self._round.phase_start_time = now
 
-    def _close_round(self) -> None:
-        current = self._round
-        self._record_phase("collect")
-        current.updates = {index: current.updates[index] for index in sorted(current.updates)}
-        member_indexes = list(current.updates)
-        index_array = np.array(member_indexes)
-        coefficients = self._trainer.compute_coefficients(
-            index_array,
-            np.array([update.base_version for _, update, _ in current.updates.values()]),
-            [summary for _, _, summary in current.updates.values()],
-        )
-        groups = self._group_by_worker(member_indexes)
-        current.phase, current.results = "sum", dict.fromkeys(groups)
-        for worker_index, positions in groups.items():
-            rows = np.array(positions)
-            message = SumUpdates(index_array[rows].tolist(), coefficients[rows].tobytes())
-            self._environment.send([worker_index], message)
-        self._record_phase("decide")
-
-    def _apply_step(self, partial_sums: list[bytes]) -> None:
+    def _create_version(
+        self, snapshot: Snapshot, masking: Masking, shard_scores: list[bytes]
+    ) -> VersionCommitted:
         current, environment = self._round, self._environment
-        self._record_phase("sum")
-        weights = self._trainer.apply_step(partial_sums)
-        current.phase, current.results = "evaluate", dict.fromkeys(range(environment.worker_count))
-        environment.broadcast_message(Evaluate(current.round_id, weights))
-        self._record_phase("step")
-        current.snapshot = self._trainer.create_snapshot()
-        self._record_phase("snapshot")
-
-    def _propose_version(self, shard_scores: list[bytes]) -> None:
-        current, environment = self._round, self._environment
-        assert current.snapshot is not None
-        self._record_phase("evaluate")
         metrics = environment.engine.compute_metrics(shard_scores)
         promotion = None
-        if current.snapshot.is_final:
+        if snapshot.is_final:
             promotion = decide_promotion(
                 self._job, self._archive, self._state.promoted_version, shard_scores, metrics.auc
             )
         self._record_phase("metrics")
-        current.phase = "commit"
-        self._timer.select_deferred_members(
-            current.snapshot.is_waiting_round, self._is_connected, environment.get_monotonic_time()
-        )
-        record = VersionCommitted(
+        self.attendance.select_deferred_members(snapshot.is_waiting_round)
+        return VersionCommitted(
             version=self._state.version + 1,
             job_id=self._job.job_id,
             parent_digest=self._state.digest,
             leader=environment.replica_id,
             created_at=environment.get_wall_time(),
-            member_count=self._quorum.member_count,
-            updates=[update for _, update, _ in current.updates.values()],
-            refusals=[
-                Finding(member_index, "excluded", f"malformed update: {reason}")
-                for member_index, reason in current.refusals.items()
-                if member_index not in current.updates
-            ],
-            snapshot=current.snapshot,
+            member_count=self.attendance.quorum.member_count,
+            updates=[current.arrivals[index][1] for index in current.member_indexes],
+            refusals=self.attendance.list_refusals(),
+            masking=masking,
+            snapshot=snapshot,
             metrics=metrics,
             promotion=promotion,
             phase_seconds=current.phase_seconds | {"parent_commit": self._commit_seconds},
         )
-        self._propose_record(record, None)

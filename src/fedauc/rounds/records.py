@@ -41,9 +41,13 @@ class UpdateRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     row_counts: tuple[int, int]
 
 
-class StoredUpdate(msgspec.Struct, frozen=True, array_like=True):
-    record: UpdateRecord
-    payload: bytes
+class Masking(msgspec.Struct, frozen=True):
+    """How a version's sum was opened."""
+
+    helper: int
+    screener: int  # Equals `helper` if fewer than three replicas were live.
+    levels: bytes  # uint8 [update_count, 2]: each term's weight, in 16ths of its base weight.
+    has_wrapped: bool  # If True, the sum failed its checksum and the version took no step.
 
 
 class BaseRecord(msgspec.Struct, tag=True, frozen=True, kw_only=True):
@@ -110,7 +114,7 @@ class VersionPromoted(BaseRecord, frozen=True):
 
 
 class UpdatesAccepted(BaseRecord, frozen=True):
-    """Mid-round receipts. The entry's attachment holds the `StoredUpdate` list."""
+    """Only format 1 wrote this. Its attachment holds unmasked updates, and is deleted."""
 
     updates: list[UpdateRecord]
 
@@ -122,13 +126,14 @@ class _VersionHeader(BaseRecord, frozen=True, kw_only=True):
     leader: int
     created_at: float
     member_count: int  # The members of the job that are not revoked.
-    updates: list[UpdateRecord]  # By member index. Includes every outstanding receipt.
+    updates: list[UpdateRecord]  # By member index.
     metrics: Metrics
     phase_seconds: dict[str, float]
 
 
 class VersionCommitted(_VersionHeader, frozen=True, kw_only=True):
     refusals: list[Finding]  # Members whose update failed admission in this round.
+    masking: Masking
     snapshot: Snapshot
     promotion: Promotion | None = None  # Set in a job's last version.
 
@@ -141,12 +146,11 @@ class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
 
 
 class JobAborted(BaseRecord, frozen=True):
-    """Ends a job before its final version, and gives the outcome of its outstanding receipts."""
+    """Ends a job before its final version."""
 
     job_id: int
     state: Literal["failed", "cancelled"]
     reason: str
-    discarded_updates: list[UpdateRecord]
 
 
 Record = (

@@ -22,7 +22,6 @@ from fedauc.rounds.records import (
     MembersReported,
     RecordError,
     UpdateRecord,
-    UpdatesAccepted,
     VersionCommitted,
     VersionPromoted,
     VersionRecord,
@@ -47,7 +46,6 @@ class ReplicatedState(msgspec.Struct):
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
 
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
-    receipts: dict[int, list[UpdateRecord]] = {}  # Accepted but not yet applied, by log index.
 
     promoted_version: int = 0  # 0 until a version is promoted.
     manual_promotions: list[ManualPromotion] = []
@@ -61,9 +59,6 @@ class ReplicatedState(msgspec.Struct):
     def is_newest_job_loadable(self) -> bool:
         """Return whether there is a job, and this release can read its training state."""
         return bool(self.jobs) and self.jobs[-1].format_version == RECORD_FORMAT_VERSION
-
-    def list_receipts(self) -> list[UpdateRecord]:
-        return [update for updates in self.receipts.values() for update in updates]
 
     def list_active_members(self) -> dict[str, int]:
         """Return the roster index of each member whose newest certificate is not revoked."""
@@ -96,13 +91,10 @@ class ReplicatedState(msgspec.Struct):
             case VersionPromoted():
                 self.promoted_version = record.promotion.version
                 self.manual_promotions.append(record.promotion)
-            case UpdatesAccepted():
-                self.receipts[self.applied_index] = record.updates
-                self._accept_updates(record.updates)
             case VersionCommitted() | ArchivedVersion():
                 self._add_version(record, compute_digest(entry))
             case JobAborted():
-                self._resolve_receipts(record.job_id, record.discarded_updates)
+                self._require_running_job(record.job_id)
                 self._update_job(state=record.state, reason=record.reason)
 
     def _start_job(self, record: JobDescription) -> None:
@@ -142,8 +134,8 @@ class ReplicatedState(msgspec.Struct):
                 f"entry {self.applied_index}: version {record.version} is not the child of "
                 f"version {self.version}"
             )
-        self._resolve_receipts(record.job_id, record.updates)
-        self._accept_updates(record.updates)
+        self._require_running_job(record.job_id)
+        self.accepted.update({update.member_index: update for update in record.updates})
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         self.version_index = self.snapshot_index = self.applied_index
         if isinstance(record, VersionCommitted):
@@ -171,16 +163,10 @@ class ReplicatedState(msgspec.Struct):
             if update.job_id == record.job_id and any(update.row_counts):
                 self.usual_row_counts[member_index] = update.row_counts
 
-    def _resolve_receipts(self, job_id: int, outcomes: list[UpdateRecord]) -> None:
+    def _require_running_job(self, job_id: int) -> None:
         job = self.get_running_job()
         if job is None or job.job_id != job_id:
             raise RecordError(f"entry {self.applied_index}: job {job_id} is not running")
-        if self.receipts and not set(self.list_receipts()) <= set(outcomes):
-            raise RecordError(f"entry {self.applied_index} omits an accepted update")
-        self.receipts = {}
-
-    def _accept_updates(self, updates: list[UpdateRecord]) -> None:
-        self.accepted.update({update.member_index: update for update in updates})
 
     def _update_job(self, **changes: object) -> None:
         self.jobs[-1] = msgspec.structs.replace(

@@ -7,10 +7,13 @@ message that belongs to an abandoned round is recognized and dropped.
 import msgspec
 
 from fedauc.data.spec import FeatureSpec
-from fedauc.protocol.member_messages import DataReport, Decline, Model
+from fedauc.masking.quantization import Vectors
+from fedauc.protocol.member_messages import DataReport, Decline, HelperKey, Model
 from fedauc.protocol.stored_model import StoredModel
-from fedauc.rounds.records import StoredUpdate, UpdateRecord
+from fedauc.rounds.records import UpdateRecord
+from fedauc.rounds.role_messages import HelperRequest, HelperResult
 from fedauc.training.interface import TrainingPlan
+from fedauc.training.summaries import Summary
 
 
 class Message(msgspec.Struct, tag=True, frozen=True, array_like=True):
@@ -43,7 +46,6 @@ class Publish(Message, frozen=True):
 
     model: Model | None  # None before the cluster's first job.
     accepted: list[UpdateRecord]  # Since the previous `Publish` of this term, or all of them.
-    receipted_members: set[int]  # Members with an accepted update that is not yet applied.
     deferred_members: set[int]  # Slow members, which receive `model` only after `InviteMembers`.
 
 
@@ -59,24 +61,35 @@ class ConfirmRead(Message, frozen=True):
     read_id: int
 
 
+class SetHelperKey(Message, frozen=True):
+    """Starts an epoch in the leader's workers."""
+
+    key: HelperKey
+
+
+class SetHelperSecrets(Message, frozen=True):
+    """Starts or ends an epoch in the helper's workers."""
+
+    secrets: tuple[bytes, bytes] | None  # The private key and the noise seed.
+
+
 class OpenRound(Message, frozen=True):
     round_id: int
-    context: bytes
+    vectors: Vectors
 
 
-class RestoreUpdates(Message, frozen=True):
-    """Adds updates with a receipt from the log to the open round."""
+class RefuseUpdate(Message, frozen=True):
+    """The update failed the range check, and is answered `malformed`."""
 
-    updates: list[StoredUpdate]
-
-
-class ExportUpdates(Message, frozen=True):
-    member_indexes: list[int]
+    name: str
+    digest: bytes
+    reason: str
 
 
 class SumUpdates(Message, frozen=True):
-    member_indexes: list[int]
-    coefficients: bytes  # float32, one row per member.
+    member_indexes: set[int]  # A worker may also hold a retry of another worker's update.
+    plan: bytes
+    levels: bytes
 
 
 class Evaluate(Message, frozen=True):
@@ -110,7 +123,8 @@ class RoundMessage(Message, frozen=True):
 
 class Arrivals(RoundMessage, frozen=True):
     updates: list[UpdateRecord]
-    summaries: list[bytes]
+    summaries: list[Summary]
+    products: list[bytes]  # uint32 [2, vector_count]: of the masked gradients.
 
 
 class Refusal(RoundMessage, frozen=True):
@@ -118,10 +132,6 @@ class Refusal(RoundMessage, frozen=True):
 
     member_index: int
     reason: str | None
-
-
-class ExportedUpdates(RoundMessage, frozen=True):
-    updates: list[StoredUpdate]
 
 
 class PartialSum(RoundMessage, frozen=True):
@@ -141,8 +151,10 @@ CoordinatorMessage = (
     | SetPromotedModel
     | ConfirmRead
     | OpenRound
-    | RestoreUpdates
-    | ExportUpdates
+    | SetHelperKey
+    | SetHelperSecrets
+    | HelperRequest
+    | RefuseUpdate
     | SumUpdates
     | Evaluate
 )
@@ -153,7 +165,7 @@ WorkerMessage = (
     | Failure
     | Arrivals
     | Refusal
-    | ExportedUpdates
+    | HelperResult
     | PartialSum
     | ShardScores
 )

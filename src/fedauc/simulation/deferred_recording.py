@@ -28,8 +28,10 @@ class DeferredRecorder(Recorder):
         self.get_time = get_time
         self.emit = lambda event: self._enqueue_call(target.emit, event)
 
-    def record_sent(self, member: str, replica_id: int, message: MemberMessage) -> None:
-        self._enqueue_call(self._target.record_sent, member, replica_id, message)
+    def record_sent(
+        self, member: str, replica_id: int, message: MemberMessage, mask_key: bytes = b""
+    ) -> None:
+        self._enqueue_call(self._target.record_sent, member, replica_id, message, mask_key)
 
     def record_reply(self, member: str, replica_id: int, reply: Reply, is_discarded: bool) -> None:
         self._enqueue_call(self._target.record_reply, member, replica_id, reply, is_discarded)

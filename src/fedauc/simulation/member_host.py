@@ -90,6 +90,7 @@ def host_members(
             raise MemberHostError(f"{data_directory / 'members'} has no file for member {name!r}")
         config.data = str(files[name].absolute())
         config.allowed_modules += allowed_modules or []
+        config.allow_single_replica = len(config.replicas) == 1
         configs[name] = config
     hostile_specs = {
         name: HostileSpec(group.attacks, group.start_version)

@@ -1,5 +1,6 @@
 """Records what clients send and receive, as the events that the history checker reads."""
 
+import secrets
 import time
 import zlib
 from collections.abc import Callable, Iterator
@@ -49,17 +50,17 @@ class Recorder:
         self._store_payload = store_payload
         emit(RecordingStarted(get_time(), HISTORY_FORMAT_VERSION))
 
-    def record_sent(self, member: str, replica_id: int, message: MemberMessage) -> None:
+    def record_sent(
+        self, member: str, replica_id: int, message: MemberMessage, mask_key: bytes = b""
+    ) -> None:
         now = self.get_time()
-        update = message if isinstance(message, Update) else None
         if isinstance(message, Subscribe):
             self.emit(SubscribeSent(now, member, replica_id, message.newest))
-            update = message.update
-        if update:
-            digest = compute_payload_digest(update.payload).hex()
-            location = self._store_payload(update.payload) if self._store_payload else None
-            update_id = update.job_id, update.base_version
-            self.emit(UpdateSent(now, member, replica_id, *update_id, digest, location))
+        elif isinstance(message, Update):
+            digest = compute_payload_digest(message.payload).hex()
+            location = self._store_payload(message.payload) if self._store_payload else None
+            update_id, key = (message.job_id, message.base_version), mask_key if location else b""
+            self.emit(UpdateSent(now, member, replica_id, *update_id, digest, location, key.hex()))
 
     def record_reply(self, member: str, replica_id: int, reply: Reply, is_discarded: bool) -> None:
         source = self.get_time(), member, replica_id
@@ -82,16 +83,25 @@ class RecordedSession(MemberSession):
     """A `MemberSession` that records its traffic. Creating one records a start of the member."""
 
     def __init__(
-        self, name: str, send: Callable[[int, MemberMessage], None], recorder: Recorder
+        self,
+        name: str,
+        send: Callable[[int, MemberMessage], None],
+        recorder: Recorder,
+        verify_key: Callable[[bytes, bytes], int],
+        allow_single_replica: bool = False,
+        draw_secret: Callable[[int], bytes] = secrets.token_bytes,
     ) -> None:
         def record_and_send(replica_id: int, message: MemberMessage) -> None:
-            recorder.record_sent(name, replica_id, message)
+            recorder.record_sent(name, replica_id, message, self.get_mask_key())
             send(replica_id, message)
 
-        super().__init__(record_and_send)
+        super().__init__(record_and_send, verify_key, allow_single_replica, draw_secret)
         self._name = name
         self._recorder = recorder
         recorder.emit(MemberStarted(recorder.get_time(), name))
+
+    def get_mask_key(self) -> bytes:
+        return self._masker.mask_key if self._masker else b""
 
     def handle_disconnect(self, replica_id: int) -> None:
         self._recorder.emit(Disconnected(self._recorder.get_time(), self._name, replica_id))
@@ -113,9 +123,9 @@ class RecordedSession(MemberSession):
 def open_recorder(path: Path, log_payloads: bool = False) -> Iterator[Recorder]:
     """Write events to `path`, which is complete only after the context has exited.
 
-    `log_payloads` also writes each payload to a `.payloads` file beside `path`, so that the checker
-    recomputes every aggregate and score pool. It is off by default because 1,000 members write
-    about 30 MB per round; turn it on in fault tests (journal/history-checker.md).
+    `log_payloads` also records each mask key, and writes each payload to a `.payloads` file, so
+    that the checker recomputes every aggregate and score pool. It is off by default because 1,000
+    members write 100 MB per round; turn it on in fault tests (journal/history-checker.md).
     """
     encode = msgspec.json.Encoder().encode
     payload_path = path.with_suffix(".payloads")

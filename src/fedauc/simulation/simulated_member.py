@@ -16,15 +16,14 @@ from typing import Any
 
 import msgspec
 
-from fedauc.algorithms.factory import create_model
 from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
+from fedauc.masking.streams import KEY_BYTES
 from fedauc.member.member import Member
 from fedauc.protocol.member_messages import (
     Assignment,
     MemberMessage,
-    Subscribe,
     Update,
     encode_message,
 )
@@ -32,8 +31,8 @@ from fedauc.simulation.attacks.coalition import Coalition
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.version_gate import VersionGate
-from fedauc.training.interface import LocalTrainer, MalformedUpdateError
-from fedauc.training.payload import decode_update, encode_update
+from fedauc.training.interface import LocalTrainer
+from fedauc.training.payload import HEADER
 from fedauc.transport.endpoints import Connection
 
 
@@ -114,9 +113,10 @@ class _ReceiveRecordingSession(RecordedSession):
     """Leaves the recording of sent messages to `send`, which may change them."""
 
     def __init__(
-        self, name: str, send: Callable[[int, MemberMessage], None], recorder: Recorder
+        self, config: MemberConfig, send: Callable[[int, MemberMessage], None], recorder: Recorder
     ) -> None:
-        super().__init__(name, send, recorder)
+        name, verify_key = config.credentials.identity.name, config.credentials.verify_key
+        super().__init__(name, send, recorder, verify_key, config.allow_single_replica)
         self._send = send
 
 
@@ -124,7 +124,9 @@ class SimulatedMember(Member):
     def __init__(self, supervisor: MemberSupervisor) -> None:
         self._context = context = supervisor.context
         super().__init__(supervisor.config, context.executor)
-        self.session = _ReceiveRecordingSession(self.name, self.send_message, context.recorder)
+        self.session: RecordedSession = _ReceiveRecordingSession(
+            self.config, self._send_and_record, context.recorder
+        )
         self.is_terminated = False
         self._supervisor = supervisor
         self._behavior = supervisor.behavior
@@ -183,7 +185,9 @@ class SimulatedMember(Member):
         if self._behavior.hostile_group:
             messages = self._context.coalition.change_messages(self.name, messages)
         for outgoing in messages:
-            self._context.recorder.record_sent(self.name, replica_id, outgoing)
+            self._context.recorder.record_sent(
+                self.name, replica_id, outgoing, self.session.get_mask_key()
+            )
             data = encode_message(outgoing)
             self._context.summary.sent_bytes += len(data)
             self._deliver_after_delay(connection.send, data)
@@ -208,35 +212,23 @@ class SimulatedMember(Member):
 
     def _apply_faults(self, message: MemberMessage) -> list[MemberMessage]:
         now, deadlines = time.monotonic(), self._supervisor.fault_deadlines
-        if isinstance(message, Subscribe) and message.update:
-            if now <= deadlines.get("equivocate", 0):
-                return [
-                    msgspec.structs.replace(
-                        message, update=self._create_conflicting_update(message.update)
-                    )
-                ]
-        elif isinstance(message, Update):
+        if isinstance(message, Update):
             self._supervisor.start_due_faults(message.base_version)
             previous, self._previous_update = self._previous_update, message
             messages: list[MemberMessage] = [message]
             if now <= deadlines.get("retry", 0):
-                messages = [previous, message, message] if previous else [message, message]
+                messages.append(message)
+                if previous and previous.helper_key == message.helper_key:
+                    messages.insert(0, previous)
             if now <= deadlines.get("equivocate", 0):
-                messages.append(self._create_conflicting_update(message))
+                messages.append(create_conflicting_update(message))
             return messages
         return [message]
 
-    def _create_conflicting_update(self, update: Update) -> Update:
-        """Return a different payload under the same ID, which is valid if `update` is."""
-        if self.session.assignment is None:
-            return update
-        plan = self.session.assignment.plan
-        parameter_count = create_model(
-            plan.settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
-        ).parameter_count
-        try:
-            decoded = decode_update(update.payload, parameter_count)
-        except MalformedUpdateError:
-            return update
-        decoded.gradients *= 0.98
-        return msgspec.structs.replace(update, payload=encode_update(decoded))
+
+def create_conflicting_update(update: Update, bit_index: int = 8) -> Update:
+    """Invert a bit of the first gradient value. After a low bit, the payload is still valid."""
+    payload = bytearray(update.payload)
+    if len(payload) > (offset := HEADER.size + KEY_BYTES + bit_index // 8):
+        payload[offset] ^= 1 << bit_index % 8
+    return msgspec.structs.replace(update, payload=bytes(payload))

@@ -1,1 +1,1 @@
-"""One training step, split among members, aggregators and the leader. No I/O."""
+"""One training step, split among members, the leader and the screener. No I/O."""

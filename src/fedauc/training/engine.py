@@ -5,16 +5,18 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.gauss_newton import GaussNewton
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import Model
 from fedauc.algorithms.optimizer import Optimizer
-from fedauc.training.aggregator import UpdateAggregator
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
+from fedauc.screening.messages import Reply
+from fedauc.screening.screener import screen_products
 from fedauc.training.holdout import HoldoutEvaluator, compute_holdout_metrics
 from fedauc.training.interface import (
-    Aggregator,
     Evaluator,
     MemberPlan,
     Snapshot,
@@ -78,8 +80,12 @@ class TrainingEngine:
             {key: pool[key] for key in snapshot.pool_versions},
         )
 
-    def create_aggregator(self, plan: TrainingPlan) -> Aggregator:
-        return UpdateAggregator(plan, _create_plan_model(plan))
+    def screen_products(
+        self, request: bytes, products: NDArray[np.float64]
+    ) -> tuple[NDArray[np.float64], bytes]:
+        reply = screen_products(request, products)
+        numerators = msgspec.msgpack.decode(reply, type=Reply).multipliers
+        return np.frombuffer(numerators, np.uint8) / MULTIPLIER_DENOMINATOR, reply
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> Evaluator:
         return HoldoutEvaluator(_create_plan_model(plan), plan.input_width, chunks)

@@ -1,23 +1,19 @@
 """The boundary between the round state machine and the learning code.
 
-One round passes through four roles, each of which can run in a different process:
-
-    Trainer.prepare_round          leader   curvature and reference gradients, while members compute
-    LocalTrainer.compute_update    member   broadcast -> payload
-    Aggregator.decode_update       worker   payload -> decoded update
-    Aggregator.summarize_updates   worker   decoded updates -> summaries
-    Trainer.compute_coefficients   leader   summaries -> coefficients
-    Aggregator.sum_updates         worker   coefficients -> partial sum
-    Trainer.apply_step             leader   partial sums -> weights
-    Evaluator.score_holdout        worker   weights -> held-out scores
-    Trainer.create_snapshot        leader   the learning state of the new version
+    Trainer.prepare_round          leader    curvature, reference gradients -> screening vectors
+    LocalTrainer.compute_update    member    broadcast -> payload, which its session masks
+    Trainer.plan_sum               leader    summaries -> the sum's terms, a screening request
+    Engine.screen_products         screener  request, products -> multipliers
+    Trainer.apply_step             leader    the opened sum -> weights
+    Evaluator.score_holdout        worker    weights -> held-out scores
+    Trainer.create_snapshot        leader    the learning state of the new version
 
 Only the `Evaluator` and `Engine.compute_metrics` see report labels. A member is identified by
 its roster index. Wherever a value is given per class, fraud (positive) comes first.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -25,8 +21,12 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
+from fedauc.masking.opening import Aggregate
+from fedauc.masking.plan import SumPlan
+from fedauc.masking.quantization import Vectors
 from fedauc.screening.interface import Finding
 from fedauc.training.settings import TrainingSettings
+from fedauc.training.summaries import Summaries
 
 
 class MalformedUpdateError(FedaucError):
@@ -76,7 +76,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
 
     weights: bytes  # float32
     broadcast: bytes  # What members need for the next update.
-    context: bytes  # What aggregators need for the next round.
+    gradient_norms: tuple[float, float]  # The next aggregate's expected norms; they set its scale.
     state: bytes  # Optimizer state, dual variables and suspicion scores.
     pool_entries: bytes  # The score pool entries that this version added.
     pool_versions: list[int]  # The versions whose `pool_entries` form this version's pool.
@@ -96,41 +96,28 @@ class LocalTrainer(Protocol):
         """Return the payload for the model in `broadcast`."""
 
 
-class DecodedUpdate(Protocol):
-    @property
-    def row_counts(self) -> tuple[int, int]:
-        """The declared row counts."""
-
-
-class Aggregator(Protocol):
-    def load_context(self, context: bytes) -> None:
-        """Start a round on the version whose `Snapshot.context` is given."""
-
-    def decode_update(self, member_index: int, base_version: int, payload: bytes) -> DecodedUpdate:
-        """Validate `payload`, or raise `MalformedUpdateError`. The result outlives the round."""
-
-    def summarize_updates(self, updates: Sequence[Any]) -> list[bytes]:
-        """Return each decoded update's summary, which does not depend on the other `updates`."""
-
-    def sum_updates(self, updates: Sequence[Any], coefficients: NDArray[np.float32]) -> bytes:
-        """Return the partial sum of `updates`, given their rows of the round's coefficients."""
+class OpenedSum(NamedTuple):
+    aggregate: Aggregate
+    summaries: Summaries  # With the scores of the groups.
+    screening_reply: bytes
 
 
 class Trainer(Protocol):
-    """Computes one version per sequence of the methods below."""
+    """Computes one version per sequence of the methods below. `generator` must be secret."""
 
-    def prepare_round(self) -> object:
-        """Do the work that needs no update. If it is not called, the next method does that work."""
+    def prepare_round(self, generator: np.random.Generator) -> Vectors:
+        """Do the work that needs no update."""
 
-    def compute_coefficients(
+    def plan_sum(
         self,
-        member_indexes: NDArray[np.int64],
-        base_versions: NDArray[np.int64],
-        summaries: Sequence[bytes],
-    ) -> NDArray[np.float32]:
-        """Screen the round's updates, ordered by member index. Return one row per update."""
+        summaries: Summaries,
+        key_indexes: NDArray[np.int64],
+        has_screener: bool,
+        generator: np.random.Generator,
+    ) -> tuple[SumPlan, bytes]:
+        """Return the plan, and the request for `Engine.screen_products`."""
 
-    def apply_step(self, partial_sums: Sequence[bytes]) -> bytes:
+    def apply_step(self, opened: OpenedSum) -> bytes:
         """Apply the optimizer and return the new weights, which are finite."""
 
     def create_snapshot(self) -> Snapshot:
@@ -163,7 +150,10 @@ class Engine(Protocol):
         `chunks` are the job's held-out chunks in order. Those of the report are not consumed.
         """
 
-    def create_aggregator(self, plan: TrainingPlan) -> Aggregator: ...
+    def screen_products(
+        self, request: bytes, products: NDArray[np.float64]
+    ) -> tuple[NDArray[np.float64], bytes]:
+        """Return each update's multiplier, and `OpenedSum.screening_reply`."""
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> Evaluator:
         """Load one shard of the held-out table. `chunks` may be empty."""

@@ -13,12 +13,12 @@ from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.data.rows import MemberRows, list_distinct_rows, remove_copies
+from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import LocalTrainer, MemberPlan, TrainingError
 from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update, encode_update
 
-DEFAULT_MIN_CLASS_ROWS = 8
-MIN_BATCH_ROWS = 32
+DEFAULT_MIN_CLASS_ROWS = 1
 MAX_REPEAT_COUNTS = 8, 2
 NO_CODES = np.empty(0, np.int16)
 
@@ -28,14 +28,13 @@ class MemberTrainer:
         self, plan: MemberPlan, rows: MemberRows, min_class_rows: int, noise_seed: int | None = None
     ) -> None:
         settings, rows = plan.settings, remove_copies(rows, min_class_rows)
-        self._min_class_rows = min_class_rows
         self._round_rows = settings.positive_batch_rows, settings.negative_batch_rows
         self._noise_seed = secrets.randbits(128) if noise_seed is None else noise_seed
         self._member_index, self._member_count = plan.member_index, plan.member_count
         self._model = create_model(
             settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
         )
-        self._min_batch_rows = max(MIN_BATCH_ROWS, min_class_rows)
+        self._min_batch_rows = max(MIN_GROUP_ROWS, min_class_rows)
         self._class_rows = rows.positive, rows.negative
         # Withholding only the rare class would make this member's features predict the label.
         is_withheld = any(0 < len(sample) < min_class_rows for sample in self._class_rows)
@@ -55,23 +54,31 @@ class MemberTrainer:
                 decoded.class_totals[class_index] or self._member_count * row_count
             )
             size = max(math.ceil(rate * row_count), self._min_batch_rows)
-            batch = self._select_distinct_batch(class_index, size, decoded.round_index)
+            batch, batch_size = self._select_distinct_batch(class_index, size, decoded.round_index)
             scores, gradient[:] = compute_class_gradient(
                 self._model, decoded, class_index, batch, rate, generator
             )
-            codes[class_index] = quantize_scores(scores)
+            codes[class_index] = quantize_scores(scores[:batch_size])
             if not gradient @ gradient <= MAX_GRADIENT_VALUE**2:  # Cheaper than clipping always.
                 gradient.clip(-MAX_GRADIENT_VALUE, MAX_GRADIENT_VALUE, out=gradient)
         batch_sizes = len(codes[0]), len(codes[1])
         return encode_update(Update(self._row_counts, batch_sizes, gradients, (codes[0], codes[1])))
 
-    def _select_distinct_batch(self, class_index: int, size: int, round_index: int) -> FloatArray:
-        """Double `size` until the batch has `min_class_rows` distinct rows."""
-        rows, minimum = self._class_rows[class_index], self._min_class_rows
+    def _select_distinct_batch(
+        self, class_index: int, size: int, round_index: int
+    ) -> tuple[FloatArray, int]:
+        """Double `size` until the batch has enough distinct rows. Also return the size to declare.
+
+        A batch with too few declares only those, so that it masks its scores and joins a group.
+        """
+        rows, minimum = self._class_rows[class_index], self._min_batch_rows
         while True:
             batch = select_batch(rows, min(size, MAX_BATCH_ROWS), round_index)
-            if len(batch) < size or len(list_distinct_rows(batch, minimum)) >= minimum:
-                return batch
+            distinct_count = len(list_distinct_rows(batch, minimum))
+            if distinct_count == minimum:
+                return batch, len(batch)
+            if len(batch) < size:
+                return batch, distinct_count
             size *= 2
 
 

@@ -28,11 +28,15 @@ class Masker:
         self, helper_key: bytes, member_index: int, draw_secret: Callable[[int], bytes]
     ) -> None:
         key_pair = KeyPair(draw_secret(KEY_BYTES))
-        self.helper_key, self.public_key = helper_key, key_pair.public_key
+        self._helper_key, self.public_key = helper_key, key_pair.public_key
         self.mask_key = key_pair.derive_mask_key(helper_key, member_index)
         self._stream = MaskStream(self.mask_key)
         self._member_index = member_index
         self._last_version = -1
+
+    def can_mask(self, helper_key: bytes, version: int) -> bool:
+        """Return False if the payload needs a new key, because a mask may hide only one value."""
+        return helper_key == self._helper_key and version > self._last_version
 
     def mask_payload(
         self,

@@ -8,13 +8,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-from ml_dtypes import bfloat16
 
 from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
 from fedauc.algorithms.model import FloatArray, Model, split_blocks
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
 from fedauc.algorithms.pool import Segment
-from fedauc.screening.interface import Decision
+from fedauc.masking.opening import Aggregate
+from fedauc.masking.quantization import Vectors, quantize_vectors
+from fedauc.screening.interface import RANDOM_VECTOR_COUNT, Decision
 from fedauc.screening.leader import LeaderScreening
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.local import select_batch
@@ -33,9 +34,8 @@ class WeightedUpdates:
     """The round's updates after screening."""
 
     decision: Decision
-    coefficients: FloatArray  # [update_count, 2]; a class's column sums to 1, or is 0.
+    aggregate: Aggregate
     segment: Segment
-    has_same_members: bool  # As the previous round.
 
 
 @dataclass
@@ -43,10 +43,10 @@ class OpenRound:
     broadcast: Broadcast  # As members decode it.
     curvature: Curvature
     reference: ReferenceGradients | None
-    vectors: FloatArray  # See `LeaderScreening.create_vectors`.
+    vectors: Vectors  # See `LeaderScreening.create_vectors`.
     apply_gradient: Callable[[Gradient], OptimizerState]
-    updates: WeightedUpdates | None = None  # From `Trainer.compute_coefficients` on.
-    aggregate: FloatArray | None = None  # From `Trainer.apply_step` on.
+    has_same_members: bool = False  # As the previous round.
+    updates: WeightedUpdates | None = None  # From `Trainer.apply_step` on.
     is_step_rejected: bool = False
     is_final: bool = False
 
@@ -61,6 +61,7 @@ def create_open_round(
     broadcast: Broadcast,
     histograms: FloatArray,
     rare_row_count: float,
+    secret_generator: np.random.Generator,
 ) -> OpenRound:
     generator = np.random.default_rng([broadcast.round_index, settings.seed])
     candidates = select_batch(rows.unlabelled, CANDIDATE_ROW_COUNT, broadcast.round_index)
@@ -80,8 +81,9 @@ def create_open_round(
     reference = rows.step and compute_reference_gradients(
         model, broadcast, rows.step, rates, generator
     )
-    vectors = screening.create_vectors(reference, curvature.kronecker.create_whitening(), generator)
-    vectors = vectors.astype(bfloat16).astype(np.float32)
+    whiten = curvature.kronecker.create_whitening()
+    values = screening.create_vectors(reference, whiten, secret_generator)
+    vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, secret_generator)
     return OpenRound(
         broadcast, curvature, reference, vectors, optimizer.prepare_step(state, problem)
     )

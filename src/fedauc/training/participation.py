@@ -21,7 +21,7 @@ class Participation:
         self.class_weights = self._estimate_class_weights()
 
     def record_updates(
-        self, member_indexes: NDArray[np.int64], row_counts: NDArray[np.uint32]
+        self, member_indexes: NDArray[np.int64], row_counts: NDArray[np.int64]
     ) -> float:
         """Return the share of the members that are in this round or the last, but not in both."""
         members = self._members
@@ -39,6 +39,10 @@ class Participation:
         self, member_indexes: NDArray[np.int64], multipliers: NDArray[np.float64]
     ) -> None:
         self._members["removed_share"][member_indexes] = 1 - multipliers
+
+    def find_distrusted(self, member_indexes: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return whether screening last removed at least half of each member's weight."""
+        return np.asarray(self._members["removed_share"][member_indexes] >= 0.5)
 
     def count_accepted_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
         """Return the class totals under each member's newest screening multiplier."""

@@ -34,9 +34,13 @@ class ReferenceGradients(NamedTuple):
     row_counts: tuple[int, int]  # The distinct rows that were used.
 
 
-def decode_coordinator_rows(plan: TrainingPlan, chunks: Iterable[bytes]) -> CoordinatorRows:
+def select_coordinator_chunks(chunks: Iterable[bytes]) -> list[bytes]:
     """Read `chunks` only up to the first chunk of the report."""
-    chunks = list(takewhile(lambda chunk: get_chunk_part(chunk) != Part.REPORT, chunks))
+    return list(takewhile(lambda chunk: get_chunk_part(chunk) != Part.REPORT, chunks))
+
+
+def decode_coordinator_rows(plan: TrainingPlan, chunks: Iterable[bytes]) -> CoordinatorRows:
+    chunks = select_coordinator_chunks(chunks)
     step, validation, unlabelled = (
         decode_part(chunks, part, plan.input_width)
         for part in (Part.STEP, Part.VALIDATION, Part.UNLABELLED)

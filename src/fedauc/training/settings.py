@@ -29,6 +29,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True):
     # The rows of each class that one round uses, divided among the members by their shares.
     positive_batch_rows: RowCount = 40_000
     negative_batch_rows: RowCount = 64_000
+    min_sum_rows: Annotated[int, Meta(ge=1, le=4096)] = 32  # No sum of fewer rows is opened.
     max_score_age: Annotated[int, Meta(ge=1, le=128)] = 32  # In versions.
     pool_capacity: RowCount = 500_000
     model: ModelSettings = msgspec.field(default_factory=ModelSettings)

@@ -1,33 +1,35 @@
 """The leader's side of a round: weight the updates, take the step, and build the next tables.
 
-Everything that a later round depends on is in the snapshot, so a restored trainer continues
-bit-identically. Nothing here sees a report row.
+Everything that a later round depends on is in the snapshot, except the secret random generator.
+Nothing here sees a report row.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
-from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
 from fedauc.algorithms.objectives import compute_class_scales
 from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
+from fedauc.masking.opening import MIN_GRADIENT_NORM
+from fedauc.masking.plan import SumPlan, create_plan
+from fedauc.masking.quantization import Vectors
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
-from fedauc.screening.screener import screen_products
 from fedauc.training import schedule
-from fedauc.training.aggregator import Summaries, combine_partial_sums, decode_summaries
 from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
-from fedauc.training.interface import Snapshot, TrainingError, TrainingPlan, Validation
+from fedauc.training.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan, Validation
+from fedauc.training.local import compute_class_gradient
 from fedauc.training.open_round import OpenRound, WeightedUpdates, create_open_round
 from fedauc.training.participation import Participation
 from fedauc.training.reference import CoordinatorRows
 from fedauc.training.score_tables import ScoreTables
+from fedauc.training.summaries import Summaries
 from fedauc.training.validation import Validator, ValidatorState
 
 FORMAT_VERSION = 3
@@ -81,10 +83,10 @@ class RoundTrainer:
 
     def create_initial_snapshot(self) -> Snapshot:
         self._advance_tables(np.empty(0, np.int64))
-        return self._add_context(self._encode_snapshot())
+        return self._encode_snapshot(self._estimate_gradient_norms())
 
-    def prepare_round(self) -> OpenRound:
-        self._round = self._round or create_open_round(
+    def prepare_round(self, generator: np.random.Generator) -> Vectors:
+        self._round = create_open_round(
             self._screening,
             self._settings,
             self._model,
@@ -94,53 +96,60 @@ class RoundTrainer:
             decode_broadcast(self._encode_broadcast()),
             self._tables.histograms,
             self._count_rare_rows(),
+            generator,
         )
-        return self._round
+        return self._round.vectors
 
-    def compute_coefficients(
+    def plan_sum(
         self,
-        member_indexes: NDArray[np.int64],
-        base_versions: NDArray[np.int64],
-        summaries: Sequence[bytes],
-    ) -> FloatArray:
-        current, decoded = self.prepare_round(), decode_summaries(summaries)
-        changed_share = self._participation.record_updates(member_indexes, decoded.row_counts)
-        self._require_both_classes()
+        summaries: Summaries,
+        key_indexes: NDArray[np.int64],
+        has_screener: bool,
+        generator: np.random.Generator,
+    ) -> tuple[SumPlan, bytes]:
+        current, member_indexes = self._round, summaries.member_indexes
+        assert current
+        changed_share = self._participation.record_updates(member_indexes, summaries.row_counts)
+        current.has_same_members = changed_share < NEGLIGIBLE_SHARE
         class_weights = self._participation.class_weights[member_indexes]
+        plan = create_plan(
+            member_indexes,
+            key_indexes,
+            summaries.batch_sizes,
+            class_weights,
+            self._participation.find_distrusted(member_indexes),
+            has_screener,
+            generator,
+        )
+        self._require_enough_rows(plan)
         updates = RoundUpdates(
             member_indexes,
-            class_weights,
-            decoded.score_counts,
-            decoded.score_codes,
-            batch_sizes=decoded.score_counts,
-            group_indexes=member_indexes[:, None].repeat(2, axis=1),
+            class_weights * (plan.base_weights > 0),
+            summaries.score_counts,
+            summaries.score_codes,
+            plan.compute_group_totals(plan.row_counts).astype(np.int64),
+            plan.group_indexes,
+            is_degraded=not has_screener,
         )
-        request = self._screening.create_request(current.vectors, updates)
-        decision = self._screening.create_decision(screen_products(request, decoded.products))
-        self._participation.record_multipliers(member_indexes, decision.multipliers)
-        class_weights *= decision.multipliers[:, None]
-        totals = class_weights.sum(axis=0)
-        coefficients = (class_weights / np.where(totals > 0, totals, 1)).astype(np.float32)
-        current.updates = WeightedUpdates(
-            decision,
-            coefficients,
-            _create_segment(decoded, member_indexes, base_versions, coefficients),
-            has_same_members=changed_share < NEGLIGIBLE_SHARE,
-        )
-        return current.updates.coefficients
+        scales = np.array(current.vectors.scales)[:, None]
+        vectors = np.divide(current.vectors.get_matrix(), scales, dtype=np.float32)
+        return plan, self._screening.create_request(vectors, updates)
 
-    def apply_step(self, partial_sums: Sequence[bytes]) -> bytes:
-        current = self.prepare_round()
-        assert current.updates
-        current.aggregate = combine_partial_sums(partial_sums, self._model.parameter_count)
+    def apply_step(self, opened: OpenedSum) -> bytes:
+        current, (aggregate, summaries, reply) = self._round, opened
+        assert current
+        decision = self._screening.create_decision(reply)
+        self._participation.record_multipliers(summaries.member_indexes, decision.multipliers)
+        segment = _create_segment(summaries, self._version, aggregate.coefficients)
+        current.updates = WeightedUpdates(decision, aggregate, segment)
         has_all_members = (
             self._is_waiting_round() or self._participation.compute_absent_share() == 0
         )
         # One class alone gives no gradient of a ranking.
-        if current.updates.coefficients.any(axis=0).all():
-            self._screening.record_aggregate(current.aggregate)
-            gradient = self._compute_gradient(current, current.updates, current.aggregate)
-            state = current.apply_gradient(Gradient(gradient, current.updates.has_same_members))
+        if aggregate.coefficients.any(axis=0).all():
+            self._screening.record_aggregate(aggregate.gradients)
+            gradient = self._compute_gradient(current, current.updates, aggregate.gradients)
+            state = current.apply_gradient(Gradient(gradient, current.has_same_members))
             if not np.isfinite(state.average).all():
                 raise TrainingError(f"the weights after version {self._version} are not finite")
             if self._validator and not self._validator.validate_step(
@@ -154,18 +163,19 @@ class RoundTrainer:
         return self._get_published_weights()
 
     def create_snapshot(self) -> Snapshot:
-        current = self.prepare_round()
-        assert current.updates and current.aggregate is not None
+        current = self._round
+        assert current and current.updates
         self._version += 1
         self._round_index += 1
         decision, segment = current.updates.decision, current.updates.segment
+        aggregate = current.updates.aggregate
         self._tables.pool.add_segment(self._version, segment)
         self._advance_tables(decision.excluded_members)
         snapshot = msgspec.structs.replace(
-            self._encode_snapshot(),
+            self._encode_snapshot(aggregate.gradient_norms),
             pool_entries=segment.encode_entries(),
-            coefficients=current.updates.coefficients.tobytes(),
-            aggregate=current.aggregate.tobytes(),
+            coefficients=aggregate.coefficients.tobytes(),
+            aggregate=aggregate.gradients.tobytes(),
             findings=decision.findings,
             multipliers=(MULTIPLIER_DENOMINATOR * decision.multipliers).astype(np.uint8).tobytes(),
             is_final=current.is_final,
@@ -180,13 +190,19 @@ class RoundTrainer:
             ),
         )
         self._round = None
-        return self._add_context(snapshot)
+        return snapshot
 
-    def _add_context(self, snapshot: Snapshot) -> Snapshot:
-        if snapshot.is_final:
-            return snapshot
-        context = self.prepare_round().vectors.astype(bfloat16).tobytes()
-        return msgspec.structs.replace(snapshot, context=context)
+    def _estimate_gradient_norms(self) -> tuple[float, float]:
+        """Return the scale of the first round. Later rounds use the previous aggregate's."""
+        broadcast, probe = decode_broadcast(self._encode_broadcast()), self._rows.probe
+        norms = []
+        for class_index, rows in enumerate(self._rows.step or (probe, probe)):
+            batch, generator = rows[:BLOCK_ROW_COUNT], np.random.default_rng(0)
+            _, gradient = compute_class_gradient(
+                self._model, broadcast, class_index, batch, 1, generator
+            )
+            norms.append(max(float(np.linalg.norm(gradient)), MIN_GRADIENT_NORM))
+        return norms[0], norms[1]
 
     def _compute_gradient(
         self, current: OpenRound, updates: WeightedUpdates, aggregate: FloatArray
@@ -208,13 +224,16 @@ class RoundTrainer:
         )
         return class_scales @ aggregate
 
-    def _require_both_classes(self) -> None:
-        totals = self._participation.compute_class_totals()
+    def _require_enough_rows(self, plan: SumPlan) -> None:
+        """Fail if a class's sum could not be opened even with the members that are absent."""
+        absent_rows = np.delete(self._participation.class_weights, plan.member_indexes, axis=0)
+        totals = plan.row_counts.sum(axis=0) + absent_rows.sum(axis=0)
         for total, name in zip(totals, ("fraud", "legitimate"), strict=True):
-            if total == 0 and self._round_index == 0:
+            if total < self._settings.min_sum_rows:
                 raise TrainingError(
-                    f"no member reported {name} rows, and AUC training requires both classes; "
-                    "check the label column, the row ceilings and each member's min_class_rows"
+                    f"the members' batches have {total:.0f} distinct {name} rows, and no sum of "
+                    f"fewer than min_sum_rows={self._settings.min_sum_rows} is opened; check the "
+                    "label column, the row ceilings and each member's min_class_rows"
                 )
 
     def _has_converged(self) -> bool:
@@ -273,7 +292,7 @@ class RoundTrainer:
         )
         return encode_broadcast(broadcast)
 
-    def _encode_snapshot(self) -> Snapshot:
+    def _encode_snapshot(self, gradient_norms: tuple[float, float]) -> Snapshot:
         """The fields that describe a round's outcome have the values of the initial snapshot."""
         pool = self._tables.pool
         state = TrainerState(
@@ -288,7 +307,7 @@ class RoundTrainer:
         return Snapshot(
             weights=self._get_published_weights(),
             broadcast=self._encode_broadcast(),
-            context=b"",
+            gradient_norms=gradient_norms,
             state=msgspec.msgpack.encode(state),
             pool_entries=b"",
             pool_versions=pool.get_versions(),
@@ -302,17 +321,12 @@ class RoundTrainer:
         )
 
 
-def _create_segment(
-    summaries: Summaries,
-    member_indexes: NDArray[np.int64],
-    base_versions: NDArray[np.int64],
-    coefficients: FloatArray,
-) -> Segment:
+def _create_segment(summaries: Summaries, base_version: int, coefficients: FloatArray) -> Segment:
     is_kept = (coefficients > 0) & (summaries.score_counts > 0)
     update_indexes, class_indexes = np.nonzero(is_kept)
     groups = np.empty(len(update_indexes), GROUP_DTYPE)
-    groups["scoring_version"] = base_versions[update_indexes]
-    groups["member_index"] = member_indexes[update_indexes]
+    groups["scoring_version"] = base_version
+    groups["member_index"] = summaries.member_indexes[update_indexes]
     groups["weight"] = coefficients[is_kept]
     groups["score_count"] = summaries.score_counts[is_kept]
     groups["class_index"] = class_indexes

@@ -11,9 +11,10 @@ from fedauc.rounds.records import VersionCommitted, decode_record, encode_record
 from fedauc.simulation.checker.events import ModelReceived, VersionObserved
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import RecordedSession, Recorder
+from fedauc.simulation.simulated_member import create_conflicting_update
 from tests.rounds.harness import System
 
-ROW_COUNTS = [(400, 100), (40, 200), (50, 300), (60, 200), (0, 400), (30, 100)]
+ROW_COUNTS = [(400, 100), (40, 200), (50, 300), (20, 200), (0, 400), (30, 100)]
 
 
 @dataclass
@@ -22,11 +23,13 @@ class History:
     entries: list
     payloads: list
 
-    def find_violated_rules(self, **options):
-        violations = check_history(
+    def list_violations(self, **options):
+        return check_history(
             self.events, self.entries, lambda location: self.payloads[location[1]], **options
         )
-        return {violation.partition(":")[0] for violation in violations}
+
+    def find_violated_rules(self, **options):
+        return {violation.partition(":")[0] for violation in self.list_violations(**options)}
 
     def find_event(self, event_type, **fields):
         return next(
@@ -82,12 +85,14 @@ def record_history():
 
     def start_member(member):
         member.disconnect()
-        member.session = RecordedSession(member.name, lambda _, data: member.send(data), recorder)
+        member.session = RecordedSession(
+            member.name, lambda _, data: member.send(data), recorder, **system.session_options
+        )
         member.connect()
 
-    def send_payload(member, base_version, payload):
-        recorder.record_sent(member.name, 0, Update(1, base_version, payload))
-        member.send(Update(1, base_version, payload))
+    def send_extra_update(member, update):
+        recorder.record_sent(member.name, 0, update, member.session.get_mask_key())
+        member.send(update)
         system.run_until_idle()
 
     recorder = Recorder(events.append, itertools.count().__next__, store_payload)
@@ -98,19 +103,19 @@ def record_history():
     system.start_job(rounds=10, max_score_age=3, pool_capacity=4000)
     system.send_updates()
 
-    # Version 2: member 0 has a mid-round receipt across a failover, and member 5 is absent.
+    # Version 2: member 0 computes again after a failover and equivocates. Member 5 is absent.
     system.send_updates([0])
-    system.run_until_idle(3)
-    send_payload(members[0], 1, members[1].compute_payload())
     system.restart()
     for member in members[:5]:
         member.connect()
+    system.send_updates([0])
+    send_extra_update(members[0], create_conflicting_update(members[0].updates[-1]))
     system.send_updates([1, 2, 3, 4])
     system.run_until_idle(1)
 
     # Version 3: member 1 restarts, and member 2 first sends a malformed payload.
     start_member(members[1])
-    send_payload(members[2], 2, b"malformed")
+    send_extra_update(members[2], Update(1, 2, b"malformed", members[2].updates[-1].helper_key))
     members[5].send_update()  # Expires.
     members[5].connect()
     system.send_updates()

@@ -5,7 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedauc.rounds.records import JobAborted, JobStarted, UpdatesAccepted, encode_record
+from fedauc.rounds.records import JobStarted, encode_record
 from fedauc.simulation.checker.events import (
     HistoryError,
     MajorityLost,
@@ -17,8 +17,8 @@ from fedauc.simulation.checker.events import (
     VersionObserved,
 )
 from fedauc.simulation.checker.history import check_history
+from fedauc.simulation.checker.masked_sum import FULL_SCALE_ROWS, TYPICAL_NORM, unmask_payload
 from fedauc.simulation.checker.violations import MAX_MESSAGES_PER_RULE
-from fedauc.training.payload import decode_update
 from tests.simulation.checker.support import record_history
 
 replace = msgspec.structs.replace
@@ -41,7 +41,14 @@ def read_matrix(data, shape):
 def read_gradients(history, record, position):
     sent = history.find_event(UpdateSent, digest=record.updates[position].digest.hex())
     parameter_count = len(record.snapshot.weights) // 4
-    return decode_update(history.payloads[sent.payload[1]], parameter_count).gradients
+    data, mask_key = history.payloads[sent.payload[1]], bytes.fromhex(sent.mask_key)
+    payload = unmask_payload(data, mask_key, sent.base_version, parameter_count)
+    norms = history.find_record(version=sent.base_version).snapshot.gradient_norms
+    gradients = np.zeros((2, parameter_count), np.float32)
+    for index, values in payload.gradients.items():
+        scale = TYPICAL_NORM * min(payload.batch_sizes[index] / FULL_SCALE_ROWS, 1)
+        gradients[index] = values * norms[index] / scale
+    return gradients
 
 
 def test_correct_history_has_no_violation(history):
@@ -49,7 +56,6 @@ def test_correct_history_has_no_violation(history):
     statuses = {event.status for event in history.events if isinstance(event, ReceiptReceived)}
     assert statuses >= {"accepted", "conflict", "malformed"}
     assert history.find_record(version=4).updates[5].base_version == 3
-    assert len(history.find_record(JobAborted).discarded_updates) == 1
 
 
 def test_order_between_clients_does_not_matter(history):
@@ -187,29 +193,16 @@ def test_receipt_names_a_payload_that_was_not_sent(history):
     assert history.find_violated_rules() == {"receipt"}
 
 
-def test_mid_round_receipt_is_missing_from_the_next_version(history):
+def test_accepted_update_is_missing_from_its_version(history):
     record = history.find_record(version=2)
-    assert history.find_record(UpdatesAccepted).updates == record.updates[:1]
     history.replace_record(record, updates=record.updates[1:])
     assert "receipt" in history.find_violated_rules()
 
 
-def test_cancellation_omits_a_receipt(history):
-    history.replace_record(history.find_record(JobAborted), discarded_updates=[])
-    assert history.find_violated_rules() == {"receipt"}
-
-
 @pytest.mark.parametrize(("replicas", "expected"), [([0], {"replica-majority"}), ([1], set())])
-@pytest.mark.parametrize(
-    ("first_send", "confirmation"),
-    [
-        ({"member": "bank_5", "base_version": 0}, (ModelReceived, {"version": 1})),
-        ({"base_version": 4}, (ReceiptReceived, {"base_version": 4})),
-    ],
-)
-def test_commit_without_a_replica_majority(history, first_send, confirmation, replicas, expected):
-    start_time = history.find_event(UpdateSent, **first_send).time - 0.5
-    end_time = history.find_event(confirmation[0], **confirmation[1]).time + 0.5
+def test_commit_without_a_replica_majority(history, replicas, expected):
+    start_time = history.find_event(UpdateSent, member="bank_5", base_version=0).time - 0.5
+    end_time = history.find_event(ModelReceived, version=1).time + 0.5
     history.events.append(MajorityLost(start_time, end_time, replicas))
     assert history.find_violated_rules() == expected
 
@@ -255,7 +248,24 @@ def test_wrong_coefficient_with_a_consistent_aggregate(history, position, factor
     history.replace_snapshot(
         record, coefficients=coefficients.tobytes(), aggregate=aggregate.tobytes()
     )
-    assert history.find_violated_rules() == {"coefficients", "score-pool"}
+    assert history.find_violated_rules() == {"coefficients", "aggregate", "score-pool"}
+
+
+@pytest.mark.parametrize(
+    ("multipliers", "levels", "has_wrapped", "expected"),
+    [
+        ([16] * 6, [16] * 10 + [0, 0], False, "lowers a weight without a cause"),
+        ([16] * 5 + [3], [16] * 12, False, "above screening's multiplier"),
+        ([1] * 5 + [16], [1] * 10 + [16, 16], False, "isolates rows"),
+        ([16] * 6, [16] * 12, True, "did not wrap around"),
+    ],
+)
+def test_masking_rule_is_not_obeyed(history, multipliers, levels, has_wrapped, expected):
+    record = history.find_record(version=4)
+    masking = replace(record.masking, levels=bytes(levels), has_wrapped=has_wrapped)
+    snapshot = replace(record.snapshot, multipliers=bytes(multipliers))
+    history.replace_record(record, masking=masking, snapshot=snapshot)
+    assert any(expected in violation for violation in history.list_violations())
 
 
 @pytest.mark.parametrize("offset", [8, -2], ids=["scoring_version", "score_code"])

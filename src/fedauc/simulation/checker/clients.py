@@ -37,6 +37,7 @@ class SentUpdate(msgspec.Struct, gc=False):
 
     first_send_time: float
     payload: PayloadLocation | None
+    mask_key: str
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
@@ -84,7 +85,7 @@ class ClientHistory:
             member = self.members[event.member]
             key = event.job_id, event.base_version, event.digest
             if key not in member.updates:
-                member.updates[key] = SentUpdate(event.time, event.payload)
+                member.updates[key] = SentUpdate(event.time, event.payload, event.mask_key)
         elif isinstance(event, ReceiptReceived):
             self._add_receipt(event)
         elif isinstance(event, ModelReceived):

@@ -55,8 +55,6 @@ class LeadershipReceived(BaseEvent, frozen=True):
 
 
 class SubscribeSent(BaseEvent, frozen=True):
-    """An update that the message carries follows as an `UpdateSent`."""
-
     member: str
     replica: int
     newest: Position | None
@@ -69,6 +67,7 @@ class UpdateSent(BaseEvent, frozen=True):
     base_version: int
     digest: str
     payload: PayloadLocation | None = None
+    mask_key: str = ""  # Recorded only with `payload`.
 
 
 class ReceiptReceived(BaseEvent, frozen=True):

@@ -22,7 +22,6 @@ from fedauc.simulation.checker.records import (
     MembersEnrolled,
     Snapshot,
     Update,
-    UpdatesAccepted,
     VersionCommitted,
     decode_record,
 )
@@ -52,7 +51,6 @@ class _Job:
     # refer to any membership since the previous version.
     memberships: list[set[int]] = field(default_factory=list)
     last_base_versions: dict[int, int] = field(default_factory=dict)
-    receipts: set[Update] = field(default_factory=set)  # Accepted, and not yet in a version.
 
 
 class LogChecker:
@@ -87,15 +85,11 @@ class LogChecker:
                 self._add_membership()
             case JobStarted() if job is None and record.job_id == self._job_id + 1:
                 self._start_job(record)
-            case UpdatesAccepted() if job:
-                self._match_updates(job, record.updates)
-                job.receipts.update(record.updates)
             case VersionCommitted() if job and record.job_id == self._job_id:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
             case JobAborted() if job and record.job_id == self._job_id:
-                self._resolve_receipts(job, record.discarded_updates)
                 self._publish_model(None)
-            case UpdatesAccepted() | VersionCommitted() | JobAborted():
+            case VersionCommitted() | JobAborted():
                 detail = f"{type(record).__name__} does not belong to a running job"
                 self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
 
@@ -107,7 +101,7 @@ class LogChecker:
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
-            PayloadChecker(record.spec, self._violations),
+            PayloadChecker(record.spec, record.snapshot, self._violations),
         )
         self._add_membership()
         self._publish_model(record.snapshot)
@@ -145,20 +139,11 @@ class LogChecker:
                 self._violations.add_violation("update-age", f"entry {self._index}: {detail}")
         return sent_updates
 
-    def _resolve_receipts(self, job: _Job, outcomes: list[Update]) -> None:
-        if job.receipts:
-            for update in job.receipts.difference(outcomes):
-                self._violations.add_violation(
-                    "receipt", f"entry {self._index} omits the accepted {update}"
-                )
-            job.receipts = set()
-
     def _check_version(self, job: _Job, record: VersionCommitted, digest: bytes) -> None:
         if (record.version, record.parent_digest) != (self._version + 1, self._digest):
             detail = f"version {record.version} is not the child of version {self._version}"
             self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
         sent_updates = self._match_updates(job, record.updates)
-        self._resolve_receipts(job, record.updates)
         self._check_update_ids(job, record)
         self._check_numbers(record)
         if len(sent_updates) == len(record.updates):
@@ -214,9 +199,9 @@ class LogChecker:
 
 def _read_payloads(
     read_payload: PayloadReader, updates: list[Update], sent_updates: list[SentUpdate]
-) -> Iterator[bytes]:
+) -> Iterator[tuple[bytes, bytes]]:
     for update, sent in zip(updates, sent_updates, strict=True):
         payload = read_payload(sent.payload) if sent.payload else None
         if payload is None or not hashlib.sha256(payload).digest().startswith(update.digest):
             raise HistoryError(f"the payload of {update} was not logged at {sent.payload}")
-        yield payload
+        yield payload, bytes.fromhex(sent.mask_key)

@@ -13,18 +13,16 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.simulation.checker import masked_sum
 from fedauc.simulation.checker.events import PayloadLocation
-from fedauc.simulation.checker.records import JobSpec, VersionCommitted
-from fedauc.simulation.checker.violations import Violations
+from fedauc.simulation.checker.masked_sum import FULL_LEVEL, FULL_SCALE_ROWS, Payload
+from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
+from fedauc.simulation.checker.violations import Rule, Violations
 
-PAYLOAD_HEADER = struct.Struct("<I2I2H2H")
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
-FORMAT_VERSION = 1
-MULTIPLIER_DENOMINATOR = 16
+POOL_FORMAT_VERSION = 1
 COEFFICIENT_TOLERANCE = 1e-4
-# Relative to the sum of the terms' magnitudes. A float32 sum of 1,000 terms errs by about 1e-6.
-AGGREGATE_TOLERANCE = 2e-5
 
 
 @dataclass(frozen=True)
@@ -38,36 +36,12 @@ class PayloadFiles:
             return file.read(length)
 
 
-@dataclass(frozen=True)
-class _Payload:
-    row_counts: tuple[int, int]
-    gradients: list[NDArray[np.float32]]  # By class; empty if absent.
-    score_codes: list[bytes]
-
-
-def _decode_payload(data: bytes, parameter_count: int) -> _Payload:
-    format_version, positive_rows, negative_rows, *counts = PAYLOAD_HEADER.unpack_from(data)
-    lengths = [2 * parameter_count * (size > 0) for size in counts[:2]] + [
-        2 * count for count in counts[2:]
-    ]
-    if format_version != FORMAT_VERSION or len(data) != PAYLOAD_HEADER.size + sum(lengths):
-        raise ValueError(f"format_version={format_version}, counts={counts}, {len(data)} bytes")
-    fields, offset = [], PAYLOAD_HEADER.size
-    for length in lengths:
-        fields.append(data[offset : offset + length])
-        offset += length
-    gradients = [
-        (np.frombuffer(field, "<u2").astype(np.uint32) << 16).view(np.float32)
-        for field in fields[:2]
-    ]
-    return _Payload((positive_rows, negative_rows), gradients, fields[2:])
-
-
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
-    def __init__(self, spec: JobSpec, violations: Violations) -> None:
+    def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
         self._spec = spec
+        self._gradient_norms = snapshot.gradient_norms
         self._violations = violations
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
@@ -75,84 +49,118 @@ class PayloadChecker:
         self,
         record: VersionCommitted,
         class_weights: NDArray[np.float64],
-        payloads: Iterable[bytes],
+        sent: Iterable[tuple[bytes, bytes]],
     ) -> None:
-        """`payloads` follows `record.updates`; `class_weights` is by member index."""
-        coefficients = np.frombuffer(record.snapshot.coefficients, "<f4")
-        if len(coefficients) != 2 * len(record.updates):
-            detail = f"has {len(coefficients)} coefficients for {len(record.updates)} updates"
-            self._violations.add_violation("coefficients", f"version {record.version} {detail}")
-            return
-        coefficients = coefficients.reshape(-1, 2)
-        self._check_coefficients(record, coefficients, class_weights)
+        """`sent` has each update's payload and mask key; `class_weights` is by member index."""
+        parameter_count = len(record.snapshot.weights) // 4
+        class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
-            self._recompute_version(record, coefficients, payloads)
+            payloads = [
+                masked_sum.unmask_payload(data, mask_key, update.base_version, parameter_count)
+                for update, (data, mask_key) in zip(record.updates, sent, strict=True)
+            ]
+            for update, payload in zip(record.updates, payloads, strict=True):
+                if payload.row_counts != update.row_counts:
+                    detail = f"lists {update}, whose payload declares {payload.row_counts}"
+                    self._add_violation("update-origin", record, detail)
+            batch_sizes = np.array([payload.batch_sizes for payload in payloads])
+            weights = self._check_levels(record, class_weights, batch_sizes)
+            self._check_aggregate(record, payloads, weights, batch_sizes)
+            self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
-            self._violations.add_violation(
-                "aggregate", f"version {record.version} is malformed: {error}"
-            )
+            self._add_violation("aggregate", record, f"is malformed: {error}")
+        self._gradient_norms = record.snapshot.gradient_norms
 
-    def _check_coefficients(
+    def _add_violation(self, rule: Rule, record: VersionCommitted, detail: str) -> None:
+        self._violations.add_violation(rule, f"version {record.version} {detail}")
+
+    def _check_levels(
         self,
         record: VersionCommitted,
-        coefficients: NDArray[np.float32],
         class_weights: NDArray[np.float64],
-    ) -> None:
-        member_indexes = np.array([update.member_index for update in record.updates], int)
-        multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8) / MULTIPLIER_DENOMINATOR
-        if len(multipliers) != len(member_indexes):
-            multipliers = np.ones(len(member_indexes))
-        excluded = [f.member_index for f in record.snapshot.findings if f.action == "excluded"]
-        multipliers = np.minimum(multipliers, ~np.isin(member_indexes, excluded))
-        weights = class_weights[member_indexes] * multipliers[:, None]
+        batch_sizes: NDArray[np.int64],
+    ) -> NDArray[np.float64]:
+        """Return the terms' integer weights."""
+        levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
+        base_weights = masked_sum.compute_base_weights(class_weights, batch_sizes)
+        excluded = {f.member_index for f in record.snapshot.findings if f.action == "excluded"}
+        multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8)
+        multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
+        if (levels > np.minimum(multipliers, FULL_LEVEL)[:, None]).any():
+            self._add_violation("coefficients", record, "has a level above screening's multiplier")
+        for index in (0, 1):
+            full, actual = FULL_LEVEL * base_weights[:, index], (levels * base_weights)[:, index]
+            rows = class_weights[:, index], batch_sizes[:, index], self._spec.min_sum_rows
+            if actual.any() and not masked_sum.is_spread(actual, *rows):
+                self._add_violation("coefficients", record, f"isolates rows of class {index}")
+            is_unscreened = (multipliers == FULL_LEVEL).all() and masked_sum.is_spread(full, *rows)
+            if is_unscreened and (actual != full).any():
+                self._add_violation("coefficients", record, "lowers a weight without a cause")
+        return levels * base_weights
 
-        for class_index, (actual, full) in enumerate(zip(coefficients.T, weights.T, strict=True)):
-            expected = full / (full.sum() or 1)
-            is_valid = abs(actual - expected) <= COEFFICIENT_TOLERANCE * expected
-            source = f"version {record.version}, class {class_index}"
-            for position in np.flatnonzero(~is_valid):
-                detail = f"{actual[position]:.6g}, expected {expected[position]:.6g}"
-                self._violations.add_violation(
-                    "coefficients", f"{source}, member index {member_indexes[position]}: {detail}"
-                )
-
-    def _recompute_version(
-        self, record: VersionCommitted, coefficients: NDArray[np.float32], payloads: Iterable[bytes]
+    def _check_aggregate(
+        self,
+        record: VersionCommitted,
+        payloads: list[Payload],
+        weights: NDArray[np.float64],
+        batch_sizes: NDArray[np.int64],
     ) -> None:
         snapshot = record.snapshot
-        parameter_count = len(snapshot.weights) // 4
-        aggregate, magnitudes = np.zeros((2, 2, parameter_count))
-        groups, score_codes, scoring_versions = [], [], []
-        for update, row, data in zip(record.updates, coefficients.tolist(), payloads, strict=True):
-            payload = _decode_payload(data, parameter_count)
-            if payload.row_counts != update.row_counts:
-                detail = f"{update}, whose payload declares {payload.row_counts}"
-                self._violations.add_violation(
-                    "update-origin", f"version {record.version} lists {detail}"
-                )
-            for class_index, coefficient in enumerate(row):
-                gradient, codes = payload.gradients[class_index], payload.score_codes[class_index]
-                if coefficient <= 0 or not len(gradient):
-                    continue
-                term = coefficient * gradient
-                aggregate[class_index] += term
-                magnitudes[class_index] += np.abs(term)
-                source = update.base_version, update.member_index
-                groups.append(POOL_GROUP.pack(*source, coefficient, len(codes) // 2, class_index))
-                score_codes.append(codes)
-                scoring_versions.append(update.base_version)
+        sums = np.zeros((2, len(snapshot.weights) // 4))
+        for payload, row in zip(payloads, weights, strict=True):
+            for class_index, gradient in payload.gradients.items():
+                sums[class_index] += row[class_index] * gradient
+        noise_limits = weights.max(axis=0)[:, None] / 2
+        scaled_weights = weights * np.minimum(batch_sizes / FULL_SCALE_ROWS, 1)
+        factors = 1 / np.maximum(scaled_weights.sum(axis=0), 1e-9)
+        if record.masking.has_wrapped:
+            factors[:] = 0
+            if (np.abs(sums) + noise_limits).max() < 2**31:
+                self._add_violation("aggregate", record, "discards a sum that did not wrap around")
 
-        errors = np.abs(np.frombuffer(snapshot.aggregate, "<f4").reshape(2, -1) - aggregate)
-        is_valid = errors <= AGGREGATE_TOLERANCE * magnitudes + np.finfo(np.float32).tiny * 1e4
+        coefficients = np.frombuffer(snapshot.coefficients, "<f4").reshape(weights.shape)
+        if not np.allclose(coefficients, scaled_weights * factors, COEFFICIENT_TOLERANCE, 0):
+            self._add_violation("coefficients", record, "differs from the declared rows' weights")
+        units = (factors * self._gradient_norms / masked_sum.TYPICAL_NORM)[:, None]
+        errors = np.abs(np.frombuffer(snapshot.aggregate, "<f4").reshape(2, -1) - units * sums)
+        is_valid = errors <= units * (1.001 * noise_limits + 1e-6 * np.abs(sums))
         if not is_valid.all():
-            detail = f"{np.count_nonzero(~is_valid)} values differ, by up to {errors.max():.3g}"
-            self._violations.add_violation("aggregate", f"version {record.version}: {detail}")
-        header = POOL_HEADER.pack(FORMAT_VERSION, len(groups))
-        if snapshot.pool_entries != b"".join([header, *groups, *score_codes]):
-            detail = "pool_entries differ from the scores and base versions that were sent"
-            self._violations.add_violation("score-pool", f"version {record.version}: {detail}")
-        score_counts = [len(codes) // 2 for codes in score_codes]
-        self._check_pool(record, np.repeat(np.array(scoring_versions, np.int64), score_counts))
+            detail = f"differs in {np.count_nonzero(~is_valid)} values, by up to {errors.max():.3g}"
+            self._add_violation("aggregate", record, detail)
+
+    def _check_pool_entries(self, record: VersionCommitted, payloads: list[Payload]) -> None:
+        """A masked batch's entries may be absent, or be those of other masked batches."""
+        data = record.snapshot.pool_entries
+        format_version, group_count = POOL_HEADER.unpack_from(data)
+        offset = POOL_HEADER.size + group_count * POOL_GROUP.size
+        groups, scoring_versions = {}, []
+        for group in POOL_GROUP.iter_unpack(data[POOL_HEADER.size : offset]):
+            groups[group] = data[offset : offset + 2 * group[3]]
+            offset += 2 * group[3]
+            scoring_versions += [group[0]] * group[3]
+        is_valid = (format_version, offset, group_count) == (
+            POOL_FORMAT_VERSION,
+            len(data),
+            len(groups),
+        )
+
+        coefficients = np.frombuffer(record.snapshot.coefficients, "<f4").reshape(-1, 2).tolist()
+        unused_counts = np.zeros((2, masked_sum.HISTOGRAM_BYTES - 1), np.int64)
+        for update, payload, row in zip(record.updates, payloads, coefficients, strict=True):
+            for index in payload.gradients:
+                source = update.base_version, update.member_index
+                codes = groups.pop((*source, row[index], payload.score_counts[index], index), b"")
+                if index in payload.histograms:
+                    unused_counts[index] += payload.histograms[index]
+                    points, remainders = np.divmod(np.frombuffer(codes, "<i2") + 8192, 16)
+                    np.subtract.at(unused_counts[index], points, 1)
+                    is_valid &= not remainders.any() and (row[index] > 0 or not codes)
+                else:
+                    is_valid &= codes == (payload.score_codes[index] if row[index] > 0 else b"")
+        if groups or not is_valid or (unused_counts < 0).any():
+            detail = "has pool_entries that differ from the scores and versions that were sent"
+            self._add_violation("score-pool", record, detail)
+        self._check_pool(record, np.array(scoring_versions, np.int64))
 
     def _check_pool(self, record: VersionCommitted, new_entries: NDArray[np.int64]) -> None:
         pool, size, age_sum = {}, 0, 0

@@ -28,6 +28,7 @@ class Finding(msgspec.Struct, array_like=True):
 class Snapshot(msgspec.Struct):
     weights: bytes
     broadcast: bytes
+    gradient_norms: tuple[float, float]
     pool_entries: bytes
     pool_versions: list[int]
     pool_size: int
@@ -42,8 +43,14 @@ class Snapshot(msgspec.Struct):
 class JobSpec(msgspec.Struct):
     quorum_fraction: float
     quorum_weight_fraction: float
+    min_sum_rows: int
     max_score_age: int
     pool_capacity: int
+
+
+class Masking(msgspec.Struct):
+    levels: bytes
+    has_wrapped: bool
 
 
 class Metrics(msgspec.Struct):
@@ -85,10 +92,6 @@ class JobStarted(BaseRecord):
     snapshot: Snapshot
 
 
-class UpdatesAccepted(BaseRecord):
-    updates: list[Update]
-
-
 class VersionCommitted(BaseRecord):
     version: int
     job_id: int
@@ -97,11 +100,11 @@ class VersionCommitted(BaseRecord):
     updates: list[Update]
     snapshot: Snapshot
     metrics: Metrics
+    masking: Masking
 
 
 class JobAborted(BaseRecord):
     job_id: int
-    discarded_updates: list[Update]
 
 
 Record = (
@@ -109,7 +112,6 @@ Record = (
     | CertificatesRevoked
     | ChunkStored
     | JobStarted
-    | UpdatesAccepted
     | VersionCommitted
     | JobAborted
     | MembersReported

@@ -1,0 +1,147 @@
+"""Which of a job's members are connected, have declined or have reported, and whom to wait for."""
+
+import math
+
+import numpy as np
+
+from fedauc.protocol.member_messages import Decline
+from fedauc.protocol.operator_messages import Job, JobStatus
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum
+from fedauc.rounds.records import JobStarted, UpdateRecord
+from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.timing import RoundTimer
+from fedauc.rounds.worker_messages import InviteMembers
+from fedauc.screening.interface import Finding
+from fedauc.training.interface import TrainingError
+
+OVERDUE_SECONDS = 1.0  # The status explains a round that has been open for longer.
+
+
+class Attendance:
+    """Arrays are indexed by member index."""
+
+    def __init__(self, environment: Environment, state: ReplicatedState, job: JobStarted) -> None:
+        self._environment, self._state, self._job = environment, state, job
+        self._get_time = environment.get_monotonic_time
+        self.quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)
+        is_job_start = state.version == job.plan.start_version
+        self._timer = RoundTimer(job.spec, self.quorum, is_job_start, self._get_time())
+        self._row_counts: dict[int, tuple[int, int]] = {}
+        self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
+        self._is_excluded = np.zeros_like(self._is_connected)
+        self._has_reported = np.zeros_like(self._is_connected)
+        self._declines: dict[int, str] = {}
+        self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
+        self.update_members()
+        for update in state.accepted.values():
+            if update.job_id == job.job_id:
+                self.record_report(update)
+        environment.broadcast_message(InviteMembers())  # A previous leader may have deferred some.
+
+    def update_members(self) -> None:
+        active_members, members = self._state.list_active_members(), self._job.members
+        self.quorum.set_members([members[name] for name in members if name in active_members])
+
+    def set_presence(self, name: str, is_connected: bool, decline: Decline | None) -> None:
+        member_index = self._job.members.get(name)
+        if member_index is None:
+            return
+        if is_connected and not self._is_connected[member_index]:
+            self._timer.record_model_request(member_index, self._get_time())
+        self._is_connected[member_index] = is_connected
+        if decline and decline.job_id == self._job.job_id:
+            self._declines[member_index] = decline.reason
+        elif is_connected:
+            self._declines.pop(member_index, None)
+
+    def record_rows_loaded(self, name: str, job_id: int) -> None:
+        if job_id == self._job.job_id and name in self._job.members:
+            self._timer.record_rows_loaded(self._job.members[name], self._get_time())
+
+    def record_answers(self, member_indexes: list[int]) -> None:
+        """The members have sent updates, whether or not these will count."""
+        self._timer.record_answers(member_indexes, self._get_time())
+
+    def record_model_request(self, member_index: int) -> None:
+        self._timer.record_model_request(member_index, self._get_time())
+
+    def record_report(self, update: UpdateRecord) -> None:
+        """`update` counts for the open round's quorum."""
+        self._has_reported[update.member_index] = True
+        if self._row_counts.get(update.member_index) != update.row_counts:
+            self._row_counts[update.member_index] = update.row_counts
+            self.quorum.declare_row_counts(update.member_index, update.row_counts)
+
+    def open_round(self, is_waiting_round: bool, previous_findings: list[Finding]) -> None:
+        self._is_excluded[:] = self._has_reported[:] = False
+        self.refusals = {}
+        for finding in previous_findings:
+            self._is_excluded[finding.member_index] |= finding.action == "excluded"
+        self._timer.open_round(is_waiting_round, self._get_time())
+
+    def advance_round(self) -> float | None:
+        """Return when to call this next at the latest, or None if the round may close.
+
+        Raises `TrainingError` if the round can never have a quorum.
+        """
+        now = self._get_time()
+        close_time = self._compute_close_time(now)
+        if close_time < math.inf:
+            return close_time if close_time > now else None
+        if self._timer.get_invitation_time() <= now:  # The quorum may need the slow members.
+            self._timer.invite_deferred_members(now)
+            self._environment.broadcast_message(InviteMembers())
+        return self._timer.get_invitation_time()
+
+    def select_deferred_members(self, is_waiting_round: bool) -> None:
+        self._timer.select_deferred_members(is_waiting_round, self._is_connected, self._get_time())
+
+    def list_deferred_members(self) -> set[int]:
+        """Return the slow members that must not receive the newest model."""
+        return set(np.flatnonzero(self._timer.is_deferred).tolist())
+
+    def list_refusals(self) -> list[Finding]:
+        return [
+            Finding(member_index, "excluded", f"malformed update: {reason}")
+            for member_index, reason in self.refusals.items()
+            if not self._has_reported[member_index]
+        ]
+
+    def get_status(self, job: Job, is_collecting: bool) -> JobStatus:
+        roster = self._state.roster
+        declines = {roster[index].name: reason for index, reason in self._declines.items()}
+        missing_indexes = np.flatnonzero(self.quorum.is_member & ~self._has_reported)
+        is_overdue = is_collecting and self._get_time() - self._timer.open_time >= OVERDUE_SECONDS
+        if not (is_overdue and missing_indexes.size):
+            return JobStatus(job, declined_members=declines)
+        shortfall = self.quorum.find_shortfall(self._has_reported)
+        reason = f"no quorum: updates from {shortfall}" if shortfall else "waiting for slow members"
+        return JobStatus(job, reason, [roster[index].name for index in missing_indexes], declines)
+
+    def _compute_close_time(self, now: float) -> float:
+        quorum = self.quorum
+        answer_count = np.count_nonzero(self._has_reported) + len(self._declines)
+        if answer_count < quorum.required_count <= quorum.member_count:
+            return math.inf
+        is_awaited = quorum.is_member & ~self._has_reported
+        is_awaited[list(self._declines)] = False
+        if quorum.find_shortfall(self._has_reported):
+            if not is_awaited.any():
+                raise TrainingError(self._explain_failure())
+            return math.inf
+        is_awaited &= ~self._is_excluded
+        is_awaited[list(self.refusals)] = False
+        return self._timer.compute_close_time(is_awaited, self._is_connected, now)
+
+    def _explain_failure(self) -> str:
+        shortfall = self.quorum.find_shortfall(self._has_reported)
+        message = f"every member has answered, but there are updates from {shortfall}"
+        if self._declines:
+            names = [self._state.roster[index].name for index in sorted(self._declines)]
+            message += (
+                f". {len(names)} declined the job, among them "
+                f"{', '.join(names[:MAX_NAMED_MEMBERS])}; "
+                f"{names[0]} reports: {self._declines[min(self._declines)]}"
+            )
+        return message

@@ -1,0 +1,140 @@
+"""The leader's choice of a helper and a screener, and its detection of their failures.
+
+There is one recovery path: when `is_broken`, the caller discards the open round and starts a new
+epoch. Intervals are counted, not timed, so a leader that stalls does not blame its peers.
+"""
+
+import logging
+import math
+from dataclasses import dataclass
+
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequest
+
+logger = logging.getLogger(__name__)
+
+PINGS_PER_TIMEOUT = 4
+MAX_TIMEOUT_DOUBLINGS = 4
+
+
+@dataclass
+class _Peer:
+    is_live: bool = True
+    missed_count: int = 0
+    failure_count: int = 0  # Since the last commit. Each doubles the timeout.
+    # In this epoch:
+    pong: Pong | None = None
+    sent_count: int = 0
+    received_count: int = 0
+
+
+class Epochs:
+    """The consecutive epochs of one job under one leader."""
+
+    def __init__(self, environment: Environment, job_id: int) -> None:
+        self.job_id = job_id
+        self.epoch_id: EpochId = (0, 0)
+        self.helper_id: int | None = None
+        self.awaited_screener_id: int | None = None  # The caller sets it while a reply is due.
+        self.is_broken = False
+        self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
+        self._environment = environment
+        own_id = environment.replica_id
+        peer_ids = [peer_id for peer_id in range(environment.replica_count) if peer_id != own_id]
+        self._peers = {peer_id: _Peer() for peer_id in peer_ids or [own_id]}
+
+    def start_epoch(self, epoch_id: EpochId) -> None:
+        self.epoch_id, self.is_broken = epoch_id, False
+        self.helper_id = self.awaited_screener_id = None
+        for peer in self._peers.values():
+            peer.pong, peer.sent_count, peer.received_count = None, 0, 0
+        self._send_pings()
+
+    def get_helper_pong(self) -> Pong | None:
+        return None if self.helper_id is None else self._peers[self.helper_id].pong
+
+    def select_screener(self) -> int | None:
+        """Return the helper if no other peer is live, and None while a live peer is not ready."""
+        candidates = [
+            (peer_id, peer)
+            for peer_id, peer in self._peers.items()
+            if peer.is_live and peer_id != self.helper_id
+        ]
+        for peer_id, peer in candidates:
+            if peer.pong and peer.pong.has_noise_seed:
+                # The screener keeps its averages in memory, so it stays the first candidate.
+                self._peers = {peer_id: peer} | self._peers
+                return peer_id
+        return None if candidates else self.helper_id
+
+    def can_screen_small_groups(self, screener_id: int) -> bool:
+        """Return False if small groups' products would reach a replica that knows the vectors.
+
+        A single replica can read every update anyway, so it screens small groups too.
+        """
+        return screener_id != self.helper_id or self._environment.replica_count == 1
+
+    def send_request(self, peer_id: int | None, message: RoleRequest) -> None:
+        assert peer_id is not None
+        self._peers[peer_id].sent_count += 1
+        self._environment.send_to_peer(peer_id, message)
+
+    def record_reply(self, peer_id: int, message: RoleReply) -> None:
+        """`message` belongs to the current epoch."""
+        peer = self._peers[peer_id]
+        if not isinstance(message, Pong):
+            peer.received_count += 1
+            peer.missed_count = 0
+            return
+        previous, peer.pong = peer.pong or message, message
+        # A peer that the helper's seed does not reach is of no use, and times out.
+        if message.has_noise_seed or self.helper_id in (None, peer_id):
+            peer.is_live, peer.missed_count = True, 0
+        has_lost_key = peer_id == self.helper_id and message.public_key != previous.public_key
+        if has_lost_key or not message.is_intact or message.sent_count != peer.received_count:
+            peer.failure_count += not self.is_broken
+            self._break_epoch(f"replica {peer_id} lost a message or its state")
+
+    def record_commit(self) -> None:
+        for peer in self._peers.values():
+            peer.failure_count = 0
+
+    def advance_state(self) -> None:
+        if self._environment.get_monotonic_time() >= self.deadline:
+            self._count_missed_pings()
+            self._send_pings()
+        if self.helper_id is None:
+            self._select_helper()
+
+    def _count_missed_pings(self) -> None:
+        for peer_id, peer in self._peers.items():
+            peer.missed_count += 1
+            limit = PINGS_PER_TIMEOUT << min(peer.failure_count, MAX_TIMEOUT_DOUBLINGS)
+            if peer.is_live and peer.missed_count > limit:
+                peer.is_live = False
+                peer.failure_count += 1
+                if peer_id in (self.helper_id, self.awaited_screener_id):
+                    self._break_epoch(f"replica {peer_id} does not answer")
+
+    def _select_helper(self) -> None:
+        """Take the first to answer, which is the nearest, of the peers that have failed least."""
+        live_peers = {peer_id: peer for peer_id, peer in self._peers.items() if peer.is_live}
+        lowest_count = min((peer.failure_count for peer in live_peers.values()), default=0)
+        for peer_id, peer in live_peers.items():
+            if peer.pong and peer.failure_count == lowest_count:
+                self.helper_id = peer_id
+                self._send_pings()
+                return
+
+    def _send_pings(self) -> None:
+        environment = self._environment
+        interval_seconds = environment.peer_timeout_seconds / PINGS_PER_TIMEOUT
+        self.deadline = environment.get_monotonic_time() + interval_seconds
+        for peer_id, peer in self._peers.items():
+            ping = Ping(self.epoch_id, self.job_id, self.helper_id, peer.sent_count)
+            environment.send_to_peer(peer_id, ping)
+
+    def _break_epoch(self, reason: str) -> None:
+        if not self.is_broken:
+            logger.warning("starting a new masking epoch: %s", reason)
+        self.is_broken = True

@@ -1,0 +1,114 @@
+"""Messages between the leader, the helper and the screener. docs/privacy.md explains them.
+
+Delivery is best effort. `Ping` and `Pong` count the other messages between the leader and each
+peer, so a loss is noticed within one interval, and ends the epoch.
+"""
+
+import msgspec
+
+from fedauc.masking.helper import MemberKey
+from fedauc.masking.quantization import Vectors
+from fedauc.masking.shares import ProductShares
+
+EpochId = tuple[int, int]  # The leader's term, and a number that ascends within it.
+
+
+class Message(msgspec.Struct, tag=True, frozen=True, array_like=True):
+    epoch_id: EpochId
+
+
+class Ping(Message, frozen=True):
+    """Leader to every peer."""
+
+    job_id: int
+    helper_id: int | None
+    sent_count: int
+
+
+class Pong(Message, frozen=True):
+    public_key: bytes  # For the members, if this replica becomes the helper.
+    signature: bytes
+    has_noise_seed: bool
+    is_intact: bool  # False once a message or a worker's state has been lost.
+    sent_count: int
+
+
+class NoiseSeed(Message, frozen=True):
+    """Helper to every replica except the leader."""
+
+    seed: bytes
+
+
+class StartRound(Message, frozen=True):
+    """Leader to helper."""
+
+    version: int  # The base version of the round's updates.
+    vectors: Vectors
+    min_sum_rows: int
+
+
+class AddKeys(Message, frozen=True):
+    """Leader to helper."""
+
+    keys: list[MemberKey]
+
+
+class NoisyProducts(Message, frozen=True):
+    """Helper to leader."""
+
+    version: int
+    shares: ProductShares
+
+
+class ScreenGroups(Message, frozen=True):
+    """Leader to screener."""
+
+    version: int
+    helper_id: int
+    min_sum_rows: int
+    plan: bytes
+    noisy_products: bytes  # int64 [group_count, vector_count]
+    product_units: bytes  # float64 [2, vector_count]
+    request: bytes
+
+
+class GroupsScreened(Message, frozen=True):
+    """Screener to leader."""
+
+    version: int
+    levels: bytes  # uint8 [group_count]
+    checksums: bytes  # int64 [2, vector_count]
+    reply: bytes
+
+
+class OpenSum(Message, frozen=True):
+    """Screener to helper. The leader repeats it, in case that link is down."""
+
+    version: int
+    plan: bytes
+    levels: bytes
+
+
+class MaskSum(Message, frozen=True):
+    """Helper to leader."""
+
+    version: int
+    partial_sum: bytes
+
+
+class RoleFailure(Message, frozen=True):
+    """Helper or screener to leader, which fails the job."""
+
+    reason: str
+
+
+# These also pass between the helper's main process and its workers.
+HelperRequest = StartRound | AddKeys | OpenSum
+HelperResult = NoisyProducts | MaskSum
+
+RoleRequest = Ping | NoiseSeed | HelperRequest | ScreenGroups
+RoleResult = HelperResult | GroupsScreened
+RoleReply = Pong | RoleResult | RoleFailure
+RoleMessage = RoleRequest | RoleReply
+
+decode_role_message = msgspec.msgpack.Decoder(RoleMessage).decode

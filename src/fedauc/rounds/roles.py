@@ -1,0 +1,169 @@
+"""A replica's part in another replica's rounds: helper, screener, or neither.
+
+Its secrets exist only in memory, and end with the epoch. A single replica is its own peer.
+"""
+
+import logging
+
+import numpy as np
+
+from fedauc.errors import FedaucError, describe_error
+from fedauc.masking.opening import compute_checksums, compute_mean_products
+from fedauc.masking.plan import SumPlan
+from fedauc.masking.streams import KEY_BYTES, KeyPair, expand_product_noise
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.helper import Helper
+from fedauc.rounds.role_messages import (
+    EpochId,
+    GroupsScreened,
+    HelperResult,
+    NoiseSeed,
+    OpenSum,
+    Ping,
+    Pong,
+    RoleFailure,
+    RoleReply,
+    RoleRequest,
+    ScreenGroups,
+)
+from fedauc.rounds.worker_messages import SetHelperSecrets
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicaRoles:
+    """Serves the newest epoch that a leader has announced."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        self._newest_epoch_id: EpochId = (0, 0)
+        self._epoch: _Epoch | None = None
+
+    def handle_request(self, sender_id: int, message: RoleRequest) -> None:
+        if isinstance(message, Ping) and message.epoch_id > self._newest_epoch_id:
+            self._replace_epoch(_Epoch(self._environment, sender_id, message))
+            self._newest_epoch_id = message.epoch_id
+        if self._epoch and message.epoch_id == self._epoch.epoch_id:
+            self._epoch.handle_request(sender_id, message)
+
+    def handle_worker_message(self, message: HelperResult) -> None:
+        if self._epoch:
+            self._epoch.handle_worker_message(message)
+
+    def handle_worker_failure(self) -> None:
+        if self._epoch:
+            self._epoch.stop_helper()
+
+    def end_job(self, job_id: int) -> None:
+        if self._epoch and self._epoch.job_id <= job_id:
+            self._replace_epoch(None)
+
+    def _replace_epoch(self, epoch: "_Epoch | None") -> None:
+        if self._epoch:
+            self._epoch.stop_helper()
+        self._epoch = epoch
+
+
+class _Epoch:
+    def __init__(self, environment: Environment, leader_id: int, first_ping: Ping) -> None:
+        self.epoch_id, self.job_id = first_ping.epoch_id, first_ping.job_id
+        self._environment = environment
+        self._leader_id = leader_id
+        self._secret = environment.draw_secret(KEY_BYTES)
+        self._public_key = KeyPair(self._secret).public_key
+        self._signature = environment.sign_key(self._public_key)
+        self._noise_seed = b""
+        self._helper: Helper | None = None
+        self._sent_count = self._received_count = 0
+        self._is_intact = True
+
+    def handle_request(self, sender_id: int, message: RoleRequest) -> None:
+        """`message` belongs to this epoch."""
+        if isinstance(message, Ping):
+            self._handle_ping(message)
+            return
+        self._received_count += sender_id == self._leader_id
+        try:
+            if isinstance(message, NoiseSeed):
+                if not self._noise_seed:
+                    self._noise_seed = message.seed
+                    self._send_pong()
+            elif isinstance(message, ScreenGroups):
+                self._screen_groups(message)
+            elif self._helper:
+                self._helper.handle_request(message)
+            else:
+                self._is_intact = False
+        except Exception as error:
+            # Every replica would meet the same error, so it ends the job and not the replica.
+            if not isinstance(error, FedaucError):
+                logger.exception("job %d failed", self.job_id)
+            reason = f"replica {self._environment.replica_id}: {describe_error(error)}"
+            self._send_reply(RoleFailure(self.epoch_id, reason))
+
+    def handle_worker_message(self, message: HelperResult) -> None:
+        if self._helper and message.epoch_id == self.epoch_id:
+            self._helper.handle_worker_message(message)
+
+    def stop_helper(self) -> None:
+        """Erase the workers' keys. If this replica was the helper, the epoch cannot continue."""
+        if self._helper:
+            self._helper, self._is_intact = None, False
+            self._environment.broadcast_message(SetHelperSecrets(None))
+
+    def _handle_ping(self, ping: Ping) -> None:
+        environment = self._environment
+        self._is_intact &= ping.sent_count == self._received_count
+        if self._is_intact and ping.helper_id == environment.replica_id:
+            if self._helper is None:
+                self._helper = Helper(environment, self._send_reply)
+                self._noise_seed = environment.draw_secret(KEY_BYTES)
+                environment.broadcast_message(SetHelperSecrets((self._secret, self._noise_seed)))
+            for peer_id in self._list_possible_screeners():
+                environment.send_to_peer(peer_id, NoiseSeed(self.epoch_id, self._noise_seed))
+        self._send_pong()
+
+    def _list_possible_screeners(self) -> list[int]:
+        excluded_ids = self._environment.replica_id, self._leader_id
+        return [id_ for id_ in range(self._environment.replica_count) if id_ not in excluded_ids]
+
+    def _screen_groups(self, message: ScreenGroups) -> None:
+        if not self._noise_seed:
+            self._is_intact = False
+            return
+        plan = SumPlan(message.plan)
+        units = np.frombuffer(message.product_units).reshape(2, -1)
+        vector_count = units.shape[1]
+        noise = expand_product_noise(
+            self._noise_seed, message.version, plan.key_indexes.tolist(), vector_count
+        )
+        noisy_products = np.frombuffer(message.noisy_products, np.int64).reshape(-1, vector_count)
+        products = noisy_products + plan.sum_groups(noise)
+        multipliers, reply = self._environment.engine.screen_products(
+            message.request, compute_mean_products(plan, products, units)
+        )
+        levels = plan.compute_levels(multipliers, message.min_sum_rows)
+        opening = OpenSum(self.epoch_id, message.version, message.plan, levels.tobytes())
+        if self._helper:
+            self._helper.handle_request(opening)
+        else:
+            self._environment.send_to_peer(message.helper_id, opening)
+        checksums = compute_checksums(plan, products, levels).tobytes()
+        self._send_reply(
+            GroupsScreened(self.epoch_id, message.version, opening.levels, checksums, reply)
+        )
+
+    def _send_reply(self, message: RoleReply) -> None:
+        self._sent_count += 1
+        self._environment.send_to_peer(self._leader_id, message)
+
+    def _send_pong(self) -> None:
+        pong = Pong(
+            self.epoch_id,
+            self._public_key,
+            self._signature,
+            bool(self._noise_seed),
+            self._is_intact,
+            self._sent_count,
+        )
+        self._environment.send_to_peer(self._leader_id, pong)

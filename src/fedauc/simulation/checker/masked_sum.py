@@ -1,0 +1,83 @@
+"""The checker's own unmasking and integer weights, from docs/formats-training.md."""
+
+import struct
+from dataclasses import dataclass
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+PAYLOAD_HEADER = struct.Struct("<I2I2H2H32x")
+PAYLOAD_FORMAT_VERSION = 2
+MIN_GROUP_ROWS = 32
+HISTOGRAM_BYTES = 1026
+TYPICAL_NORM = 2**13
+TOTAL_BASE_WEIGHT = 2**11
+FULL_SCALE_ROWS = 256
+FULL_LEVEL = 16
+
+
+@dataclass(frozen=True)
+class Payload:
+    """The dictionaries are by class index."""
+
+    row_counts: tuple[int, int]
+    batch_sizes: tuple[int, int]
+    score_counts: tuple[int, int]
+    gradients: dict[int, NDArray[np.int32]]
+    score_codes: dict[int, bytes]
+    histograms: dict[int, NDArray[np.uint8]]
+
+
+def unmask_payload(data: bytes, mask_key: bytes, version: int, parameter_count: int) -> Payload:
+    """Raises `ValueError` or `struct.error` if `data` is malformed."""
+    header, offset = PAYLOAD_HEADER.unpack_from(data), PAYLOAD_HEADER.size
+    payload = Payload(header[1:3], header[3:5], header[5:7], {}, {}, {})
+
+    def read_field(size_bytes: int) -> bytes:
+        nonlocal offset
+        offset += size_bytes
+        return data[offset - size_bytes : offset]
+
+    def unmask_field(stream_index: int, size_bytes: int, dtype: str) -> bytes:
+        counter = struct.pack("<QI", version, stream_index) + (2).to_bytes(4)  # As GCM starts it.
+        cipher = Cipher(algorithms.AES(mask_key), modes.CTR(counter))
+        mask = np.frombuffer(cipher.encryptor().update(bytes(size_bytes)), dtype)
+        return bytes(np.frombuffer(read_field(size_bytes), dtype) - mask)
+
+    class_indexes = [index for index in (0, 1) if payload.batch_sizes[index]]
+    for index in class_indexes:
+        field = unmask_field(index, 4 * parameter_count, "<u4")
+        payload.gradients[index] = np.frombuffer(field, np.int32)
+    for index in class_indexes:
+        if payload.batch_sizes[index] < MIN_GROUP_ROWS:
+            field = unmask_field(2 + index, HISTOGRAM_BYTES, "u1")
+            payload.histograms[index] = np.frombuffer(field[:-1], np.uint8)
+        else:
+            payload.score_codes[index] = read_field(2 * payload.score_counts[index])
+    if header[0] != PAYLOAD_FORMAT_VERSION or offset != len(data):
+        raise ValueError(f"a payload has the header {header} and {len(data)} bytes")
+    return payload
+
+
+def compute_base_weights(
+    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64]
+) -> NDArray[np.float64]:
+    """All arrays have the shape [update_count, 2]."""
+    shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
+    scales = batch_sizes.clip(1, FULL_SCALE_ROWS) / FULL_SCALE_ROWS
+    weights = np.rint(TOTAL_BASE_WEIGHT * shares / scales)
+    return np.where((weights == 0) & (class_weights >= batch_sizes.clip(1)), 1, weights)
+
+
+def is_spread(
+    weights: NDArray[np.float64],
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    min_sum_rows: int,
+) -> bool:
+    """Return whether enough rows of one class have half of its largest weight per row."""
+    row_counts = np.minimum(batch_sizes, np.ceil(class_weights))
+    row_weights = weights / np.maximum(batch_sizes, FULL_SCALE_ROWS)
+    heavy_count = row_counts[2 * row_weights >= row_weights.max()].sum()
+    return bool(heavy_count >= max(min_sum_rows, min(1024, row_counts.sum() / 4)))

@@ -1,0 +1,50 @@
+"""Watches what each replica receives, and fails if any one of them could read an update."""
+
+from fedauc.masking.plan import MIN_GROUP_ROWS, MIN_GROUP_ROWS_WITHOUT_SCREENER, SumPlan
+from fedauc.protocol.member_messages import MemberMessage, Update
+from fedauc.rounds.role_messages import (
+    EpochId,
+    MaskSum,
+    NoiseSeed,
+    Ping,
+    Pong,
+    RoleMessage,
+    ScreenGroups,
+    StartRound,
+)
+from testing.deterministic.scheduler import ViolationError
+
+
+class PrivacyChecker:
+    def __init__(self) -> None:
+        self._key_owners: dict[bytes, int] = {}
+        self._leader_ids: dict[EpochId, int] = {}
+        self._vector_holders: set[tuple[EpochId, int]] = set()
+        self._openings: set[tuple[EpochId, int]] = set()
+
+    def check_member_message(self, replica_id: int, message: MemberMessage) -> None:
+        if isinstance(message, Update) and self._key_owners[message.helper_key] == replica_id:
+            raise ViolationError(f"privacy: replica {replica_id} has a payload and its mask")
+
+    def check_role_message(self, sender_id: int, receiver_id: int, message: RoleMessage) -> None:
+        epoch_id = message.epoch_id
+        match message:
+            case Ping():
+                self._leader_ids[epoch_id] = sender_id
+            case Pong():
+                self._key_owners[message.public_key] = sender_id
+            case NoiseSeed() if self._leader_ids[epoch_id] == receiver_id:
+                raise ViolationError(f"privacy: the leader of epoch {epoch_id} has its noise seed")
+            case StartRound():
+                self._vector_holders |= {(epoch_id, sender_id), (epoch_id, receiver_id)}
+            case ScreenGroups():
+                has_vectors = (epoch_id, receiver_id) in self._vector_holders
+                min_rows = MIN_GROUP_ROWS_WITHOUT_SCREENER if has_vectors else MIN_GROUP_ROWS
+                plan = SumPlan(message.plan)
+                required = plan.row_counts.sum(axis=0).clip(max=min_rows) * (plan.base_weights > 0)
+                if (plan.compute_group_totals(plan.row_counts) < required).any():
+                    raise ViolationError(f"privacy: a screened group has under {min_rows} rows")
+            case MaskSum():
+                if (epoch_id, message.version) in self._openings:
+                    raise ViolationError(f"privacy: epoch {epoch_id} opened an update twice")
+                self._openings.add((epoch_id, message.version))

@@ -1,0 +1,254 @@
+"""The masked sum on the real state machines: what replicas see, liars, and role failures."""
+
+from itertools import chain
+from random import Random
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.stats import kstest
+
+from fedauc.masking import streams
+from fedauc.masking.opening import RangeCheck
+from fedauc.masking.plan import FULL_LEVEL, SumPlan
+from fedauc.rounds.leader import MAX_FAILED_CHECKS
+from fedauc.rounds.role_messages import NoiseSeed, OpenSum, Ping, ScreenGroups
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.masked_payload import admit_masked_payload
+from fedauc.training.payload import HEADER, decode_update
+from tests.rounds.harness import Peer, System
+
+ROW_COUNTS = [(50, 200), (1, 200), (7, 300), (20, 200), (12, 0), (300, 20), (400, 900), (0, 500)]
+ALL_MEMBERS = list(range(len(ROW_COUNTS)))
+GRADIENT_OFFSET = HEADER.size + streams.KEY_BYTES
+UNSCREENED = ScreeningSettings(enabled=False)
+
+
+@pytest.fixture
+def system():
+    system = System(ROW_COUNTS)
+    system.start_job(rounds=10, screening=UNSCREENED)
+    return system
+
+
+def run_for(system, seconds):
+    for _ in range(round(seconds / 0.125)):
+        system.run_until_idle(0.125)
+
+
+def run_checked_round(system, expected_members=ALL_MEMBERS):
+    """Send every due update, and compare the version with the unmasked gradients."""
+    parameter_count = system.members[0].helper_key.parameter_count
+    gradients = [
+        decode_update(system.members[index].compute_payload(), parameter_count).gradients
+        for index in expected_members
+    ]
+    version = system.coordinator.state.version
+    system.send_updates([member.index for member in system.members if member.session.get_task()])
+    record = system.list_records()[version]
+    assert [update.member_index for update in record.updates] == expected_members
+    row_counts = np.array(ROW_COUNTS)[expected_members]
+    expected = np.einsum("ic,icp->cp", row_counts / row_counts.sum(axis=0), gradients).ravel()
+    actual = np.frombuffer(record.snapshot.aggregate, np.float32)
+    assert np.linalg.norm(actual - expected) < 2e-3 * np.linalg.norm(expected)
+    return record
+
+
+def add_to_payload(offset, value, dtype=np.uint32):
+    def change_update(update):
+        payload = bytearray(update.payload)
+        np.frombuffer(payload, dtype, 1, offset % len(payload))[:] += dtype(value)
+        return replace(update, payload=bytes(payload))
+
+    return change_update
+
+
+def test_small_members_take_part_and_all_of_their_scores_reach_the_pool(system):
+    snapshot = run_checked_round(system).snapshot
+    coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
+    assert ((coefficients > 0) == (np.array(ROW_COUNTS) > 0)).all()
+    assert snapshot.pool_size == np.sum(ROW_COUNTS) - 20  # Those 20 rows have no group.
+
+
+def test_payloads_are_uniformly_distributed_and_never_stored(system):
+    for _ in range(10):
+        system.send_updates()
+    member = system.members[1]
+    views = [
+        admit_masked_payload(update.payload, member.helper_key.parameter_count)
+        for update in member.updates
+    ]
+    assert all(len(view.summary.unmasked_codes) == 2 * 200 for view in views)
+    for shares in ([view.gradients[0] for view in views], [view.histograms[0] for view in views]):
+        for values in (np.array(shares), np.diff(shares, axis=0)):
+            assert kstest(values.ravel() / np.iinfo(values.dtype).max, "uniform").pvalue > 1e-6
+    peer_messages = msgspec.msgpack.encode([peer.received for peer in system.peers.values()])
+    stored = b"".join(system.log.entries) + peer_messages
+    assert not any(view.gradients[0][:4].tobytes() in stored for view in views)
+
+
+def test_screener_receives_neither_vectors_nor_keys(system):
+    masking = run_checked_round(system).masking
+    assert (masking.helper, masking.screener) == (1, 2)
+    assert set(map(type, system.peers[2].received)) == {Ping, NoiseSeed, ScreenGroups}
+
+
+@pytest.mark.parametrize("has_screener", [True, False])
+@pytest.mark.parametrize(
+    "change_update",
+    [
+        add_to_payload(HEADER.size, 1),
+        lambda update: replace(
+            update,
+            payload=update.payload[: HEADER.size] + bytes(32) + update.payload[GRADIENT_OFFSET:],
+        ),
+        add_to_payload(GRADIENT_OFFSET, 2**31),
+        add_to_payload(GRADIENT_OFFSET + 4, 2**29),
+        add_to_payload(-1, 1, np.uint8),
+    ],
+    ids=["wrong key", "weak key", "half of the ring", "large value", "wrong histogram"],
+)
+def test_liar_is_identified_and_the_sum_is_that_of_the_others(system, change_update, has_screener):
+    system.peers[2].is_reachable = has_screener
+    run_for(system, 1)
+    system.members[4].change_update = change_update
+    record = run_checked_round(system, [0, 1, 2, 3, 5, 6, 7])
+    assert [finding.member_index for finding in record.refusals] == [4]
+    assert [receipt.status for receipt in system.members[4].receipts] == ["malformed"]
+    assert record.masking.screener == (2 if has_screener else 1)
+
+
+def test_liar_gets_one_range_check_per_round_and_few_per_epoch(system):
+    liar = system.members[4]
+    for round_index in range(MAX_FAILED_CHECKS + 1):
+        if round_index < MAX_FAILED_CHECKS:
+            liar.send(add_to_payload(GRADIENT_OFFSET, 2**31)(liar.create_update()))
+            system.run_until_idle()
+            liar.connect(worker_index=(round_index + 1) % 2)
+        run_checked_round(system, [0, 1, 2, 3, 5, 6, 7])
+
+
+def test_wrapped_value_that_passes_the_range_check_changes_no_weight(system, monkeypatch):
+    weights, check_updates = run_checked_round(system).snapshot.weights, RangeCheck.check_updates
+    monkeypatch.setattr(
+        RangeCheck, "check_updates", lambda self: (list(chain(*check_updates(self))), [])
+    )
+    system.members[0].change_update = add_to_payload(GRADIENT_OFFSET, 2**32 // 3)
+    system.send_updates()
+    record = system.list_records()[-1]
+    assert record.masking.has_wrapped and record.snapshot.weights == weights
+
+
+@pytest.mark.parametrize("has_screener", [True, False])
+def test_largest_value_within_the_range_check_does_not_stall_the_job(has_screener):
+    system = System([(5, 200), *[(600, 600)] * 5])
+    system.start_job(rounds=5)
+    system.peers[2].is_reachable = has_screener
+    run_for(system, 1)
+    system.members[0].change_update = add_to_payload(GRADIENT_OFFSET, 2**20)
+    for _ in range(5):
+        system.send_updates()
+    for record in system.list_records():
+        coefficients = np.frombuffer(record.snapshot.coefficients, np.float32).reshape(6, 2)
+        assert coefficients[0, 0] == 0 and coefficients.any(axis=0).all()
+
+
+@pytest.mark.parametrize("replica_id", [1, 2], ids=["helper", "screener"])
+def test_round_commits_without_a_failed_peer_and_uses_it_again_later(system, replica_id):
+    run_checked_round(system)
+    system.peers[replica_id].is_reachable = False
+    system.send_updates()
+    run_for(system, 0.75)
+    assert len(system.list_records()) == 1
+    masking = run_checked_round(system).masking
+    assert masking.helper == masking.screener == 3 - replica_id
+    *_, first, second = system.members[0].updates
+    assert first.base_version == second.base_version and first.helper_key != second.helper_key
+    received = system.peers[3 - replica_id].received
+    plan = SumPlan([item for item in received if isinstance(item, ScreenGroups)][-1].plan)
+    assert plan.compute_group_totals(plan.row_counts)[plan.row_counts > 0].min() >= 512
+
+    system.peers[replica_id] = Peer(system, replica_id)
+    run_for(system, 0.5)
+    assert run_checked_round(system).masking.screener == replica_id
+
+
+def test_restart_of_the_helper_starts_a_new_epoch(system):
+    system.send_updates([0, 1])
+    system.peers[1] = Peer(system, 1)
+    run_for(system, 0.125)
+    assert run_checked_round(system).masking.helper == 2
+
+
+def test_helper_refuses_a_second_opening(system):
+    system.log.has_majority = False
+    system.send_updates()
+    helper = system.peers[1]
+    opening = next(message for message in helper.received if isinstance(message, OpenSum))
+    helper.handle_peer_message(2, replace(opening, levels=b"\0" + opening.levels[1:]))
+    system.log.has_majority = True
+    system.run_until_idle()
+    assert "version 0 was already opened" in system.get_status().job.reason
+
+
+def test_helper_refuses_a_sum_that_isolates_a_member(system, monkeypatch):
+    def select_first_member(plan, multipliers, min_sum_rows):
+        return np.uint8(FULL_LEVEL) * (np.arange(plan.group_count) == plan.group_indexes[0, 0])
+
+    monkeypatch.setattr(SumPlan, "compute_levels", select_first_member)
+    system.send_updates()
+    assert "isolate too few rows" in system.get_status().job.reason
+    assert system.list_records() == []
+
+
+def test_single_replica_trains_only_members_that_allow_it():
+    refused, allowed = System(replica_count=1), System(replica_count=1, allow_single_replica=True)
+    for system in (refused, allowed):
+        system.start_job(rounds=1)
+    allowed.send_updates()
+    assert allowed.get_status().job.state == "finished"
+    assert "allow_single_replica" in refused.get_status().job.reason
+
+
+@pytest.mark.parametrize("objective", ["pairwise", "min-max"])
+def test_failovers_change_no_weight_and_no_metric(objective, monkeypatch):
+    """Keys differ in every epoch. The other secret draws are fixed for each version."""
+    monkeypatch.setattr(
+        "fedauc.rounds.helper.expand_sum_noise",
+        lambda seed, *arguments: streams.expand_sum_noise(bytes(32), *arguments),
+    )
+
+    class SeededSystem(System):
+        def create_environment(self, replica_id, *arguments):
+            environment = super().create_environment(replica_id, *arguments)
+            if replica_id == 0:
+                vars(environment)["draw_secret"] = self.draw_round_secret
+            return environment
+
+        def draw_round_secret(self, size_bytes):
+            return Random(self.coordinator.state.version).randbytes(size_bytes)
+
+    def run_job(faults):
+        system = SeededSystem(ROW_COUNTS)
+        liar = system.members[0]
+        liar.rows = liar.rows._replace(positive=-3 * liar.rows.positive)
+        system.start_job(rounds=len(faults), objective=objective, quorum_fraction=1)
+        for inject_fault in faults:
+            system.send_updates([0, 1, 2])
+            inject_fault(system)
+            for member in system.members:
+                member.connect()
+            run_for(system, 0.5)
+            system.send_updates([item.index for item in system.members if item.session.get_task()])
+        return [(record.snapshot, record.metrics) for record in system.list_records()]
+
+    faults = [
+        System.restart,
+        lambda system: system.replace_worker(0),
+        lambda system: system.peers.update({1: Peer(system, 1)}),
+        lambda system: system.peers.update({2: Peer(system, 2)}),
+    ]
+    expected = run_job([lambda system: None] * 12)
+    assert len(expected) == 12 and any(min(item.multipliers) < 16 for item, _ in expected)
+    assert run_job(faults * 3) == expected
