@@ -22,13 +22,13 @@ import pyarrow.csv, pyarrow.dataset, pyarrow.parquet
 from fedauc.client.model_file import TrainedModel, save_model
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 table = pyarrow.dataset.dataset("data/members").to_table().combine_chunks()
 pyarrow.parquet.write_table(table, "rows.parquet")
 pyarrow.csv.write_csv(table, "rows.csv")
 spec = read_holdout("data/holdout.parquet", "label", FeatureSettings()).spec
-weights = create_model(ModelSettings(), spec.input_width).initialize_weights(0).tobytes()
+weights = create_spec_model(ModelSettings(), spec).initialize_weights(0).tobytes()
 model = TrainedModel(version=1, job_name="speed", feature_spec=spec, label="label",
                      model_settings=ModelSettings(), weights=weights)
 save_model(model, "model")

@@ -14,7 +14,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from tests.data.models import create_trained_model
-from tests.data.support import create_table, fit_holdout, replace_column
+from tests.data.support import create_table, fit_holdout, replace_column, write_parquet
 
 TABLE = create_table()
 
@@ -79,3 +79,14 @@ def test_holdout_above_the_row_limit_is_refused(tmp_path):
     pq.write_table(pa.table(dict.fromkeys(["x", "label"], pa.nulls(2**24 + 1))), path)
     with pytest.raises(DataError, match="16,777,217 rows; the limit is 16,777,216"):
         read_holdout(path, "label", FeatureSettings())
+
+
+def test_uuid_is_copied_to_csv_as_text(tmp_path, model):
+    keys = [uuid.UUID(int=2**127 + 1), None]
+    path = write_parquet(
+        tmp_path / "rows.parquet",
+        TABLE[:2].append_column("id", pa.array([key and key.bytes for key in keys], pa.uuid())),
+    )
+    Predictor(model).write_scores(path, tmp_path / "scores.csv", ["id"])
+    lines = (tmp_path / "scores.csv").read_text().splitlines()
+    assert [line.split(",")[0] for line in lines[1:]] == [f'"{keys[0]}"', ""]

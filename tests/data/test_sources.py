@@ -103,3 +103,10 @@ def test_small_files_and_row_groups_form_one_batch_that_names_each_file(tmp_path
     (batch,) = tables.Dataset(tmp_path, ["x"]).read_batches(tables.Selection(["x"]))
     with pytest.raises(DataError, match=r"1\.parquet, row 2, column 'x'"):
         batch.take_rows(np.array([0, 4])).read_numbers("x")
+
+
+def test_file_beside_its_compressed_copy_is_refused(tmp_path):
+    (tmp_path / "day.csv").write_bytes(content := b"x,label\n1,0\n")
+    (tmp_path / "day.csv.gz").write_bytes(gzip.compress(content))
+    with pytest.raises(DataError, match=r"day\.csv: a compressed file of the same name"):
+        count_member_rows(tmp_path, "label")

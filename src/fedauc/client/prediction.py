@@ -73,7 +73,7 @@ class Predictor:
             raise DataError("the output would replace the input table", output)
         parts = self._score_batches(table, kept_columns)
         if suffix == ".csv":
-            parts = map(self._quote_formulas, parts)
+            parts = map(_format_uuids, map(self._quote_formulas, parts))
         first_part, row_count = next(parts), 0
         with replace_file(output) as path, _open_writer(path, output, first_part.schema) as writer:
             for part in chain([first_part], parts):
@@ -115,6 +115,14 @@ class Predictor:
                 quoted = pc.replace_substring_regex(part[index], r"^(\s*[-+=@])", r"'\1")
                 part = part.set_column(index, field, quoted)
         return part
+
+
+def _format_uuids(part: pa.Table) -> pa.Table:
+    for index, field in enumerate(part.schema):
+        if field.type == pa.uuid():
+            text = [value and str(value) for value in part[index].to_pylist()]
+            part = part.set_column(index, field.name, pa.array(text, pa.string()))
+    return part
 
 
 def _open_writer(

@@ -13,9 +13,8 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-import pyarrow as pa
-
 from fedauc.data.errors import DataError
+from fedauc.data.sources import open_stream
 from fedauc.data.spec import normalize_column_name
 
 DELIMITERS = ",;\t|"
@@ -33,7 +32,7 @@ class CsvLayout(NamedTuple):
 
 def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | None:
     """Return None if the file holds only whitespace."""
-    with pa.input_stream(path) as file:
+    with open_stream(path) as file:
         sample = file.read(SAMPLE_BYTES)
     try:
         text = codecs.getincrementaldecoder("utf-8-sig")().decode(sample)

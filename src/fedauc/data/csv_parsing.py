@@ -13,6 +13,7 @@ The values and the errors therefore do not depend on the chunk size or the threa
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +25,7 @@ from fedauc.data.csv_layout import NOT_UTF8_REASON, CsvLayout
 from fedauc.data.csv_quotes import find_stray_quote
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.sources import open_stream
 
 CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
@@ -89,7 +91,7 @@ def parse_rows(
 def _read_chunks(path: str, offset: int, chunk_bytes: int) -> Iterator[bytes]:
     """Yield consecutive chunks that end with a line end."""
     remainder = b""
-    with pa.input_stream(path) as file:
+    with open_stream(Path(path)) as file:
         file.read(offset)
         while data := file.read(chunk_bytes):
             # A final CR may be the first half of CRLF.

@@ -162,7 +162,8 @@ def _is_serial_number(values: NDArray[np.floating]) -> bool:
 
 
 def _infer_identifier_column(column: Column) -> Counter[str]:
-    if len(column.spelling_counts) <= MAX_CATEGORIES:  # Merging a million spellings is slow.
+    first_batch = Column(column.batches[:1], column.name)
+    if len(first_batch.spelling_counts) <= MAX_CATEGORIES:  # Counting a million values is slow.
         counts = column.count_categories()
         if len(counts) <= min(MAX_CODE_COUNT, counts.total() / MIN_CATEGORY_ROWS):
             return counts

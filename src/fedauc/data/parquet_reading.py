@@ -12,6 +12,7 @@ from fedauc.data.selection import Selection
 
 _BUFFER_BYTES = 1 << 18
 _MIN_DICTIONARY_GROUP_ROWS = 4096
+_MIN_THREADED_ROWS = 200_000  # A smaller file takes under 50 ms on one thread.
 _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 
 
@@ -75,7 +76,8 @@ class ParquetReader:
                 page_checksum_verification=True,
             ) as file,
         ):
-            yield from file.iter_batches(batch_row_count, columns=names, use_threads=False)
+            is_large = self.metadata.num_rows >= _MIN_THREADED_ROWS
+            yield from file.iter_batches(batch_row_count, columns=names, use_threads=is_large)
 
     def _has_dictionary_text(self, name: str) -> bool:
         """Arrow cannot read the DELTA encodings into a dictionary."""

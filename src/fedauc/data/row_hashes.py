@@ -7,6 +7,7 @@ Changing it would move rows that trained a stored model into the rows that evalu
 
 import re
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,6 +49,7 @@ def _hash_features(batch: Batch, columns: Iterable[str]) -> Hashes:
     return _mix_bits(totals)
 
 
+@lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.
 def _hash_text(text: str) -> int:
     """Return 0 for a missing value."""
     key = compute_canonical_key(text)

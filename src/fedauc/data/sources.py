@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from fedauc.data.errors import DataError
 
-_COMPRESSION_SUFFIXES = (".gz", ".bz2", ".zst", ".lz4")  # Those that `pa.input_stream` detects.
+_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -40,6 +40,8 @@ def list_source_files(source: str | Path) -> SourceFiles:
     if direct_entries.intersection(tables):
         # Beside today's files, a subdirectory that is no partition is usually an archive.
         tables = [p for p in tables if p in direct_entries or _is_partitioned(p.relative_to(root))]
+    for path in {p.with_suffix("") for p in tables if p.suffix in _CODECS} & set(tables):
+        raise DataError("a compressed file of the same name would repeat its rows", path)
     # A link such as `latest` is a second path to the same rows.
     tables.sort(key=lambda path: path.resolve() == root.resolve() / path.relative_to(root))
     distinct_tables = {path.resolve(): path for path in tables}
@@ -64,6 +66,11 @@ def detect_format(path: Path) -> Literal["parquet", "csv"] | None:
         with path.open("rb") as file:
             return "parquet" if file.read(4) == b"PAR1" else None
     return None
+
+
+def open_stream(path: Path) -> pa.NativeFile:
+    """Return the decompressed content. Arrow accepts a name that is not UTF-8 only as bytes."""
+    return pa.input_stream(pa.OSFile(bytes(path)), _CODECS.get(path.suffix))
 
 
 def parse_partitions(directory_names: Iterable[str]) -> dict[str, str | None]:
@@ -110,7 +117,7 @@ def _get_table_name(path: Path) -> str | None:
 def _split_name(path: Path) -> tuple[str, str]:
     """Return the stem and the lower-case suffix, without the name of a compression codec."""
     is_parquet = path.stem.endswith(".parquet") and path.suffix in (".gzip", ".snappy", ".zstd")
-    if is_parquet or path.suffix in _COMPRESSION_SUFFIXES:
+    if is_parquet or path.suffix in _CODECS:
         path = path.with_suffix("")
     return path.stem, path.suffix.lower()
 

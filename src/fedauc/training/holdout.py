@@ -7,6 +7,7 @@ the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
 import enum
 import struct
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import msgspec
@@ -89,40 +90,42 @@ def split_holdout(
 
 def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHoldout:
     is_validation = reference.row_hashes % VALIDATION_MODULUS == 0
-    sources = {
-        Part.STEP: reference.select_rows(~is_validation),
-        Part.VALIDATION: reference.select_rows(is_validation),
-    }
+    masks = {Part.STEP: ~is_validation, Part.VALIDATION: is_validation}
     if not len(reference.labels):
         reference = report._replace(labels=np.zeros_like(report.labels))
-        sources = {Part.UNLABELLED: reference}
-    chunks = []
-    for part, (features, labels, _) in sources.items():
-        order = np.random.default_rng(0).permutation(len(labels))
+        masks = {Part.UNLABELLED: ~reference.labels}
+    chunks, labels = [], reference.labels
+    for part, mask in masks.items():
+        order = np.random.default_rng(0).permutation(np.flatnonzero(mask))
         positive_limit, negative_limit = _ROW_LIMITS[part]
         kept = np.r_[order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]]
-        chunks += encode_holdout_chunks(features[kept], labels[kept], part)
+        chunks += encode_holdout_chunks(reference.features, labels, part, kept)
     chunks += encode_holdout_chunks(report.features, report.labels)
     return EncodedHoldout(chunks, select_probe_rows(reference.features))
 
 
 def encode_holdout_chunks(
-    features: FloatArray, labels: NDArray[np.generic], part: Part = Part.REPORT
+    features: FloatArray,
+    labels: NDArray[np.generic],
+    part: Part = Part.REPORT,
+    row_indexes: NDArray[np.intp] | None = None,
 ) -> list[bytes]:
     """Return chunks that decode independently. A chunk stores its positive rows first."""
     input_width = features.shape[1]
     chunk_row_count = max(1, min(CHUNK_ROW_COUNT, MAX_CHUNK_BYTES // (4 * input_width)))
-    compressor = zstandard.ZstdCompressor(level=1)
-    chunks: list[bytes] = []
-    for start in range(0, len(features), chunk_row_count):
-        rows = features[start : start + chunk_row_count]
-        is_positive = labels[start : start + chunk_row_count].astype(bool)
-        ordered = np.concatenate([rows[is_positive], rows[~is_positive]], dtype=np.float32)
+    indexes = np.arange(len(features)) if row_indexes is None else row_indexes
+
+    def encode_chunk(start: int) -> bytes:
+        rows = indexes[start : start + chunk_row_count]
+        is_positive = labels[rows].astype(bool)
+        ordered = features[np.r_[rows[is_positive], rows[~is_positive]]]
         header = _CHUNK_HEADER.pack(
-            FORMAT_VERSION, part, len(chunks), is_positive.sum(), input_width
+            FORMAT_VERSION, part, start // chunk_row_count, is_positive.sum(), input_width
         )
-        chunks.append(header + compressor.compress(ordered.tobytes()))
-    return chunks
+        return header + zstandard.compress(np.ascontiguousarray(ordered, np.float32).data, level=1)
+
+    with ThreadPoolExecutor() as executor:
+        return list(executor.map(encode_chunk, range(0, len(indexes), chunk_row_count)))
 
 
 def get_chunk_part(chunk: bytes) -> int:

@@ -41,7 +41,8 @@ class HonestSample:
     @cached_property
     def _row_counts(self) -> np.ndarray:
         with ThreadPoolExecutor() as executor:
-            return np.array(list(executor.map(count_member_rows, self._paths, repeat(self._label))))
+            arguments = self._paths, repeat(self._label), repeat(self._spec.labels)
+            return np.array(list(executor.map(count_member_rows, *arguments)))
 
     @cached_property
     def class_rows(self) -> list[FloatArray]:
