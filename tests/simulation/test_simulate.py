@@ -185,9 +185,9 @@ def test_every_fault_happens_at_its_version_and_the_job_finishes(simulation):
     starts = Counter(event["member"] for event in simulation.read_events("MemberStarted"))
     assert sorted(starts.values()) == [1] * 9 + [2] * 3
     updates = simulation.read_events("UpdateSent")
-    payloads = {(event["member"], event["base_version"], event["digest"]) for event in updates}
+    payloads = {(e["member"], e["base_version"], e["mask_key"], e["digest"]) for e in updates}
     equivocators = {
-        name for (name, _), count in Counter(p[:2] for p in payloads).items() if count > 1
+        name for (name, *_), count in Counter(p[:3] for p in payloads).items() if count > 1
     }
     assert equivocators == set(report["faults"][-1]["members"])
 

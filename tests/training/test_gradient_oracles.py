@@ -16,7 +16,7 @@ from fedauc.training.settings import TrainingSettings
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(16, 8))
-ROW_COUNTS = [(60, 0), (0, 110), (0, 0)] + [(8 + i % 23, 10 + 7 * i % 61) for i in range(60)]
+ROW_COUNTS = [(60, 0), (0, 110), (0, 0)] + [(32 + i % 23, 32 + 7 * i % 61) for i in range(60)]
 
 
 def compute_all_pairs_loss(objective, positive, negative):

@@ -201,7 +201,7 @@ class Ingest:
             if (
                 update is None
                 or member_index is None
-                or update.helper_key != key.public_key
+                or update.helper_key not in (key.public_key, b"")
                 or (update.job_id, update.base_version) > (model.job_id, model.version)
             ):
                 continue

@@ -31,9 +31,8 @@ class HeldUpdate:
     job_id: int
     base_version: int
     digest: bytes
-    # Both are empty if the member only asks for the receipt of an update that it sent earlier.
-    helper_key: bytes = b""
-    payload: bytes = b""
+    helper_key: bytes = b""  # Empty if the sender names no epoch. The range check then decides.
+    payload: bytes | None = None  # None if the member only asks for an earlier update's receipt.
 
 
 class Shard:
@@ -66,7 +65,7 @@ class Shard:
 
     def offer_update(self, member_index: int, update: HeldUpdate) -> None:
         """Add `update` to the open round, unless the member already has one in it."""
-        if member_index in self._updates:
+        if member_index in self._updates or update.payload is None:
             return
         admitted = admit_masked_payload(update.payload, self._matrix.shape[1])
         self._updates[member_index] = admitted
