@@ -1,4 +1,8 @@
+from types import SimpleNamespace
+
 from fedauc.cli import progress
+from fedauc.cli.job_report import summarize_member_problems
+from fedauc.protocol.member_messages import DataFinding
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress
 
 
@@ -14,3 +18,19 @@ def test_stalled_first_round_is_reported_without_a_terminal(monkeypatch, capsys)
     monkeypatch.setattr(progress, "FIRST_ROUND_QUIET_SECONDS", -1)
     display.show_progress(stalled)
     assert capsys.readouterr().err == "no quorum; missing: west\n"
+
+
+def test_common_finding_does_not_displace_a_rare_one():
+    members = [
+        SimpleNamespace(
+            name=str(index),
+            status="participated",
+            detail="",
+            data_findings=[DataFinding(kind="scale", text=text)],
+        )
+        for index, text in enumerate(["common"] * 12 + ["rare\x1b"])
+    ]
+    assert summarize_member_problems(members, "the report") == [
+        "0, 1, 2, 3, 4, 5, 6, 7, 8, 9 and 2 more: common",
+        "12: rare\\x1b",
+    ]

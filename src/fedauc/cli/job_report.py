@@ -1,8 +1,8 @@
 """Formats a job report, and the lines about members with which a job's output ends."""
 
 import json
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from typing import Any
 
@@ -11,6 +11,7 @@ from fedauc.cli.progress import MAX_LISTED_MEMBERS, describe_job, describe_promo
 from fedauc.errors import escape_text
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import JobStatus
+from fedauc.rounds.quorum import join_names
 
 DIGEST_PREFIX_LENGTH = 8
 
@@ -30,7 +31,7 @@ def print_job_report(report: JobReport) -> None:
         for member in report.members
     ]
     print_table(["member", "status", "fraud", "legitimate", "rounds", "weights", "digest"], rows)
-    lines = [line for member in report.members for _, line in _describe_problems(member)]
+    lines = [line for _, line in _describe_problems(report.members, ", ".join)]
     lines += [
         f"{member.name}: {finding.action} in {finding.version_count} of the versions "
         f"{finding.first_version} to {finding.last_version}: {finding.reason}"
@@ -45,11 +46,10 @@ def summarize_member_problems(members: list[MemberOutcome], full_list: str) -> l
     """Return up to `MAX_LISTED_MEMBERS` lines per kind. `full_list` says where the others are."""
     counts: Counter[str] = Counter()
     lines = []
-    for member in members:
-        for kind, line in _describe_problems(member):
-            counts[kind] += 1
-            if counts[kind] <= MAX_LISTED_MEMBERS:
-                lines.append(escape_text(line))
+    for kind, line in _describe_problems(members, join_names):
+        counts[kind] += 1
+        if counts[kind] <= MAX_LISTED_MEMBERS:
+            lines.append(escape_text(line))
     return lines + [
         f"{kind}: {count - MAX_LISTED_MEMBERS} more in {full_list}"
         for kind, count in counts.items()
@@ -57,15 +57,21 @@ def summarize_member_problems(members: list[MemberOutcome], full_list: str) -> l
     ]
 
 
-def _describe_problems(member: MemberOutcome) -> Iterator[tuple[str, str]]:
-    """Yield each problem's kind and description."""
-    if member.status == "declined":
-        yield member.status, f"{member.name} cannot take part: {member.detail}"
-    elif member.detail:
-        yield member.status, f"{member.name} {member.detail}"
-    for finding in member.data_findings:
-        if finding.text not in member.detail:
-            yield "data findings", f"{member.name}: {finding.text}"
+def _describe_problems(
+    members: list[MemberOutcome], format_names: Callable[[list[str]], str]
+) -> Iterator[tuple[str, str]]:
+    """Yield each problem's kind and description. Members with the same finding share a line."""
+    names_by_finding = defaultdict(list)
+    for member in members:
+        if member.status == "declined":
+            yield member.status, f"{member.name} cannot take part: {member.detail}"
+        elif member.detail:
+            yield member.status, f"{member.name} {member.detail}"
+        for finding in member.data_findings:
+            if finding.text not in member.detail:
+                names_by_finding[finding.text].append(member.name)
+    for text, names in names_by_finding.items():
+        yield "data findings", f"{format_names(names)}: {text}"
 
 
 def _describe_lineage(report: JobReport) -> Iterator[str]:

@@ -55,7 +55,7 @@ class JobProgress:
             self._bar.update(self._task, description=describe_wait(status))
             is_overdue = time.monotonic() - self._first_update_time > FIRST_ROUND_QUIET_SECONDS
             if self._bar.disable and (is_overdue or job.last_version > job.start_version):
-                self._print_once(describe_wait(status))
+                self._print_once(describe_wait(status), key=status.waiting_reason)
         for summary in progress.versions:
             round_number = summary.version - job.start_version
             description = describe_version(summary)
@@ -68,9 +68,9 @@ class JobProgress:
                 count = f"{round_number}/{total}" if total else round_number
                 self._console.print(f"round {count}  {description}")
 
-    def _print_once(self, note: str) -> None:
-        if note not in self._printed_notes:
-            self._printed_notes.add(note)
+    def _print_once(self, note: str, key: str = "") -> None:
+        if (key := key or note) not in self._printed_notes:
+            self._printed_notes.add(key)
             self._console.print(note)
 
 
