@@ -27,3 +27,18 @@ The page cache was warm in every run. Memory is resident set size, so the worker
 once. Two things were wrong. A start on the still full disk said only `[Errno 28] No space left on device`,
 with no path. And, seen in the code, a failed checkpoint write would have stopped the replica in the same
 way, although the checkpoint is only a cache; it is now a warning.
+
+**Figures with the 64-64 network.**
+
+| Length of the history | 2,000 versions, 0.8 GiB | 20,000 versions, 6.8 GiB |
+|---|---|---|
+| Resident memory of the leader's main process, and of its two workers | 157 MiB, 134 MiB | 162 MiB, 135 MiB |
+| Restart of a follower, until it has caught up | 1.3 s | 1.3 s |
+| Catch-up of a wiped follower, while commits continue | 4.5 s | 27 s |
+| `fedauc export` of an old version | | 0.7 s |
+
+This is one run of `benchmarks/speed/long_history.py` on a 32-core virtual machine, with 4 members and a warm
+page cache.
+
+In three runs of `benchmarks/faults/full_disk.py`, the longest commit gap was 0.03 s if the full disk was a
+follower's, and 0.65 s if it was the leader's.

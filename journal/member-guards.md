@@ -4,8 +4,21 @@
 round time with 5% of a large consortium breaking them at once.
 
 **Method.** `benchmarks/faults/member_guards.py`: 300 honest members, 50 misbehaving ones and three replicas with
-two workers each, all on one 8-core machine. [operations.md](../docs/operations.md#connection-limits)
-has the current figures.
+two workers each, all on one 8-core machine. With the picows transport:
+
+| For 30 s, 50 members | Peak of one worker, MiB | Median round, s | Longest round, s |
+|---|---|---|---|
+| Are absent | 138-140 | 0.12-0.16 | 0.22 |
+| Stop reading | 148 | 0.17 | 0.98 |
+| Send oversized messages | 230 | 0.21 | 0.31 |
+| Send 4 MiB malformed messages | 253 | 0.23 | 0.34 |
+| Flood | 222 | 0.22 | 0.39 |
+| Send 4 MiB updates for a future version | 587 | 0.30 | 0.61 |
+| Leave 4 MiB messages unfinished | 702 | 0.18 | 0.91 |
+
+This is one run of `benchmarks/faults/member_guards.py` with 300 honest members and two workers, all on 8 cores of
+a busy virtual machine. Memory is resident set size, without the kernel's socket buffers. It is proportional to
+the number of such members, so [revoke](../docs/deployment.md) them.
 
 **The worst case was not a flood.** Oversized, malformed and flooding messages close their connection and
 free their memory. A message that is within the limit and never finished does not: each connection can

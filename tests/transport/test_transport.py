@@ -296,8 +296,11 @@ async def test_stalled_handshake_times_out(network, monkeypatch):
     assert await client.reader.read() == b""
 
 
+@pytest.mark.parametrize("scheme", ["http", "https"])
 @run_in_loop
-async def test_connection_through_an_http_proxy(network):
+async def test_connection_through_an_http_proxy(network, scheme, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", str(network.replica.directory / "ca.pem"))
+    context = network.replica.get_dashboard_context() if scheme == "https" else None
     await network.serve()
     requests = []
 
@@ -315,11 +318,11 @@ async def test_connection_through_an_http_proxy(network):
         writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
         await asyncio.gather(copy_stream(reader, target.writer), copy_stream(target.reader, writer))
 
-    proxy_server = close_after_test(await asyncio.start_server(serve_proxy, HOST, 0))
+    proxy_server = close_after_test(await asyncio.start_server(serve_proxy, HOST, 0, ssl=context))
     proxy_port = proxy_server.sockets[0].getsockname()[1]
     with pytest.raises(TransportError, match="407"):
-        await network.connect(proxy=f"http://{HOST}:{proxy_port}")
-    connection = await network.connect(proxy=f"http://u:p@{HOST}:{proxy_port}")
+        await network.connect(proxy=f"{scheme}://{HOST}:{proxy_port}")
+    connection = await network.connect(proxy=f"{scheme}://u:p@{HOST}:{proxy_port}")
     connection.send(bytes(2 * FRAME_BYTES))
     await wait_until_async(lambda: network.served.messages == [bytes(2 * FRAME_BYTES)])
     assert requests[1].startswith(f"CONNECT {HOST}:{network.server.port} ".encode())
