@@ -50,6 +50,8 @@ def create_summary(version):
         job_id=1,
         digest="ab" * 32,
         leader=int(version > 5),
+        helper=2,
+        screener=2 if version > 5 else 1,
         created_at=1e9 + version,
         metrics=compute_metrics(scores + version, scores),
         member_count=12,

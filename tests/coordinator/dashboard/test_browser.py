@@ -168,6 +168,10 @@ async def test_report_file_is_self_contained_and_keeps_markup_as_text(tmp_path):
     write_report_page(tmp_path / "report.html", status, versions, ["no response"], report)
     async with open_page((tmp_path / "report.html").as_uri()) as page:
         await check_content(page, 30)
+        await expect(page.locator("#roles td")).to_have_text(
+            ["1\u20135", "0", "2", "1", "full", "6\u201330", "1", "2", "2", "large groups only"]
+        )
+        await expect(page.locator("#job-alerts")).to_contain_text("reduced screening")
         await page.locator("#member-filter").fill("BANK_0999")
         await expect(page.locator("#members td")).to_have_text(
             ["bank_0999", "participated", "1,200 / 1,200,000", "25% / 12.5%", "3", "cd" * 6, ""]

@@ -20,6 +20,8 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     created_at: float
     leader: int
+    helper: int | None
+    screener: int | None
     auc: float
     recall_at_0_1_percent: float
     recall_at_1_percent: float
@@ -60,6 +62,8 @@ def create_point(summary: VersionSummary) -> Point:
         version=summary.version,
         created_at=summary.created_at,
         leader=summary.leader,
+        helper=summary.helper,
+        screener=summary.screener,
         auc=summary.metrics.auc,
         recall_at_0_1_percent=summary.metrics.recall_at_0_1_percent,
         recall_at_1_percent=summary.metrics.recall_at_1_percent,

@@ -28,7 +28,7 @@ function renderClusterAlerts({ replicas, running_status: running }) {
   setContent("alerts", ...alerts);
 }
 
-function renderJobAlerts({ status, report, unknown_job: unknownJob }) {
+function renderJobAlerts({ status, report, points, unknown_job: unknownJob }) {
   const alerts = [];
   const job = status?.job;
   if (unknownJob !== null) {
@@ -39,6 +39,10 @@ function renderJobAlerts({ status, report, unknown_job: unknownJob }) {
     const { is_promoted: isPromoted, reason } = job.promotion;
     const title = `Version ${job.last_version} was ${isPromoted ? "" : "not "}promoted when the job finished`;
     alerts.push(createAlert(isPromoted ? "green" : "red", title, reason));
+  }
+  if (points.some((point) => getScreeningMode(point).isReduced)) {
+    alerts.push(createAlert("orange", "Some versions had reduced screening",
+      "With only two replicas available, screening sees only large groups, and members keep their last weights."));
   }
   const declines = Object.entries(status?.declined_members ?? {}).map(([name, reason]) => `${name}: ${reason}`);
   if (declines.length) alerts.push(createAlert("orange", "Members that declined the job", ...declines));

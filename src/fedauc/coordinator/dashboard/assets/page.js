@@ -109,7 +109,7 @@ function renderView(view) {
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
   for (const render of [
     renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts,
-    renderMembers, renderJobs, renderReplicas, renderThresholds, renderLineage,
+    renderMembers, renderJobs, renderReplicas, renderRoles, renderThresholds, renderLineage,
   ]) render(view);
 }
 

@@ -102,6 +102,31 @@ function renderReplicas({ replicas }) {
   ));
 }
 
+function getScreeningMode({ leader, helper, screener }) {
+  if (helper === null) return { text: "not masked", color: "orange" };
+  if (helper === leader) return { text: "one replica reads updates", color: "orange" };
+  if (helper === screener) return { text: "large groups only", color: "orange", isReduced: true };
+  return { text: "full", color: "green" };
+}
+
+function renderRoles({ points, status }) {
+  const runs = [];
+  for (const point of points) {
+    const run = runs.at(-1);
+    if (run && ["leader", "helper", "screener"].every((role) => run[role] === point[role])) run.last = point.version;
+    else runs.push({ ...point, last: point.version });
+  }
+  const rows = runs.map((run) => {
+    const { text, color } = getScreeningMode(run);
+    const versions = run.last > run.version ? `${run.version}–${run.last}` : run.version;
+    return [versions, run.leader, run.helper ?? "", run.screener ?? "", createBadge(text, color)];
+  });
+  const isSample = status && points.length < status.job.last_version - status.job.start_version;
+  setContent("roles",
+    createTable(["Versions", "Leader", "Helper", "Screener", "Screening"], rows, "No committed version yet."),
+    isSample ? createNote(`From a sample of ${formatCount(points.length)} versions; a short change can be missing.`) : "");
+}
+
 function renderThresholds({ newest }) {
   setContent("thresholds", createTable(
     ["False positive rate", "Alert above score", "Recall"],
