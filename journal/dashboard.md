@@ -34,3 +34,19 @@ bundled script; the browser tests put markup in every name and reason.
 
 **Listener.** aiohttp's own listener fixes the TLS context and does not bound idle connections,
 which could use up the descriptors that the log needs. The dashboard uses the transport's `Listener`.
+
+## False statements, and their causes
+
+| What the page said | Cause | Change |
+|---|---|---|
+| Exclusion counts that were too low above 512 rounds | They were counted from the plotted sample | They come from the job's report, which reads every version once. Until then the table says so |
+| Healthy peers were unreachable | A replica fetched their `/status` with its own password | Status travels on the consensus connections. Showing "wrong password" would have left the leader's waiting reason hidden |
+| `?job=999` showed the newest job | A fallback | An error banner |
+| A better model had the lower AUC | The jobs had different held-out tables | Each AUC names its table, and jobs are compared by the paired change on the same rows |
+
+**Refreshes** replaced every element, which dropped the focus, the hover and a click between its press and release.
+Skipping unchanged panels would not help during a job. The page now patches nodes in place, in 30 lines, with rows
+keyed by their first cell, so that a new job does not move the focus to another link.
+
+**The AUC axis** leaves out the early versions that are more than 0.02 below the best, but never the later half.
+A fixed window alone would hide most of a short job, and any collapse after the peak.
