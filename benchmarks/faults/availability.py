@@ -107,34 +107,33 @@ async def run_linked_deployment(
 
 
 @contextmanager
-def add_unknown_key(deployment: LinkedDeployment, leader: ReplicaStatus) -> Iterator[None]:
-    path = deployment.cluster.get_replica_directory(leader.replica_id) / "replica.toml"
+def add_unknown_key(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[None]:
+    path = deployment.cluster.get_replica_directory(target.replica_id) / "replica.toml"
     text = path.read_text()
     path.write_text(f"unknown_key = 1\n{text}")
-    os.kill(leader.worker_pids[0], signal.SIGKILL)
+    os.kill(target.worker_pids[0], signal.SIGKILL)
     yield
     path.write_text(text)
 
 
 @contextmanager
-def expose_key(deployment: LinkedDeployment, leader: ReplicaStatus) -> Iterator[None]:
+def expose_key(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[None]:
     """Each new worker refuses the key and exits."""
-    path = deployment.cluster.get_replica_directory(leader.replica_id) / "key.pem"
+    path = deployment.cluster.get_replica_directory(target.replica_id) / "key.pem"
     path.chmod(0o644)
-    os.kill(leader.worker_pids[0], signal.SIGKILL)
+    os.kill(target.worker_pids[0], signal.SIGKILL)
     yield
     path.chmod(0o600)
 
 
 @contextmanager
 def signal_fork_server(
-    signal_number: int, deployment: LinkedDeployment, leader: ReplicaStatus
+    signal_number: int, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
-    fork_server = psutil.Process(leader.worker_pids[0]).parent()
-    # The parent of a worker whose fork server has been replaced is outside the replica's group.
-    assert os.getpgid(fork_server.pid) == os.getpgid(leader.worker_pids[0])
+    replica = psutil.Process(deployment.cluster.groups[target.replica_id].pid)
+    fork_server = max(replica.children(), key=psutil.Process.create_time)
     fork_server.send_signal(signal_number)
-    os.kill(leader.worker_pids[0], signal.SIGKILL)
+    os.kill(target.worker_pids[0], signal.SIGKILL)
     yield
     with suppress(psutil.NoSuchProcess):
         fork_server.resume()
@@ -142,9 +141,9 @@ def signal_fork_server(
 
 @contextmanager
 def signal_worker(
-    signal_number: int, deployment: LinkedDeployment, leader: ReplicaStatus
+    signal_number: int, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
-    worker = psutil.Process(leader.worker_pids[0])
+    worker = psutil.Process(target.worker_pids[0])
     worker.send_signal(signal_number)
     yield
     with suppress(psutil.NoSuchProcess):
@@ -153,14 +152,14 @@ def signal_worker(
 
 @contextmanager
 def break_member_link(
-    break_link, deployment: LinkedDeployment, leader: ReplicaStatus
+    break_link, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
-    break_link(deployment.member_links[leader.replica_id])
+    break_link(deployment.member_links[target.replica_id])
     yield
 
 
 @contextmanager
-def drop_all_bytes(deployment: LinkedDeployment, leader: ReplicaStatus) -> Iterator[None]:
+def drop_all_bytes(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[None]:
     for link in deployment.list_links():
         link.drop_bytes(*BOTH_DIRECTIONS)
     yield
@@ -168,13 +167,14 @@ def drop_all_bytes(deployment: LinkedDeployment, leader: ReplicaStatus) -> Itera
 
 @contextmanager
 def drop_peer_bytes(
-    direction, deployment: LinkedDeployment, leader: ReplicaStatus
+    direction, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
     for link in deployment.peer_links.values():
         link.drop_bytes(direction)
     yield
 
 
+# The target is the helper if the name starts with "helper", and otherwise the leader.
 FAULTS = {
     "unknown_key": add_unknown_key,
     "paused_fork_server": partial(signal_fork_server, signal.SIGSTOP),
@@ -190,6 +190,8 @@ FAULTS = {
     "peer_upstream_loss": partial(drop_peer_bytes, "upstream"),
     "peer_downstream_loss": partial(drop_peer_bytes, "downstream"),
     "total_loss": drop_all_bytes,
+    "helper_spinning_worker": partial(signal_worker, signal.SIGUSR1),
+    "helper_crash_loop": expose_key,
     "worker_crash_loop": expose_key,
 }
 
@@ -218,7 +220,12 @@ async def measure_faults(directory: Path, arguments: argparse.Namespace) -> bool
         for name in arguments.faults * arguments.trials:
             leader = await deployment.wait_until_repaired()
             version = await deployment.get_version()
-            with FAULTS[name](deployment, leader):
+            target = leader
+            if name.startswith("helper"):
+                progress = await deployment.client.get_progress(job.job_id, version - 1)
+                statuses = await deployment.cluster.wait_until_healthy(0)
+                target = statuses[progress.versions[-1].helper]
+            with FAULTS[name](deployment, target):
                 start_time = time.monotonic()
                 await deployment.wait_for_version(version + RESUMED_VERSION_COUNT)
                 seconds = time.monotonic() - start_time

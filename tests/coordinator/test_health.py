@@ -43,7 +43,5 @@ def test_unreachability_must_last_and_ends_when_members_return():
 def test_last_report_of_a_peer_that_falls_silent_causes_no_handover():
     replicas = create_replicas()
     run_intervals(replicas, [ROSTER, ROSTER])
-    assert replicas[0].list_available_peers() == [1]
     for _ in range(2 * UNREACHABLE_INTERVALS):
         assert run_intervals(replicas, ["", None], 1) == [False, False]
-    assert replicas[0].list_available_peers() == []

@@ -28,10 +28,6 @@ class Health:
         self._unreachable_intervals = 0
         self._reason = ""
 
-    def list_available_peers(self) -> list[int]:
-        """Return the peers that have recently reported responsive workers."""
-        return sorted(self._reports)
-
     def describe_unreachability(self) -> str:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
 

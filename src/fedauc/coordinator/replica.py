@@ -93,6 +93,7 @@ class Replica:
             sign_key=config.credentials.sign_key,
             get_monotonic_time=time.monotonic,
             get_wall_time=time.time,
+            has_workers=lambda: not self._workers.describe_unavailability(),
         )
         self._checkpoint_path = config.directory / "checkpoint"
         self.coordinator = Coordinator(

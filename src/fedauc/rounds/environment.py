@@ -25,6 +25,7 @@ class Environment:
     sign_key: Callable[[bytes], bytes]  # See `Credentials.sign_key`.
     get_monotonic_time: Callable[[], float]
     get_wall_time: Callable[[], float]
+    has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
 
     def broadcast_message(self, message: CoordinatorMessage) -> None:
         self.send(range(self.worker_count), message)

@@ -20,12 +20,18 @@ MAX_TIMEOUT_DOUBLINGS = 4
 @dataclass
 class _Peer:
     is_live: bool = True
+    has_workers: bool = True
     missed_count: int = 0
     failure_count: int = 0  # Since the last commit. Each doubles the timeout.
     # In this epoch:
     pong: Pong | None = None
     sent_count: int = 0
     received_count: int = 0
+
+    @property
+    def rank(self) -> tuple[bool, int]:
+        """The peer with the lowest rank is the best helper."""
+        return not self.has_workers, self.failure_count
 
 
 class Epochs:
@@ -94,6 +100,10 @@ class Epochs:
         if has_lost_key or not message.is_intact or message.sent_count != peer.received_count:
             peer.failure_count += not self.is_broken
             self._break_epoch(f"replica {peer_id} lost a message or its state")
+        peer.has_workers = message.has_workers
+        has_successor = any(item.is_live and item.has_workers for item in self._peers.values())
+        if peer_id == self.helper_id and not peer.has_workers and has_successor:
+            self._break_epoch(f"a worker of replica {peer_id} is unavailable")
 
     def record_commit(self) -> None:
         for peer in self._peers.values():
@@ -119,9 +129,9 @@ class Epochs:
     def _select_helper(self) -> None:
         """Take the first to answer, which is the nearest, of the peers that have failed least."""
         live_peers = {peer_id: peer for peer_id, peer in self._peers.items() if peer.is_live}
-        lowest_count = min((peer.failure_count for peer in live_peers.values()), default=0)
+        lowest_rank = min((peer.rank for peer in live_peers.values()), default=None)
         for peer_id, peer in live_peers.items():
-            if peer.pong and peer.failure_count == lowest_count:
+            if peer.pong and peer.rank == lowest_rank:
                 self.helper_id = peer_id
                 self._send_pings()
                 return

@@ -31,6 +31,7 @@ class Pong(Message, frozen=True):
     has_noise_seed: bool
     is_intact: bool  # False once a message or a worker's state has been lost.
     sent_count: int
+    has_workers: bool  # False while a worker hangs or cannot start. A helper needs all of them.
 
 
 class NoiseSeed(Message, frozen=True):

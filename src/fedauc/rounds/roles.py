@@ -165,5 +165,6 @@ class _Epoch:
             bool(self._noise_seed),
             self._is_intact,
             self._sent_count,
+            self._environment.has_workers(),
         )
         self._environment.send_to_peer(self._leader_id, pong)
