@@ -83,6 +83,17 @@ def test_slow_member_joins_a_prompt_round_that_has_no_quorum_without_it():
     assert system.list_participants()[-1] == [0, 3, 4, 5]
 
 
+def test_new_leader_waits_for_a_member_that_still_reads_its_files():
+    system = System()
+    system.start_job(rounds=11)
+    run_with_delays(system, {0: None}, last_version=10)
+    system.restart()
+    for member in system.members:
+        member.connect()
+    run_with_delays(system, {0: 20}, last_version=11)
+    assert list_versions_with(system, 0) == [11]
+
+
 def test_silent_member_delays_a_job_by_one_slow_member_timeout():
     system = start_second_round()
     run_with_delays(system, {0: None})

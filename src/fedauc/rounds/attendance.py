@@ -25,8 +25,9 @@ class Attendance:
         self._environment, self._state, self._job = environment, state, job
         self._get_time = environment.get_monotonic_time
         self.quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)
-        is_job_start = state.version == job.plan.start_version
-        self._timer = RoundTimer(job.spec, self.quorum, is_job_start, self._get_time())
+        now = self._get_time()
+        job_start_time = now - max(0, environment.get_wall_time() - job.submitted_at)
+        self._timer = RoundTimer(job.spec, self.quorum, job_start_time, now)
         self._row_counts: dict[int, tuple[int, int]] = {}
         self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
         self._is_excluded = np.zeros_like(self._is_connected)
@@ -37,6 +38,7 @@ class Attendance:
         for update in state.accepted.values():
             if update.job_id == job.job_id:
                 self.record_report(update)
+                self._timer.record_rows_loaded(update.member_index, now)
         environment.broadcast_message(InviteMembers())  # A previous leader may have deferred some.
 
     def update_members(self) -> None:

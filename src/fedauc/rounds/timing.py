@@ -30,17 +30,17 @@ TAIL_TIME_FACTOR = 1.25
 class RoundTimer:
     """Arrays are indexed by member index. Times are in seconds on a monotonic clock."""
 
-    def __init__(self, spec: JobSpec, quorum: Quorum, is_job_start: bool, now: float) -> None:
+    def __init__(self, spec: JobSpec, quorum: Quorum, job_start_time: float, now: float) -> None:
         member_count = len(quorum.is_member)
-        self._spec, self._quorum, self._is_job_start = spec, quorum, is_job_start
-        self._start_time = self.open_time = now
+        self._spec, self._quorum, self._job_start_time = spec, quorum, job_start_time
+        self.open_time = now
         self._round_count = 0
         self._is_waiting_round = False
         self._quorum_seconds: float | None = None
         self._tail_seconds = math.inf
         self._prompt_seconds = spec.straggler_timeout_seconds
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
-        self._is_loading = np.full(member_count, is_job_start)
+        self._is_loading = np.ones(member_count, np.bool_)
         self._is_busy = np.zeros(member_count, np.bool_)  # Has not answered its newest model.
         self._model_times = np.full(member_count, now)
         # Each member's last two answer times, newest first; NaN if unknown.
@@ -111,13 +111,13 @@ class RoundTimer:
         # A member may first have to finish an older model. Reconnecting gains no more than that.
         deadlines = np.minimum(self._model_times, self.open_time + timeout) + timeout
         deadlines[self._delays.min(axis=0) > timeout] = -math.inf
-        if self._is_job_start:
-            load_deadline = self._start_time + spec.load_timeout_seconds
-            is_first_answer = np.isnan(self._delays[0]) & (self._model_times <= load_deadline)
-            deadlines[is_first_answer] = self._model_times[is_first_answer] + timeout
-            deadlines[self._is_loading] = load_deadline
-        connect_seconds = spec.connect_timeout_seconds if self._is_job_start else 0.0
-        return np.where(is_connected, deadlines, self._start_time + connect_seconds)
+        load_deadline = self._job_start_time + spec.load_timeout_seconds
+        deadlines[self._is_loading] = np.maximum(deadlines[self._is_loading], load_deadline)
+        is_first_answer = np.isnan(self._delays[0]) & ~self._is_loading
+        is_first_answer &= self._model_times <= load_deadline
+        deadlines[is_first_answer] = self._model_times[is_first_answer] + timeout
+        connect_deadline = self._job_start_time + spec.connect_timeout_seconds
+        return np.where(is_connected, deadlines, connect_deadline)
 
     def _compute_straggler_deadline(self, is_straggler: Mask, now: float) -> float:
         if not is_straggler.any():
