@@ -130,7 +130,7 @@ def expose_key(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[
 def signal_fork_server(
     signal_number: int, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
-    replica = psutil.Process(deployment.cluster.groups[target.replica_id].pid)
+    replica = psutil.Process(deployment.cluster.groups[target.replica_id].process.pid)
     fork_server = max(replica.children(), key=psutil.Process.create_time)
     fork_server.send_signal(signal_number)
     os.kill(target.worker_pids[0], signal.SIGKILL)

@@ -1,8 +1,10 @@
 """A job finishes despite faults that leave every replica's main process running."""
 
 import asyncio
+import os
 import shutil
 
+import psutil
 import pytest
 import uvloop
 
@@ -21,11 +23,14 @@ def runner():
 @pytest.fixture(scope="module")
 def deployment(runner, tmp_path_factory):
     """Its temporary directory is deleted after the start, as temporary-file cleaning does."""
-    directory, temporary_directory = map(tmp_path_factory.mktemp, ["availability", "tmp"])
+    directory = tmp_path_factory.mktemp("availability")
     context = run_linked_deployment(directory, write_small_consortium(directory))
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("TMPDIR", str(temporary_directory))
-        deployment = runner.run(context.__aenter__())
+    deployment = runner.run(context.__aenter__())
+    # `supervise_groups` has created this directory for the deployment.
+    temporary_directory = psutil.Process(deployment.cluster.groups[0].process.pid).environ()[
+        "TMPDIR"
+    ]
+    assert temporary_directory != os.environ.get("TMPDIR")
     shutil.rmtree(temporary_directory)
     yield deployment
     runner.run(context.__aexit__(None, None, None))
