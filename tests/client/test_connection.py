@@ -46,7 +46,11 @@ class StubCluster:
             elif not self.is_answering:
                 return
             encoded = msgspec.Raw(msgspec.msgpack.encode(body))
-            connection.send(msgspec.msgpack.encode(api.Response(call.call_id, outcome, encoded)))
+            connection.send(
+                msgspec.msgpack.encode(
+                    api.Response(call.call_id, outcome, encoded, api.PROTOCOL_VERSION)
+                )
+            )
 
         connection.on_message = answer_call
 
