@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from fedauc.data import csv_parsing
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.loading import check_member_rows, count_member_rows, read_holdout
+from fedauc.data.loading import check_member_rows, count_member_rows, load_member_rows, read_holdout
 from fedauc.data.selection import Selection
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.tables import Dataset
@@ -87,6 +87,11 @@ def test_export_equals_parquet(tmp_path, monkeypatch, name):
         actual = read_holdout(path, "label", FeatureSettings(), spec)
         np.testing.assert_array_equal(actual.features, expected.features)
         np.testing.assert_array_equal(actual.labels, expected.labels)
+    samples = [
+        load_member_rows(source, expected.spec, "label", (20, 20), 0)
+        for source in (path, tmp_path / "holdout.parquet")
+    ]
+    np.testing.assert_equal(*samples)
 
 
 @pytest.mark.parametrize(

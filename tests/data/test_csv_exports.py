@@ -22,7 +22,7 @@ def test_stray_quotes_do_not_join_rows(tmp_path, monkeypatch, first, third, line
     rows = ["amount|label|shop", '0|0|"a\nb"', f"1|0|{first}", "2|1|Deli", f"3|0|{third}", ""]
     (tmp_path / "bank.csv").write_bytes(line_end.join(rows).encode())
     with pytest.raises(DataError, match="row 3: a cell starts with a quote"):
-        count_member_rows(tmp_path / "bank.csv", "label")
+        load_member_rows(tmp_path / "bank.csv", IDENTITY_SPEC, "label", (9, 9), 0)
 
 
 def test_quoted_cell_may_hold_line_ends_and_delimiters(tmp_path):

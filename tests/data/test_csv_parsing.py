@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.data import csv_parsing
+from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.selection import Selection
 from fedauc.data.tables import Dataset
@@ -15,10 +16,11 @@ from fedauc.data.tables import Dataset
 CELLS = st.text('x,"\n\ré', max_size=6)
 
 
-def read_rows(path):
+def read_rows(path, eager_column="b"):
+    selection = Selection(["a", "b"], eager_column=eager_column)
     return [
         (row_number, list(row.values()))
-        for batch in Dataset(path, ["a", "b"]).read_batches(Selection(["a", "b"]))
+        for batch in map(Batch.complete_columns, Dataset(path, ["a", "b"]).read_batches(selection))
         for row_number, row in zip(batch.row_numbers, batch.cells.to_pylist(), strict=True)
     ]
 
@@ -43,6 +45,7 @@ def test_rows_do_not_depend_on_chunk_size(
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", chunk_bytes)
         actual = read_rows(path)
+        assert read_rows(path, eager_column=None) == actual
     expected = [
         (row_number, [cell or None for cell in row])
         for row_number, row in enumerate(rows, start=2)

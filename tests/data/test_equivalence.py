@@ -54,6 +54,7 @@ COPIED_COLUMNS = [
     (pa.large_string(), 'a,"{}"\n'.format),
     (pa.binary(), lambda index: bytes([255, index])),
     (pa.uuid(), lambda index: uuid.UUID(int=2**127 + index).bytes),
+    (pa.string_view(), "{:020}".format),
     (pa.uint64(), lambda index: 2**64 - 1 - index),
     (pa.decimal128(38, 10), lambda index: Decimal(f"{10**25 + index}.0000000001")),
     (pa.timestamp("us"), lambda index: datetime(9999 - 80 * index, 12, 31, microsecond=1)),
@@ -147,7 +148,8 @@ def write_dataset(random, directory):
         path.parent.mkdir(parents=True, exist_ok=True)
         names = [name for name in random.sample(list(TYPES), len(TYPES)) if name not in keys]
         columns = {name: [row[name] for row in rows] for name in names}
-        random.choice(writers)(random, path, columns, copied.take(columns["row_id"]))
+        trace_ids = pa.array(map(create_value, columns["row_id"]), data_type)
+        random.choice(writers)(random, path, columns, trace_ids)
     (directory / "_SUCCESS").touch()
     sources = [directory, directory / "**/part-*"]
     return random.choice(sources + [*directory.glob("part-*")] * (len(parts) == 1)), copied

@@ -90,3 +90,10 @@ def test_uuid_is_copied_to_csv_as_text(tmp_path, model):
     Predictor(model).write_scores(path, tmp_path / "scores.csv", ["id"])
     lines = (tmp_path / "scores.csv").read_text().splitlines()
     assert [line.split(",")[0] for line in lines[1:]] == [f'"{keys[0]}"', ""]
+
+
+def test_string_view_is_copied_from_a_table_larger_than_its_profile(model):
+    table = pa.concat_tables([TABLE] * 5)
+    keys = list(map("{:020}".format, range(len(table))))
+    table = table.append_column("key", pa.array(keys, pa.string_view()))
+    assert Predictor(model).score_table(table, ["key"])["key"].to_pylist() == keys

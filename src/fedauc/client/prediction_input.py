@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 # More threads were slower; see journal/new-user-check.md.
 MAX_THREAD_COUNT = 2
+# Arrow cannot select rows of these types.
+_VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
 class PredictionInput:
@@ -67,7 +69,7 @@ class PredictionInput:
         """Return a type that holds the column's values in every file."""
         types = {table.get_copied_type(column) for table in self._tables} or {pa.string()}
         try:
-            schemas = [pa.schema({column: data_type}) for data_type in types]
+            schemas = [pa.schema({column: _VIEW_TYPES.get(type_, type_)}) for type_ in types]
             return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
         except pa.ArrowException:
             return pa.string()

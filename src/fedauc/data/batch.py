@@ -5,7 +5,7 @@
 - Each error names the file, the row and the column.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, replace
 from typing import Literal, Self
 
@@ -18,11 +18,14 @@ from fedauc.data.errors import DataError
 from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
 
 DecimalMark = Literal[".", ","]
+LineParser = Callable[[pa.Array], pa.RecordBatch]
 ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 
+UNPARSED_COLUMN = "\0line"
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 _SMALL_DICTIONARY_SIZE = 64
+_BOOLEAN_CELLS = ("false", "true", "False", "True", "FALSE", "TRUE")
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
 # The first `pa.array` call imports pandas if it is installed, which takes 0.5 s. At import time,
 # that delays a member's start and not its first job.
@@ -38,6 +41,8 @@ class Batch:
     # CSV and partition columns: their text declares no type, and spaces around it are layout.
     untyped_columns: Collection[str] = ()
     row_paths: NDArray[np.object_] | None = None  # Set if the rows come from several files.
+    # Set if `cells` has UNPARSED_COLUMN, from which this function computes all columns.
+    parse_lines: LineParser | None = None
     _parsed_numbers: dict[str, ParsedNumbers] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:
@@ -50,6 +55,12 @@ class Batch:
             row_numbers=self.row_numbers[rows],
             row_paths=None if self.row_paths is None else self.row_paths[rows],
         )
+
+    def complete_columns(self) -> Self:
+        if self.parse_lines is None:
+            return self
+        cells = self.parse_lines(self.get_column(UNPARSED_COLUMN))
+        return replace(self, cells=cells, parse_lines=None)
 
     def get_column(self, column: str) -> pa.Array:
         values = self.cells.column(column)
@@ -191,7 +202,11 @@ def _parse_text(
 def _parse_plain_text(
     text: pa.Array, decimal_mark: DecimalMark | None
 ) -> NDArray[np.float64] | None:
-    """Return None unless every cell is a plain number or missing. Avoids regular expressions."""
+    """Return None unless every cell is a plain number or boolean, or missing. Uses no regex."""
+    if len(text) and text[0].as_py() in _BOOLEAN_CELLS:
+        indexes = pc.index_in(text, pa.array(_BOOLEAN_CELLS))
+        if indexes.null_count == text.null_count:
+            return np.asarray(pc.bit_wise_and(indexes, 1).cast(pa.float64()))
     if decimal_mark != ".":
         # One pass over the array's buffer is ten times faster than Arrow's per-cell kernels.
         validity, offsets, data = text.buffers()

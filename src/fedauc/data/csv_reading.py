@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedauc.data.batch import AMBIGUOUS_NUMBER, Batch, DecimalMark
+from fedauc.data.batch import AMBIGUOUS_NUMBER, UNPARSED_COLUMN, Batch, DecimalMark
 from fedauc.data.csv_layout import CsvLayout
-from fedauc.data.csv_parsing import parse_rows
+from fedauc.data.csv_parsing import CsvParser
 from fedauc.data.selection import Selection
 from fedauc.data.spellings import MISSING_SPELLINGS
 
@@ -25,13 +25,22 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
     mark, plain_indexes = _sample_numbers(path, layout, number_indexes)
     plain_indexes -= set(map(layout.column_names.index, selection.copied_columns))
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
-    thread_count = min(pa.cpu_count(), MAX_THREAD_COUNT)
-    for cells, row_numbers in parse_rows(path, layout, thread_count, typed_indexes, mark or "."):
+    columns, eager_column = list(selection.columns), selection.eager_column
+    eager_index = layout.column_names.index(eager_column) if eager_column else None
+    parser = CsvParser(path, layout, mark or ".", typed_indexes, eager_index)
+
+    def parse_lines(lines: pa.Array) -> pa.RecordBatch:
+        return parser.parse_lines(lines).select(indexes).rename_columns(columns)
+
+    for cells, row_numbers in parser.parse_rows(min(pa.cpu_count(), MAX_THREAD_COUNT)):
+        if UNPARSED_COLUMN in cells.column_names:
+            cells = cells.rename_columns([eager_column, UNPARSED_COLUMN])
+            yield Batch(path, cells, row_numbers, mark, columns, parse_lines=parse_lines)
+            continue
         if all(column.null_count for column in cells.columns):
             is_filled = np.any([np.asarray(column.is_valid()) for column in cells.columns], axis=0)
             cells, row_numbers = cells.filter(is_filled), row_numbers[is_filled]
-        cells = cells.select(indexes).rename_columns(list(selection.columns))
-        yield Batch(path, cells, row_numbers, mark, untyped_columns=selection.columns)
+        yield Batch(path, cells.select(indexes).rename_columns(columns), row_numbers, mark, columns)
 
 
 def _sample_numbers(
@@ -43,7 +52,9 @@ def _sample_numbers(
     """
     point_count = comma_count = 0
     plain_indexes = set(indexes)
-    chunks = parse_rows(path, layout, max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
+    chunks = (
+        CsvParser(path, layout).parse_rows(max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
+    )
     for chunk_index, (cells, _) in enumerate(chunks, start=1):
         text = pa.concat_arrays(cells.select(indexes).columns).fill_null("")
         is_plain = _match_cells(text, r"([-+]?[0-9.,][-+0-9eE.,]*)?", len(indexes)).all(axis=1)

@@ -27,8 +27,7 @@ from fedauc.data.tables import Dataset
 logger = logging.getLogger(__name__)
 
 MAX_ROW_COUNT = 1 << 24
-# Transposing encoded rows is several times slower if their count is a power of two.
-_TASK_ROW_COUNT = 22_000
+_TASK_ROW_COUNT = 22_000  # Ten threads can share the encoding of a typical table.
 
 
 def open_holdout(source: str | Path, label: str) -> Dataset:

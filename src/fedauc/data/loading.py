@@ -57,7 +57,9 @@ def sample_member_rows(
 ) -> RowSampler:
     """Sample at most `row_limits` (positive, negative) rows from a file, directory or glob."""
     sampler = RowSampler(row_limits, seed)
-    selection = replace(select_features(spec, [label]), withheld_columns=withheld_columns)
+    selection = replace(
+        select_features(spec, [label]), withheld_columns=withheld_columns, eager_column=label
+    )
     for batch, labels in _read_source(source, selection, label, spec.labels):
         sampler.add_batch(batch, labels)
     return sampler

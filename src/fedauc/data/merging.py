@@ -1,4 +1,4 @@
-"""Merges the batches of small files, because converting a batch costs 1 ms whatever its size."""
+"""Merges small batches, because converting a batch costs 1 ms whatever its size."""
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
@@ -15,7 +15,13 @@ MIN_ROW_COUNT = 8192
 def merge_small_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
     """Keep the order of the rows."""
     for _, similar_batches in groupby(
-        batches, lambda batch: (batch.cells.schema, batch.decimal_mark, batch.untyped_columns)
+        batches,
+        lambda batch: (
+            batch.cells.schema,
+            batch.decimal_mark,
+            batch.untyped_columns,
+            batch.parse_lines,
+        ),
     ):
         pending, row_count = [], 0
         for batch in similar_batches:
@@ -33,10 +39,15 @@ def _concatenate_batches(batches: list[Batch]) -> Batch:
     table = pa.Table.from_batches([batch.cells for batch in batches])
     # The union of the dictionaries may not fit their index type.
     columns = [c.cast(c.type.value_type) if pa.types.is_dictionary(c.type) else c for c in table]
-    paths = np.array([batch.path for batch in batches], object)
+    paths = [
+        np.array([batch.path], object).repeat(len(batch))
+        if batch.row_paths is None
+        else batch.row_paths
+        for batch in batches
+    ]
     return replace(
         batches[0],
         cells=pa.record_batch([c.combine_chunks() for c in columns], table.column_names),
         row_numbers=np.concatenate([batch.row_numbers for batch in batches]),
-        row_paths=paths.repeat(list(map(len, batches))),
+        row_paths=np.concatenate(paths),
     )

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
+from fedauc.data.merging import merge_small_batches
 
 
 class _Candidates(NamedTuple):
@@ -54,15 +55,16 @@ class RowSampler:
             (batch, np.flatnonzero((priorities >= class_index) & (priorities <= threshold)))
             for batch, priorities in self._candidates
         )
-        return [batch.take_rows(rows) for batch, rows in selections if len(rows)]
+        batches = (batch.take_rows(rows) for batch, rows in selections if len(rows))
+        return [batch.complete_columns() for batch in merge_small_batches(batches)]
 
     def drain_sample(self) -> Iterator[tuple[Batch, NDArray[np.intp]]]:
         """Yield batches with each row's index in the sample, which is shuffled within a class."""
         self._discard_candidates()
         indexes = np.empty(self._candidate_count, np.intp)
         indexes[self._concatenate_priorities().argsort()] = np.arange(len(indexes))
-        for batch, _ in self._drain_candidates():
-            yield batch, indexes[: len(batch)]
+        for batch in merge_small_batches(batch for batch, _ in self._drain_candidates()):
+            yield batch.complete_columns(), indexes[: len(batch)]
             indexes = indexes[len(batch) :]
 
     def _retain_candidates(self, candidates: _Candidates) -> None:

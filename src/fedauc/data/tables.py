@@ -9,13 +9,13 @@ from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
-from fedauc.data.batch import Batch, convert_to_plain_type
+from fedauc.data.batch import UNPARSED_COLUMN, Batch, LineParser, convert_to_plain_type
 from fedauc.data.csv_layout import CsvLayout, detect_layout
 from fedauc.data.csv_reading import read_csv_batches
 from fedauc.data.errors import DataError
@@ -67,23 +67,37 @@ class Table(ABC):
             columns=list_names(names) or self.column_names[:1],
             number_columns=set(list_names(selection.number_columns)),
             copied_columns=list_names(selection.copied_columns),
+            eager_column=names.get(selection.eager_column or ""),
         )
 
         added_columns = [column for column in selection.columns if column not in names]
         columns = [*names, *added_columns]
+
+        def select_cells(cells: pa.RecordBatch) -> pa.RecordBatch:
+            own_arrays = cells.select(list(names.values())).columns
+            arrays = [
+                array if column in selection.copied_columns else convert_to_plain_type(array)
+                for column, array in zip(names, own_arrays, strict=True)
+            ]
+            for value in map(constants.get, added_columns):
+                arrays.append(pa.repeat(pa.scalar(value, pa.string()), len(cells)))
+            return pa.RecordBatch.from_arrays(arrays, columns)
+
+        @cache  # Only batches with the same function can be merged.
+        def wrap_parser(parse_lines: LineParser) -> LineParser:
+            return lambda lines: select_cells(parse_lines(lines))
+
         with _report_read_errors(self.path):
             for batch in filter(len, self._read_batches(own_selection)):
-                own_arrays = batch.cells.select(list(names.values())).columns
-                arrays = [
-                    array if column in selection.copied_columns else convert_to_plain_type(array)
-                    for column, array in zip(names, own_arrays, strict=True)
-                ]
-                for value in map(constants.get, added_columns):
-                    arrays.append(pa.repeat(pa.scalar(value, pa.string()), len(batch)))
+                if batch.parse_lines:
+                    cells = batch.cells.rename_columns([selection.eager_column, UNPARSED_COLUMN])
+                else:
+                    cells = select_cells(batch.cells)
                 yield replace(
                     batch,
-                    cells=pa.RecordBatch.from_arrays(arrays, columns),
+                    cells=cells,
                     untyped_columns=columns if batch.untyped_columns else added_columns,
+                    parse_lines=batch.parse_lines and wrap_parser(batch.parse_lines),
                 )
 
     def require_columns(self, columns: Sequence[str], remedy: str = "") -> None:
