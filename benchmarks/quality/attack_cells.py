@@ -70,7 +70,9 @@ class Cell(NamedTuple):
     rows@N           the reference has only N fraud rows
     wrong@F          the fraction F of the reference's fraud rows is legitimate
     without-rare     the reference lacks the rare patterns
-    earlier          the reference is the first half of the held-out table, and the report the rest
+    later            the report has only rows of the held-out table's second half
+    earlier          with `later`: the reference is the table's first half
+    two-replicas@N   there is no separate screener from the base version N on
     """
 
     data: str

@@ -72,9 +72,9 @@ class Experiment:
         if "slow-rare" in condition:
             names = [name for pattern in self._rare_patterns for name in pattern["members"]]
             slow_members.update(int(name.rpartition("_")[2]) for name in names)
-        start, outages = int(attacks.pop("start", 0)), {}
+        start, limit, outages = int(attacks.pop("start", 0)), settings.get_round_limit(), {}
         if attacks.pop("absent", None) is not None:
-            stop = int(attacks.pop("stop", settings.get_round_limit()))
+            stop = int(attacks.pop("stop", limit))
             outages = dict.fromkeys(hostile, range(start, stop))
         names = [f"{name}@{value}".rstrip("@") for name, value in attacks.items()]
         honest = [rows for index, rows in enumerate(consortium.members) if index not in hostile]
@@ -99,6 +99,7 @@ class Experiment:
             create_trainer=create_trainer,
             slow_members=slow_members,
             outages=outages,
+            two_replica_versions=range(int(condition.get("two-replicas", limit)), limit),
             evaluation_interval=EVALUATION_INTERVAL,
         ):
             rounds.append(self._summarize_round(result, hostile))
@@ -118,9 +119,11 @@ class Experiment:
         hashes = data.holdout_hashes * np.uint64(2 * seed + 1)
         holdout = LabelledRows(data.holdout_features, data.holdout_labels, hashes)
         is_report = compute_report_mask(holdout, None, False)
+        is_reference, is_earlier = ~is_report, np.arange(len(hashes)) < len(hashes) / 2
+        if "later" in condition:
+            is_report &= ~is_earlier
         if "earlier" in condition:
-            is_report = np.arange(len(is_report)) >= len(is_report) / 2
-        is_reference = ~is_report
+            is_reference = is_earlier
         if "without-rare" in condition:
             for pattern in self._rare_patterns:
                 is_reference[pattern["holdout_rows"]] = False

@@ -19,6 +19,7 @@ from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
 ObjectiveName = Literal["pairwise", "partial-auc", "min-max", "cross-entropy"]
 Vector = NDArray[np.float64]
 
+PAIR_OBJECTIVES = "pairwise", "partial-auc"
 PARTIAL_AUC_LAMBDA = 2.0
 MIN_MAX_MARGIN = 4.0
 MAX_COEFFICIENT = 1000.0  # Bounds the exponential tail of the partial-auc table phi-.
@@ -109,7 +110,7 @@ def compute_class_scales(
     ignores a shift of all scores, so they would drift off the grid in a long job. Once `mean_score`
     is beyond `MAX_SCORE_OFFSET`, the factors therefore favour the class that moves it back.
     """
-    if objective not in ("pairwise", "partial-auc"):
+    if objective not in PAIR_OBJECTIVES:
         return np.ones(2, np.float32)
     positive, negative = mean_coefficients.clip(1e-12)
     excess = np.clip(

@@ -108,7 +108,7 @@ class ScorePool:
             if weights.tobytes() != segment.cached_weights:
                 sources = frames[np.minimum(version - groups["scoring_version"], len(frames) - 1)]
                 codes = _move_codes(segment, sources, frames[age])
-                segment.cached_histograms = bin_segment(segment, weights, codes)
+                segment.cached_histograms = _bin_segment(segment, weights, codes)
                 segment.cached_weights = weights.tobytes()
             occupied = np.flatnonzero(segment.cached_histograms.any(axis=0))
             histograms.append(decay * segment.cached_histograms[:, occupied])
@@ -145,7 +145,7 @@ def _move_codes(
     return codes
 
 
-def bin_segment(
+def _bin_segment(
     segment: Segment, weights: NDArray[np.float32], codes: NDArray[np.int16]
 ) -> NDArray[np.float64]:
     """Return [2, len(GRID)]. `weights` has one row per group."""

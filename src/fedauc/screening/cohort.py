@@ -32,8 +32,8 @@ class Cohort:
                 centre[class_index] = self.reference.products[class_index]
             elif len(holders):
                 centre[class_index] = np.median(products[holders, class_index], axis=0)
-        self.residuals: Vector = products - centre
-        self.residual_norms = estimate_norms(self.residuals)
+        self.products = products.astype(np.float64)
+        self.residual_norms = estimate_norms(self.products - centre)
 
 
 class Screen(Protocol):

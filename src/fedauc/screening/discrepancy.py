@@ -22,11 +22,9 @@ MAX_PENALTY = 13
 PENALTY_PER_Z_SCORE = 1.5
 # The z-scores above which the weight falls, at the weights 0 and 1. Lowering a hostile member's
 # weight also removes the evidence against it, so the first is lower.
-Z_THRESHOLDS = 1.5, 3.5
+Z_THRESHOLDS = 0.5, 4.5
 EXCLUSION_Z_SCORE = 5.0  # A lower z-score leaves the least positive multiplier.
-# z-scores are divided by their robust deviation, within these limits. It is small in the first
-# rounds, and large if the reference is biased or members are absent.
-DEVIATION_LIMITS = 0.5, 2.0
+MAX_MASS_RATIO = 16.0
 
 
 class DiscrepancyScreen:
@@ -36,11 +34,13 @@ class DiscrepancyScreen:
     def compute_multipliers(
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
-        if cohort.reference and cohort.shares.any(axis=0).all() and not cohort.is_degraded:
+        if cohort.reference and cohort.shares.any(axis=0).all():
             weights = PENALTY_FACTOR**penalties
-            z_scores = _compute_z_scores(cohort, earlier * weights)
-            excess = z_scores - np.interp(weights, (0, 1), Z_THRESHOLDS)
+            z_scores = _compute_z_scores(
+                cohort, np.array(cohort.reference.products), earlier * weights
+            )
             clipped_penalty = round(-np.log(MULTIPLIER_DENOMINATOR) / np.log(PENALTY_FACTOR))
+            excess = z_scores - np.interp(penalties, (0, clipped_penalty), Z_THRESHOLDS[::-1])
             limits = np.where(z_scores > EXCLUSION_Z_SCORE, MAX_PENALTY, clipped_penalty)
             targets = (penalties + np.rint(PENALTY_PER_Z_SCORE * excess)).clip(0, limits)
             # A weight that rose quickly would follow an alternating attack, and so rectify it.
@@ -48,12 +48,22 @@ class DiscrepancyScreen:
         return np.asarray(PENALTY_FACTOR**penalties)
 
 
-def _compute_z_scores(cohort: Cohort, multipliers: Vector) -> Vector:
+def compute_mass_ratios(masses: NDArray[np.floating], base_masses: NDArray[np.floating]) -> Vector:
+    """A mass is a class gradient's product with the shift direction. If that is 0, return 1."""
+    ratios = np.divide(masses, base_masses, out=np.ones(masses.shape), where=base_masses != 0)
+    return np.asarray(ratios.clip(0, MAX_MASS_RATIO))
+
+
+def _subtract_scaled(products: Vector, base: Vector) -> Vector:
+    return np.asarray(products - compute_mass_ratios(products[..., -1:], base[..., -1:]) * base)
+
+
+def _compute_z_scores(cohort: Cohort, reference: Vector, multipliers: Vector) -> Vector:
+    basis = slice(RANDOM_VECTOR_COUNT, -1)
     weights = cohort.shares * multipliers[:, None]
-    means = np.einsum("uc,uck->ck", weights / (weights.sum(axis=0) + TINY), cohort.residuals)
-    contributions = np.einsum("uc,uck->uk", cohort.shares, cohort.residuals - means)
-    products = (contributions * means.sum(axis=0))[:, RANDOM_VECTOR_COUNT:].sum(axis=1)
-    z_scores = products / (estimate_norms(contributions) + TINY)
-    low, high = np.quantile(z_scores[cohort.shares.any(axis=1)], (0.25, 0.75))
-    deviation = (high - low) / 1.35  # The interquartile range of the standard normal distribution.
-    return np.asarray(z_scores / np.clip(deviation, *DEVIATION_LIMITS))
+    means = np.einsum("uc,uck->ck", weights / (weights.sum(axis=0) + TINY), cohort.products)
+    discrepancy = -_subtract_scaled(reference, means).sum(axis=0)[basis]
+    contributions = np.einsum("uc,uck->uk", cohort.shares, _subtract_scaled(cohort.products, means))
+    z_scores = contributions[:, basis] @ discrepancy / (estimate_norms(contributions) + TINY)
+    # A biased reference must not lower every member's weight.
+    return np.asarray(z_scores - max(np.median(z_scores[cohort.shares.any(axis=1)]), 0))

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 
-RANDOM_VECTOR_COUNT = 12  # These come first. The others span the discrepancy's likely directions.
+RANDOM_VECTOR_COUNT = 12  # These come first; see vectors.py.
 VECTOR_COUNT = 16
 MULTIPLIER_DENOMINATOR = 16
 

@@ -1,12 +1,16 @@
 """The leader's side of screening. Everything that a later round depends on is in `encode_state`."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 from ml_dtypes import bfloat16
 
+from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
 from fedauc.algorithms.model import FloatArray
 from fedauc.screening import scores
 from fedauc.screening.cohort import Vector
+from fedauc.screening.discrepancy import compute_mass_ratios
 from fedauc.screening.interface import (
     MULTIPLIER_DENOMINATOR,
     VECTOR_COUNT,
@@ -18,14 +22,31 @@ from fedauc.screening.interface import (
 from fedauc.screening.messages import UPDATE_DTYPE, ReferenceSummary, Reply, Request
 from fedauc.screening.screener import SCREENS
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.screening.vectors import Whitening, create_vectors
+from fedauc.screening.vectors import TINY, SamplingError, create_vectors
 
-DISCREPANCY_DECAYS = 0.7, 0.0  # The second average follows an attack that changes in every round.
+WHITENING_DAMPING = 0.02  # Relative to the curvature's mean eigenvalue.
+DISCREPANCY_DECAY = 0.7
+# The squared discrepancy that enters the step is at most this multiple of the previous round's, or
+# of the reference's sampling variance. That gives the screens time to react to a sudden attack.
+MAX_DISCREPANCY_GROWTH = 2.5
 
 
 class ScreeningState(msgspec.Struct):
-    discrepancies: bytes = b""  # bfloat16 [len(DISCREPANCY_DECAYS), parameter_count]
+    discrepancy: bytes = b""  # bfloat16 [parameter_count]: a moving sum.
     penalties: dict[str, bytes] = {}  # uint8 [member_count] by screen name, unless all are 0.
+    discrepancy_ratio: float = (
+        1.0  # The last squared discrepancy, as limited, in sampling variances.
+    )
+
+
+class _Comparison(NamedTuple):
+    """The reference of the open round."""
+
+    gradients: FloatArray
+    class_scores: scores.ClassScores
+    error: SamplingError
+    whiten: LinearMap
+    shift_direction: FloatArray
 
 
 class LeaderScreening:
@@ -38,28 +59,36 @@ class LeaderScreening:
     ) -> None:
         """Start a job, or resume from the result of `encode_state`."""
         decoded = msgspec.msgpack.decode(state, type=ScreeningState) if state else ScreeningState()
-        data = decoded.discrepancies or bytes(2 * len(DISCREPANCY_DECAYS) * parameter_count)
-        self._discrepancies = np.frombuffer(data, bfloat16).reshape(-1, parameter_count)
+        data = decoded.discrepancy or bytes(2 * parameter_count)
+        self._discrepancy = np.frombuffer(data, bfloat16)
         self._penalties = {
             name: np.frombuffer(bytearray(decoded.penalties.get(name, member_count)), np.uint8)
             for name in (screen.name for screen in SCREENS)
             if settings.enabled and getattr(settings, name)
         }
-        # Of the open round:
-        self._reference: Reference | None = None
-        self._error_norms = np.zeros(2, np.float32)
+        self._discrepancy_ratio = decoded.discrepancy_ratio
+        self._reference: _Comparison | None = None
         self._member_indexes = np.empty(0, np.int64)
 
     def create_vectors(
-        self, reference: Reference | None, whiten: Whitening, generator: np.random.Generator
+        self,
+        reference: Reference | None,
+        curvature: KroneckerFactors,
+        shift_direction: FloatArray,
+        generator: np.random.Generator,
     ) -> FloatArray:
-        """Open a round, and return [VECTOR_COUNT, parameter_count]. `generator` must be secret."""
-        self._reference, discrepancies = reference, self._discrepancies.astype(np.float32)
+        """Open a round, and return [VECTOR_COUNT, parameter_count]. `generator` must be secret.
+
+        `shift_direction` is 0 unless the step balances the masses of the classes.
+        """
+        whiten, self._reference = curvature.create_whitening(WHITENING_DAMPING), None
         if reference is None:
-            shape = VECTOR_COUNT, discrepancies.shape[1]
+            shape = VECTOR_COUNT, len(shift_direction)
             return whiten(generator.standard_normal(shape, np.float32))
-        vectors, self._error_norms = create_vectors(
-            reference.shard_gradients, discrepancies, whiten, generator
+        shards, discrepancy = reference.shard_gradients, self._discrepancy.astype(np.float32)
+        vectors, error = create_vectors(shards, discrepancy, shift_direction, whiten, generator)
+        self._reference = _Comparison(
+            shards.mean(axis=0), reference.class_scores, error, whiten, shift_direction
         )
         return vectors
 
@@ -71,9 +100,10 @@ class LeaderScreening:
             rows[name] = getattr(updates, name)
         if reference := self._reference:
             rows["outlier_share"] = scores.compute_outlier_shares(updates, reference.class_scores)
+            variances = reference.error.class_variances * list(map(len, reference.class_scores))
             summary = ReferenceSummary(
-                (reference.shard_gradients.mean(axis=0) @ vectors.T).tolist(),
-                (self._error_norms * np.sqrt(list(map(len, reference.class_scores)))).tolist(),
+                (reference.gradients @ vectors.T).tolist(),
+                (reference.error.unit_deviation * np.sqrt(variances)).tolist(),
             )
         penalties = {
             name: values[updates.member_indexes].tobytes()
@@ -98,12 +128,19 @@ class LeaderScreening:
         excluded = [finding.member_index for finding in findings if finding.action == "excluded"]
         return Decision(multipliers, findings, np.array(excluded, np.int64))
 
-    def record_aggregate(self, aggregate: FloatArray) -> None:
-        """`aggregate` is the members' weighted mean of both classes, without the reference."""
-        if self._reference and "reference" in self._penalties:
-            newest = (aggregate - self._reference.shard_gradients.mean(axis=0)).sum(axis=0)
-            decays = np.array(DISCREPANCY_DECAYS, np.float32)[:, None]
-            self._discrepancies = (decays * self._discrepancies + newest).astype(bfloat16)
+    def record_aggregate(self, aggregate: FloatArray) -> float:
+        """Take the members' class gradients. Return the reference's least share of the step."""
+        reference = self._reference
+        if reference is None or "reference" not in self._penalties:
+            return 0.0
+        masses = (values @ reference.shift_direction for values in (reference.gradients, aggregate))
+        newest = (compute_mass_ratios(*masses) @ aggregate).astype(np.float32)
+        newest -= reference.gradients.sum(axis=0)
+        self._discrepancy = (DISCREPANCY_DECAY * self._discrepancy + newest).astype(bfloat16)
+        variance = reference.error.class_variances.sum() + TINY
+        ratio = max(float(np.square(reference.whiten(newest), dtype=float).sum() / variance), 1)
+        self._discrepancy_ratio = min(ratio, MAX_DISCREPANCY_GROWTH * self._discrepancy_ratio)
+        return 1 - self._discrepancy_ratio / ratio
 
     def limit_histograms(
         self, histograms: Vector, scale: float = 1.0, shift: float = 0.0
@@ -116,5 +153,7 @@ class LeaderScreening:
 
     def encode_state(self) -> bytes:
         penalties = {name: row.tobytes() for name, row in self._penalties.items() if row.any()}
-        discrepancies = self._discrepancies.tobytes() if self._discrepancies.any() else b""
-        return msgspec.msgpack.encode(ScreeningState(discrepancies, penalties))
+        discrepancy = self._discrepancy.tobytes() if self._discrepancy.any() else b""
+        return msgspec.msgpack.encode(
+            ScreeningState(discrepancy, penalties, self._discrepancy_ratio)
+        )

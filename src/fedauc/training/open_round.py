@@ -11,8 +11,10 @@ import numpy as np
 
 from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
 from fedauc.algorithms.model import FloatArray, Model, split_blocks
+from fedauc.algorithms.objectives import PAIR_OBJECTIVES
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
 from fedauc.algorithms.pool import Segment
+from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.masking.opening import Aggregate
 from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, Decision
@@ -42,6 +44,7 @@ class WeightedUpdates:
 class OpenRound:
     broadcast: Broadcast  # As members decode it.
     curvature: Curvature
+    shift_direction: FloatArray
     reference: ReferenceGradients | None
     vectors: Vectors  # See `LeaderScreening.create_vectors`.
     apply_gradient: Callable[[Gradient], OptimizerState]
@@ -81,9 +84,19 @@ def create_open_round(
     reference = rows.step and compute_reference_gradients(
         model, broadcast, rows.step, rates, generator
     )
-    whiten = curvature.kronecker.create_whitening()
-    values = screening.create_vectors(reference, whiten, secret_generator)
+    shift_direction = find_shift_direction(jacobians[0])
+    values = screening.create_vectors(
+        reference,
+        curvature.kronecker,
+        shift_direction * (settings.objective in PAIR_OBJECTIVES),
+        secret_generator,
+    )
     vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, secret_generator)
     return OpenRound(
-        broadcast, curvature, reference, vectors, optimizer.prepare_step(state, problem)
+        broadcast,
+        curvature,
+        shift_direction,
+        reference,
+        vectors,
+        optimizer.prepare_step(state, problem),
     )

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray, Model
-from fedauc.algorithms.scores import interpolate_table
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.holdout import ClassRows, Part, decode_part, get_chunk_part
 from fedauc.training.interface import TrainingPlan
@@ -29,7 +28,6 @@ class ReferenceGradients(NamedTuple):
     """What `SHARD_COUNT` members would send who each hold a random share of the step rows."""
 
     shard_gradients: FloatArray  # [SHARD_COUNT, 2, parameter_count]
-    shard_coefficients: FloatArray  # [SHARD_COUNT, 2]: the mean of each table at the scores.
     class_scores: tuple[FloatArray, FloatArray]
     row_counts: tuple[int, int]  # The distinct rows that were used.
 
@@ -65,10 +63,9 @@ def compute_reference_gradients(
     generator: np.random.Generator,
 ) -> ReferenceGradients:
     gradients = np.empty((SHARD_COUNT, 2, model.parameter_count), np.float32)
-    coefficients = np.empty((SHARD_COUNT, 2), np.float32)
     class_scores: tuple[list[FloatArray], list[FloatArray]] = [], []
     orders = [generator.permutation(len(rows)) for rows in class_rows]
-    for shard_index, class_index in np.ndindex(coefficients.shape):
+    for shard_index, class_index in np.ndindex(SHARD_COUNT, 2):
         indexes = orders[class_index][shard_index::SHARD_COUNT][: SHARD_BATCH_ROWS[class_index]]
         batch = class_rows[class_index][indexes]
         scores, gradients[shard_index, class_index] = compute_class_gradient(
@@ -79,10 +76,6 @@ def compute_reference_gradients(
             min(sampling_rates[class_index], SHARD_BATCH_ROWS[class_index] / len(batch)),
             generator,
         )
-        table = broadcast.tables[class_index]
-        coefficients[shard_index, class_index] = interpolate_table(table, scores).mean()
         class_scores[class_index].append(scores)
     positive, negative = map(np.concatenate, class_scores)
-    return ReferenceGradients(
-        gradients, coefficients, (positive, negative), (len(positive), len(negative))
-    )
+    return ReferenceGradients(gradients, (positive, negative), (len(positive), len(negative)))

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.objectives import compute_coefficients
-from fedauc.algorithms.pool import FRAME_DTYPE, ScorePool, Segment, bin_segment, compute_affine_map
+from fedauc.algorithms.pool import FRAME_DTYPE, ScorePool, compute_affine_map
 from fedauc.algorithms.scores import (
     GRID,
     compute_histograms,
@@ -45,15 +45,6 @@ class ScoreTables:
     def get_mean_score(self) -> float:
         """Return the newest version's mean score on the probe rows."""
         return float(self._frames["mean"][0])
-
-    def compute_mean_coefficients(
-        self, segment: Segment, limit_histograms: HistogramLimit
-    ) -> NDArray[np.float64]:
-        """Return the mean of each class's table at the scores of `segment`."""
-        histograms = bin_segment(segment, segment.groups["weight"], segment.codes)
-        histograms = np.where(histograms.any(axis=1, keepdims=True), histograms, self.histograms)
-        histograms /= histograms.sum(axis=1, keepdims=True)
-        return np.asarray(np.vecdot(limit_histograms(histograms, 1, 0), self.tables))
 
     def advance_tables(
         self,

@@ -16,6 +16,7 @@ from fedauc.algorithms.objectives import compute_class_scales
 from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
+from fedauc.algorithms.score_shift import remove_shift
 from fedauc.masking.opening import MIN_GRADIENT_NORM
 from fedauc.masking.plan import SumPlan, create_plan
 from fedauc.masking.quantization import Vectors
@@ -147,8 +148,7 @@ class RoundTrainer:
         )
         # One class alone gives no gradient of a ranking.
         if aggregate.coefficients.any(axis=0).all():
-            self._screening.record_aggregate(aggregate.gradients)
-            gradient = self._compute_gradient(current, current.updates, aggregate.gradients)
+            gradient = self._compute_gradient(current, aggregate.gradients)
             state = current.apply_gradient(Gradient(gradient, current.has_same_members))
             if not np.isfinite(state.average).all():
                 raise TrainingError(f"the weights after version {self._version} are not finite")
@@ -204,25 +204,23 @@ class RoundTrainer:
             norms.append(max(float(np.linalg.norm(gradient)), MIN_GRADIENT_NORM))
         return norms[0], norms[1]
 
-    def _compute_gradient(
-        self, current: OpenRound, updates: WeightedUpdates, aggregate: FloatArray
-    ) -> FloatArray:
+    def _compute_gradient(self, current: OpenRound, aggregate: FloatArray) -> FloatArray:
         """Return the objective's gradient. The step rows count as one more member's rows."""
-        mean_coefficients = self._tables.compute_mean_coefficients(
-            updates.segment, self._screening.limit_histograms
-        )
         if reference := current.reference:
             row_count = reference.row_counts[0]
             member_rows = float(self._participation.count_accepted_rows(is_present_only=True)[0])
-            share = row_count / (row_count + member_rows)
-            aggregate = aggregate + share * (reference.shard_gradients.mean(axis=0) - aggregate)
-            mean_coefficients = mean_coefficients + share * (
-                reference.shard_coefficients.mean(axis=0) - mean_coefficients
+            share = max(
+                row_count / (row_count + member_rows), self._screening.record_aggregate(aggregate)
             )
+            aggregate = aggregate + share * (reference.shard_gradients.mean(axis=0) - aggregate)
+        mean_coefficients = aggregate @ current.shift_direction * np.array([-1.0, 1.0])
         class_scales = compute_class_scales(
             self._settings.objective, mean_coefficients, self._tables.get_mean_score()
         )
-        return class_scales @ aggregate
+        gradient: FloatArray = class_scales @ aggregate
+        if self._settings.objective == "min-max":
+            return remove_shift(gradient, current.shift_direction, current.curvature)
+        return gradient
 
     def _require_enough_rows(self, plan: SumPlan) -> None:
         """Fail if a class's sum could not be opened even with the members that are absent."""
