@@ -190,7 +190,7 @@ def test_every_reader_gives_the_same_result(tmp_path_factory, reference, random)
     order = output["row_id"].cast(pa.int64()).to_numpy()
     assert sorted(order) == list(range(len(ROWS)))
     np.testing.assert_allclose(output["score"], expected_scores[order], atol=1e-5)
-    assert output["trace_id"].to_pylist() == copied.take(order).to_pylist()
+    assert output["trace_id"].to_pylist() == [copied[index].as_py() for index in order]
 
     holdout = read_holdout(source, "label", FeatureSettings())
     assert normalize_features(holdout.spec) == normalize_features(expected.spec)
