@@ -180,6 +180,13 @@ def sample_cards(model: Generator, rows: Generator, members: np.ndarray) -> Samp
     return frame, log_odds
 
 
+def sample_wide(model: Generator, rows: Generator, members: np.ndarray) -> Sample:
+    """500 independent columns, of which five are informative."""
+    values = rows.standard_normal((len(members), 500), np.float32)
+    a, b, c, d, e = values[:, model.choice(500, 5, replace=False)].T
+    return create_frame(values), 0.6 * a - 0.5 * b + 0.5 * np.abs(c) + 0.4 * d * e
+
+
 class Design(NamedTuple):
     sample_population: Callable[[Generator, Generator, np.ndarray], Sample]
     member_count: int
@@ -196,6 +203,7 @@ DESIGNS = {
     "network-100": Design(sample_network, 100, 15, 0.008, 1.5),
     "clusters-400": Design(sample_clusters, 400, 10, 0.003, 1.3),
     "cards-150": Design(sample_cards, 150, 15, 0.004, 1.5),
+    "wide-20": Design(sample_wide, 20, 1, 0.01, 1.0),
 }
 
 
