@@ -16,7 +16,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.data.rows import MemberRows
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.spec import FeatureSettings, FeatureSpec
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
@@ -45,6 +45,7 @@ class Consortium:
     continuous_inputs: tuple[int, ...] = ()
     lookup_inputs: tuple[tuple[int, int], ...] = ()
     reference: LabelledRows | None = None  # The job's separate `reference` table.
+    spec: FeatureSpec | None = None  # Of rows that were read from files.
 
     def split_holdout(self, settings: TrainingSettings) -> tuple[LabelledRows, LabelledRows]:
         """Return the report rows and the reference rows."""
@@ -80,12 +81,21 @@ class RoundResult(NamedTuple):
 
 
 def load_consortium(
-    data_directory: str | Path, settings: TrainingSettings, label: str = "label"
+    data_directory: str | Path,
+    settings: TrainingSettings,
+    label: str = "label",
+    parent_spec: FeatureSpec | None = None,
+    optional_columns: tuple[str, ...] = (),
 ) -> Consortium:
     """Read the rows that a job with `settings` uses. Members are ordered by their IDs."""
     from fedauc.data import loading  # PyArrow is slow to import, and only files need it.
 
-    holdout = loading.read_holdout(loading.find_holdout(data_directory), label, FeatureSettings())
+    holdout = loading.read_holdout(
+        loading.find_holdout(data_directory),
+        label,
+        FeatureSettings(optional=optional_columns),
+        parent_spec=parent_spec,
+    )
     paths = list(loading.list_member_files(data_directory).values())
     ceilings = [compute_row_ceilings(loading.count_member_rows(path, label)) for path in paths]
     plan = TrainingPlan(settings, holdout.spec.input_width, 0, [*ceilings], b"")
@@ -103,6 +113,7 @@ def load_consortium(
         holdout.row_hashes,
         list_continuous_inputs(holdout.spec),
         holdout.spec.list_lookup_inputs(),
+        spec=holdout.spec,
     )
 
 

@@ -19,6 +19,8 @@ import tomli_w
 from sklearn.metrics import roc_auc_score
 
 from fedauc.client.model_file import load_model
+from fedauc.data.holdout import read_holdout
+from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.simulation.faults import ROLLBACK_VERSION_COUNT
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET
@@ -125,7 +127,7 @@ def rewrite_labels(path, change):
     rewrite_table(path, replace_column)
 
 
-def test_outputs_are_consistent_and_holdout_labels_change_no_weight(simulation):
+def test_outputs_are_consistent(simulation):
     job = {"straggler_timeout_seconds": 120, "load_timeout_seconds": 120}
     simulation.run("--audit", job=job, round_count=20)
     report = simulation.read_report()
@@ -145,15 +147,10 @@ def test_outputs_are_consistent_and_holdout_labels_change_no_weight(simulation):
     scores_path = simulation.directory / "scores.parquet"
     arguments = ["predict", model_path, simulation.holdout_path, "--output", scores_path]
     subprocess.run([sys.executable, "-m", "fedauc", *arguments], check=True)
-    auc = roc_auc_score(
-        pq.read_table(simulation.holdout_path)["label"], pq.read_table(scores_path)["score"]
-    )
+    holdout = read_holdout(simulation.holdout_path, "label", FeatureSettings())
+    is_report, scores = holdout.row_hashes >= 2**63, pq.read_table(scores_path)["score"].to_numpy()
+    auc = roc_auc_score(holdout.labels[is_report], scores[is_report])
     assert auc == pytest.approx(versions[-1]["holdout_auc"], abs=1e-4) and auc > 0.7
-
-    rewrite_labels(simulation.holdout_path, np.random.default_rng(0).permutation)
-    simulation.run(job=job, round_count=20)
-    assert load_model(model_path).weights == weights
-    assert simulation.read_report()["versions"][-1]["holdout_auc"] < 0.6
 
 
 def test_every_fault_happens_at_its_version_and_the_job_finishes(simulation):

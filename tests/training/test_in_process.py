@@ -42,7 +42,7 @@ def test_pattern_that_only_a_slow_member_holds_is_learned():
     *_, prompt = run_rounds(consortium, TrainingSettings())
     results = list(run_rounds(consortium, TrainingSettings(), slow_members=[4]))
     assert 4 in results[-1].member_indexes
-    assert sum(4 in result.member_indexes for result in results) <= 6
+    assert sum(4 in result.member_indexes for result in results) < len(results) / 2
     assert results[-1].metrics.auc > prompt.metrics.auc - 0.005
 
 

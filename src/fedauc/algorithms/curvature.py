@@ -93,6 +93,13 @@ class KroneckerFactors:
         products = [_multiply_sides(matrix, *factors) for matrix, factors in layers]
         return np.concatenate(products, axis=None)
 
+    def compute_diagonal(self) -> FloatArray:
+        matrices = [
+            np.outer(*(np.concatenate([np.diag(block) for block in blocks]) for blocks in factors))
+            for factors in self._factors
+        ]
+        return np.concatenate(matrices, axis=None)
+
     def create_preconditioner(self, scale: float, diagonal: FloatArray) -> LinearMap:
         """Return (scale K + D)^-1, where D has rank 1 per matrix and approximates `diagonal`."""
         side_scales = []

@@ -3,13 +3,15 @@
 With the gradient g, the weights w, the previous step d', the curvature G, its Kronecker
 approximation K and the penalty's diagonal R, the step d solves
 
-    (G + D + R) d = MOMENTUM D d' - g - R w,    D = gain (damping I + KRONECKER_DAMPING K)
+    (G + D + R + U) d = MOMENTUM D d' - g - R w,    D = gain (damping I + KRONECKER_DAMPING K)
 
+The diagonal U stands for the curvature of members' rows that the coordinator's rows do not cover.
 The gain rises when the members' gradients change faster along d' than that system predicted.
 journal/gauss-newton.md has an ablation of each constant.
 """
 
 import struct
+import zlib
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -17,22 +19,26 @@ import numpy as np
 from ml_dtypes import bfloat16
 
 from fedauc.algorithms.curvature import LinearMap
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model, split_matrices
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, OptimizerState
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
 
 DEFAULT_LEARNING_RATE = 0.15
 ITERATION_COUNT = 10
 RAMP_STEP_COUNT = 11  # The damping falls and the L1 penalty rises over these first steps.
+WARM_START_STEP_COUNT = 11
+WARM_START_PERTURBATION = 0.0
 INITIAL_DAMPING, FINAL_DAMPING = 3e-3, 3e-4
 DAMPING_EXPONENT = -0.75  # Of the rarer class's row count.
 KRONECKER_DAMPING = 0.35
 TARGET_CURVATURE_RATIO = 0.8  # Measured over predicted.
 MIN_GAIN_FACTOR, MAX_GAIN_FACTOR, MAX_GAIN = 0.7, 4.0, 1000.0
+UNCOVERED_DAMPING = 20.0
 MOMENTUM = 0.8
 MAX_SCORE_CHANGE = 1.2  # The trust region: a step's weighted root mean square change.
 TRUST_REGION_ROW_COUNT = 1024
 AVERAGE_DECAY = 0.5
+MIN_WEIGHT = 1e-9  # The L1 penalty would shrink unused weights to slow subnormal numbers.
 _HEADER = struct.Struct("<Qddd")
 
 
@@ -61,8 +67,13 @@ class GaussNewton:
 
     def create_state(self, weights: FloatArray, is_warm_start: bool) -> OptimizerState:
         zeros = np.zeros_like(weights)
-        memory = _Memory(RAMP_STEP_COUNT * is_warm_start, 1.0, 0.0, 0.0, zeros)
-        return OptimizerState(weights, weights, memory.encode_fields())
+        memory = _Memory(WARM_START_STEP_COUNT * is_warm_start, 1.0, 0.0, 0.0, zeros)
+        iterate = weights
+        if is_warm_start:  # A unit whose weights are all 0 has no gradient, and would stay unused.
+            iterate = weights + WARM_START_PERTURBATION * self._model.initialize_weights(
+                zlib.crc32(weights.data)
+            )
+        return OptimizerState(iterate, weights, memory.encode_fields())
 
     def reject_step(self, state: OptimizerState) -> OptimizerState:
         memory, zeros = _decode_memory(state.memory), np.zeros_like(state.average)
@@ -87,11 +98,12 @@ class GaussNewton:
             gain = _adapt_gain(memory, gradient)
             right_side = MOMENTUM * gain * multiply_damping(memory.step)
             right_side -= gradient.values + ridge * state.iterate
+            diagonal = ridge + self.estimate_uncovered_curvature(gradient, problem)
             step = _solve_conjugate_gradients(
                 lambda vector: (
                     curvature.multiply_vector(vector)
                     + gain * multiply_damping(vector)
-                    + ridge * vector
+                    + diagonal * vector
                 ),
                 apply_preconditioner,
                 right_side,
@@ -100,6 +112,7 @@ class GaussNewton:
             predicted_curvature = length**2 * float(step @ right_side)
             step *= length
             iterate = state.iterate + step
+            iterate[abs(iterate) < MIN_WEIGHT] = 0
             decay = min(AVERAGE_DECAY, memory.step_count / (memory.step_count + 8))
             next_memory = _Memory(
                 memory.step_count + 1,
@@ -125,7 +138,23 @@ class GaussNewton:
         damping = INITIAL_DAMPING ** (1 - progress) * FINAL_DAMPING**progress * loss_scale
         damping *= (problem.rare_row_count / NOMINAL_ROW_COUNT) ** DAMPING_EXPONENT
         l1_scale = loss_scale * min((step_count + 1) / RAMP_STEP_COUNT, 1) ** 3
-        return damping, self._penalty.compute_ridge(state.iterate, problem.rare_row_count, l1_scale)
+        curvatures = problem.curvature.kronecker.compute_diagonal()
+        return damping, self._penalty.compute_ridge(
+            state.iterate, curvatures, problem.rare_row_count, l1_scale
+        )
+
+    def estimate_uncovered_curvature(self, gradient: Gradient, problem: LocalProblem) -> FloatArray:
+        """Return the diagonal of U.
+
+        A class gradient is a mean of score gradients, and the curvature is their second moment. So
+        a difference between two sets of rows in the mean implies its square in the curvature.
+        """
+        if gradient.discrepancy is None:
+            return np.zeros_like(gradient.values)
+        squares: FloatArray = np.square(gradient.discrepancy).sum(axis=0)
+        for matrix in split_matrices(squares, self._model.matrix_shapes):
+            matrix[:] = np.outer(matrix.sum(axis=1) / (matrix.sum() + 1e-30), matrix.sum(axis=0))
+        return UNCOVERED_DAMPING / float(problem.row_weights.sum()) * squares
 
     def _limit_step_length(
         self, weights: FloatArray, step: FloatArray, problem: LocalProblem

@@ -30,6 +30,8 @@ class LocalProblem(NamedTuple):
 class Gradient(NamedTuple):
     values: FloatArray
     is_comparable: bool  # True if the same members computed the previous step's gradient.
+    # [2, parameter_count]: the members' class gradients minus those of the coordinator's rows.
+    discrepancy: FloatArray | None = None
 
 
 class Optimizer(Protocol):

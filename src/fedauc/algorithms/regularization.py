@@ -12,14 +12,15 @@ import numpy as np
 from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
-L2_PENALTY = 0.3  # Divided by the row count.
-INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 2.1e-4, 3.3e-5, -0.3
-L1_SMOOTHING = 0.015  # The penalty is quadratic for smaller weights.
+L2_PENALTY = 0.5  # Divided by the row count.
+INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 3e-4, 3.3e-5, -0.3
+L1_SMOOTHING = 0.025  # The penalty is quadratic for smaller weights.
 L1_SATURATION = 0.2  # It is logarithmic for larger weights.
 COLUMN_OFFSET = 0.3
-DROPOUT, DROPOUT_EXPONENT, MAX_DROPOUT = 0.264, -0.55, 1.5
-CONTINUOUS_NOISE, MAX_CONTINUOUS_NOISE = 0.0535, 0.69
-INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.022, 0.067
+MIN_INPUT_MOMENT, MAX_INPUT_MOMENT = 0.01, 4.0
+DROPOUT, DROPOUT_EXPONENT, MAX_DROPOUT = 0.19, -0.55, 1.5
+CONTINUOUS_NOISE, MAX_CONTINUOUS_NOISE = 0.032, 0.4
+INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.033, 0.1
 NOISE_EXPONENT = -0.55
 NOMINAL_PAIR_ERROR = 0.08
 NARROW_INPUT_WIDTH = 40
@@ -51,18 +52,30 @@ class Penalty:
 
     def __init__(self, model: Model, multiplier: float) -> None:
         shapes = model.parameter_shapes.values()
-        is_matrix = np.repeat([len(shape) > 1 for shape in shapes], list(map(math.prod, shapes)))
-        self._scales = (multiplier * is_matrix).astype(np.float32)
+        self._is_matrix = np.repeat(
+            [len(shape) > 1 for shape in shapes], list(map(math.prod, shapes))
+        )
+        self._scales = (multiplier * self._is_matrix).astype(np.float32)
         self._groups = model.input_indexes + 1
 
     def compute_ridge(
-        self, weights: FloatArray, rare_row_count: float, l1_scale: float
+        self, weights: FloatArray, curvatures: FloatArray, rare_row_count: float, l1_scale: float
     ) -> FloatArray:
-        """Return the diagonal R for which `R * weights` is the penalty's gradient."""
+        """Return the diagonal R for which `R * weights` is the penalty's gradient.
+
+        `curvatures` is the diagonal of the loss's curvature.
+        """
         # An input with small weights gets a larger penalty, which removes uninformative columns.
         norms = np.sqrt(np.bincount(self._groups, weights * weights)[1:])
         relative_norms = norms * norms.sum() / (norms @ norms + 1e-30)
         input_penalties = INPUT_L1_PENALTY * (1 + COLUMN_OFFSET) / (COLUMN_OFFSET + relative_norms)
+        # The noise of an input's gradient is proportional to the input's root mean square. A bias
+        # has the curvature of an input that is always 1.
+        moments = np.bincount(self._groups, curvatures)[1:].astype(np.float64)
+        moments /= max(
+            curvatures[~self._is_matrix].sum(), moments.max(initial=1e-30) / MAX_INPUT_MOMENT
+        )
+        input_penalties *= np.sqrt(moments + MIN_INPUT_MOMENT)
         penalties = np.append(HIDDEN_L1_PENALTY, input_penalties).astype(np.float32)
         penalties *= l1_scale * math.pow(rare_row_count / NOMINAL_ROW_COUNT, L1_EXPONENT)
         magnitudes = abs(weights)

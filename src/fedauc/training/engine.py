@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.factory import create_model
-from fedauc.algorithms.gauss_newton import GaussNewton
+from fedauc.algorithms.gauss_newton import RAMP_STEP_COUNT, GaussNewton
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import Model
 from fedauc.algorithms.optimizer import Optimizer
@@ -26,6 +26,7 @@ from fedauc.training.interface import (
 )
 from fedauc.training.payload import MAX_BATCH_ROWS
 from fedauc.training.reference import decode_coordinator_rows
+from fedauc.training.schedule import ScheduleState
 from fedauc.training.trainer import FORMAT_VERSION, RoundTrainer, TrainerState
 
 MAX_SAMPLE_BYTES = 2**30  # Per class, over all members with ceilings.
@@ -53,10 +54,11 @@ class TrainingEngine:
                 f"has {model.parameter_count}; use that version's [model] settings"
             )
         optimizer, rows = _create_optimizer(plan, model), decode_coordinator_rows(plan, chunks)
-        memory = optimizer.create_state(vector, is_warm_start=weights is not None).memory
-        state = TrainerState(FORMAT_VERSION, vector.tobytes(), memory)
+        iterate, _, memory = optimizer.create_state(vector, is_warm_start=weights is not None)
+        schedule = ScheduleState(warmup_round_count=0 if weights else RAMP_STEP_COUNT)
+        state = TrainerState(FORMAT_VERSION, iterate.tobytes(), memory, schedule)
         trainer = RoundTrainer(
-            plan, model, optimizer, rows, plan.start_version, state.iterate, state, {}
+            plan, model, optimizer, rows, plan.start_version, vector.tobytes(), state, {}
         )
         return trainer.create_initial_snapshot()
 

@@ -22,13 +22,13 @@ from fedauc.masking.plan import SumPlan, create_plan
 from fedauc.masking.quantization import Vectors
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
-from fedauc.training import schedule
 from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan, Validation
 from fedauc.training.local import compute_class_gradient
 from fedauc.training.open_round import OpenRound, WeightedUpdates, create_open_round
 from fedauc.training.participation import Participation
 from fedauc.training.reference import CoordinatorRows
+from fedauc.training.schedule import Schedule, ScheduleState
 from fedauc.training.score_tables import ScoreTables
 from fedauc.training.summaries import Summaries
 from fedauc.training.validation import Validator, ValidatorState
@@ -44,6 +44,7 @@ class TrainerState(msgspec.Struct):
     format_version: int
     iterate: bytes
     optimizer_memory: bytes
+    schedule: ScheduleState
     participation: bytes = b""
     score_tables: bytes = b""  # Includes the dual variables.
     screen: bytes = b""
@@ -80,6 +81,7 @@ class RoundTrainer:
         self._validator = rows.validation and Validator(
             model, rows.validation, average, state.validator
         )
+        self._schedule = Schedule(self._settings, bool(self._validator), state.schedule)
         self._round: OpenRound | None = None
 
     def create_initial_snapshot(self) -> Snapshot:
@@ -143,13 +145,15 @@ class RoundTrainer:
         self._participation.record_multipliers(summaries.member_indexes, decision.multipliers)
         segment = _create_segment(summaries, self._version, aggregate.coefficients)
         current.updates = WeightedUpdates(decision, aggregate, segment)
-        has_all_members = (
-            self._is_waiting_round() or self._participation.compute_absent_share() == 0
-        )
         # One class alone gives no gradient of a ranking.
         if aggregate.coefficients.any(axis=0).all():
             gradient = self._compute_gradient(current, aggregate.gradients)
-            state = current.apply_gradient(Gradient(gradient, current.has_same_members))
+            discrepancy = current.reference and (
+                aggregate.gradients - current.reference.shard_gradients.mean(axis=0)
+            )
+            state = current.apply_gradient(
+                Gradient(gradient, current.has_same_members, discrepancy)
+            )
             if not np.isfinite(state.average).all():
                 raise TrainingError(f"the weights after version {self._version} are not finite")
             if self._validator and not self._validator.validate_step(
@@ -157,9 +161,10 @@ class RoundTrainer:
             ):
                 state, current.is_step_rejected = self._optimizer.reject_step(self._state), True
             self._state = state
-        current.is_final = schedule.is_final_round(
-            self._settings, self._round_index + 1, has_all_members and self._has_converged()
+        auc = (
+            self._validator.get_auc() if self._validator and not current.is_step_rejected else None
         )
+        current.is_final = self._schedule.record_round(self._round_index, auc)
         return self._get_published_weights()
 
     def create_snapshot(self) -> Snapshot:
@@ -234,16 +239,6 @@ class RoundTrainer:
                     "label column, the row ceilings and each member's min_class_rows"
                 )
 
-    def _has_converged(self) -> bool:
-        if self._validator:
-            return self._validator.has_converged()
-        return self._round_index + 1 >= schedule.UNVALIDATED_ROUND_COUNT
-
-    def _is_waiting_round(self) -> bool:
-        return schedule.is_waiting_round(
-            self._settings, self._round_index + 1, self._has_converged()
-        )
-
     def _get_published_weights(self) -> bytes:
         if self._validator and self._round and self._round.is_final:
             return self._validator.get_selected_weights()
@@ -297,6 +292,7 @@ class RoundTrainer:
             FORMAT_VERSION,
             self._state.iterate.tobytes(),
             self._state.memory,
+            self._schedule.state,
             self._participation.encode_state(),
             self._tables.encode_state(),
             self._screening.encode_state(),
@@ -315,7 +311,7 @@ class RoundTrainer:
             aggregate=b"",
             findings=[],
             is_final=False,
-            is_waiting_round=self._is_waiting_round(),
+            is_waiting_round=self._schedule.is_waiting_round(self._round_index),
         )
 
 

@@ -1,4 +1,4 @@
-"""The validation rows' three decisions: reject a step, stop the job, and select its weights.
+"""The validation rows' decisions: reject a step, and select the job's final weights.
 
 Two models are compared on the same rows, so the standard error of their difference is much smaller
 than that of either AUC. See journal/validation.md.
@@ -14,12 +14,9 @@ from fedauc.training.holdout import ClassRows
 REJECTED_STANDARD_ERRORS, REJECTED_AUC_LOSS = 3.0, 0.002
 # A newer version is selected unless it is further than this below the highest AUC.
 SELECTED_STANDARD_ERRORS = 1.0
-# The job has converged when this many rounds raise the highest AUC by less than `MIN_AUC_GAIN`.
-CONVERGENCE_ROUND_COUNT, MIN_AUC_GAIN = 6, 0.0006
 
 
 class ValidatorState(msgspec.Struct):
-    peak_aucs: list[float] = []  # The highest AUC so far, after each of the last rounds.
     peak_ranks: bytes = b""  # Of the version with the highest AUC; see `_compute_ranks`.
     selected_version: int = 0
     selected_weights: bytes = b""  # Empty while they are those of the newest version.
@@ -47,13 +44,7 @@ class Validator:
             else:
                 state.selected_weights = self.get_selected_weights()
             self._weights, self._ranks = weights, ranks
-        peak_auc = float(np.frombuffer(state.peak_ranks, np.float32).mean())
-        state.peak_aucs = [*state.peak_aucs[-CONVERGENCE_ROUND_COUNT:], peak_auc]
         return is_accepted
-
-    def has_converged(self) -> bool:
-        aucs = self.state.peak_aucs
-        return len(aucs) > CONVERGENCE_ROUND_COUNT and aucs[-1] - aucs[0] < MIN_AUC_GAIN
 
     def get_auc(self) -> float:
         """Return the validation AUC of the newest accepted weights."""
