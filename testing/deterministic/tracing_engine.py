@@ -27,18 +27,18 @@ _METRICS = compute_metrics(np.array([1, 3], np.float32), np.array([0, 2], np.flo
 
 def create_payload(member_index: int, base_version: int, row_counts: tuple[int, int]) -> bytes:
     gradients = np.zeros((2, _PARAMETER_COUNT), np.float32)
-    gradients[:, member_index] = _compute_gradient_value(base_version)
+    gradients[:, 1 + member_index] = _compute_gradient_value(base_version)
     positive, negative = (np.zeros(min(count, 1), np.int16) for count in row_counts)
     return encode_update(Update(row_counts, row_counts, gradients, (positive, negative)))
 
 
 def check_aggregate(record: VersionCommitted) -> None:
-    expected = np.zeros((_PARAMETER_COUNT, 2))
+    expected = np.zeros((_PARAMETER_COUNT - 1, 2))  # A second payload differs in coordinate 0.
     for update in record.updates:
         expected[update.member_index] = update.row_counts
     expected *= _compute_gradient_value(record.version - 1) / expected.sum(axis=0)
-    aggregate = np.frombuffer(record.snapshot.aggregate, np.float32)
-    if not np.allclose(aggregate, expected.T.ravel(), rtol=0.01, atol=1e-3):
+    aggregate = np.frombuffer(record.snapshot.aggregate, np.float32).reshape(2, -1)
+    if not np.allclose(aggregate[:, 1:], expected.T, rtol=0.01, atol=1e-3):
         raise ViolationError(f"version {record.version} did not sum exactly its listed updates")
 
 

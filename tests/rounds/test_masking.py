@@ -1,5 +1,7 @@
 """The masked sum on the real state machines: what replicas see, liars, and role failures."""
 
+import copy
+from functools import partial
 from itertools import chain
 from random import Random
 
@@ -12,12 +14,13 @@ from scipy.stats import kstest
 from fedauc.masking import streams
 from fedauc.masking.opening import RangeCheck
 from fedauc.masking.plan import FULL_LEVEL, SumPlan
+from fedauc.member.session import MemberSession
 from fedauc.rounds.leader import MAX_FAILED_CHECKS
 from fedauc.rounds.role_messages import NoiseSeed, OpenSum, Ping, ScreenGroups
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.masked_payload import admit_masked_payload
-from fedauc.training.payload import HEADER, decode_update
-from tests.rounds.harness import Peer, System
+from fedauc.training.payload import HEADER, decode_update, encode_update
+from tests.rounds.harness import ManualMember, Peer, System
 
 ROW_COUNTS = [(50, 200), (1, 200), (7, 300), (20, 200), (12, 0), (300, 20), (400, 900), (0, 500)]
 ALL_MEMBERS = list(range(len(ROW_COUNTS)))
@@ -212,7 +215,7 @@ def test_single_replica_trains_only_members_that_allow_it():
 
 
 @pytest.mark.parametrize("objective", ["pairwise", "min-max"])
-def test_failovers_change_no_weight_and_no_metric(objective, monkeypatch):
+def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
     """Keys differ in every epoch. The other secret draws are fixed for each version."""
     monkeypatch.setattr(
         "fedauc.rounds.helper.expand_sum_noise",
@@ -233,6 +236,7 @@ def test_failovers_change_no_weight_and_no_metric(objective, monkeypatch):
         system = SeededSystem(ROW_COUNTS)
         liar = system.members[0]
         liar.rows = liar.rows._replace(positive=-3 * liar.rows.positive)
+        liar.compute_payload = partial(compute_false_scores, liar)
         system.start_job(rounds=len(faults), objective=objective, quorum_fraction=1)
         for inject_fault in faults:
             system.send_updates([0, 1, 2])
@@ -243,12 +247,53 @@ def test_failovers_change_no_weight_and_no_metric(objective, monkeypatch):
             system.send_updates([item.index for item in system.members if item.session.get_task()])
         return [(record.snapshot, record.metrics) for record in system.list_records()]
 
-    faults = [
+    faults = 2 * [
         System.restart,
+        lambda system: system.restart(copy.deepcopy(system.coordinator.state)),
+        lose_uncommitted_version,
         lambda system: system.replace_worker(0),
         lambda system: system.peers.update({1: Peer(system, 1)}),
         lambda system: system.peers.update({2: Peer(system, 2)}),
+        partition_peers,
+        restart_member,
+        replay_updates,
     ]
-    expected = run_job([lambda system: None] * 12)
-    assert len(expected) == 12 and any(min(item.multipliers) < 16 for item, _ in expected)
-    assert run_job(faults * 3) == expected
+    expected = run_job([lambda system: None] * len(faults))
+    assert len(expected) == len(faults) and any(min(item.multipliers) < 16 for item, _ in expected)
+    assert run_job(faults) == expected
+
+
+def compute_false_scores(member):
+    update = decode_update(ManualMember.compute_payload(member), member.helper_key.parameter_count)
+    update.score_codes = update.score_codes[0] - 1000, update.score_codes[1] + 1000
+    return encode_update(update)
+
+
+def lose_uncommitted_version(system):
+    system.log.has_majority = False
+    system.send_updates(ALL_MEMBERS[3:])
+    assert len(system.log.entries) > system.log.commit_index
+    system.log.has_majority = True
+    system.restart()
+
+
+def partition_peers(system):
+    for is_reachable in (False, True):
+        for peer in system.peers.values():
+            peer.is_reachable = is_reachable
+        run_for(system, 2)
+
+
+def restart_member(system):
+    member = system.members[1]
+    member.disconnect()
+    member.session = MemberSession(
+        lambda _, message: member.send(message), **system.session_options
+    )
+
+
+def replay_updates(system):
+    member = system.members[2]
+    for update in member.updates[-3:]:
+        member.send(update)
+    system.run_until_idle()

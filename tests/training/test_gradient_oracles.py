@@ -16,7 +16,13 @@ from fedauc.training.settings import TrainingSettings
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(16, 8))
-ROW_COUNTS = [(60, 0), (0, 110), (0, 0)] + [(32 + i % 23, 32 + 7 * i % 61) for i in range(60)]
+ROW_COUNTS = [(60, 0), (0, 110), (0, 0)] + [(8 + i % 23, 10 + 7 * i % 61) for i in range(60)]
+GROUPING_MODULES = [
+    "fedauc.masking.plan",
+    "fedauc.masking.opening",
+    "fedauc.training.summaries",
+    "testing.unmasked_sum",
+]
 
 
 def compute_all_pairs_loss(objective, positive, negative):
@@ -60,6 +66,8 @@ def test_gradient_with_fresh_pool_and_full_batches_matches_oracle(
     objective, compute_loss, monkeypatch
 ):
     monkeypatch.setattr("fedauc.algorithms.noise.MIN_ROW_DEVIATION", 0)
+    for module in GROUPING_MODULES:  # A group's scores are rounded to 1/16.
+        monkeypatch.setattr(f"{module}.MIN_GROUP_ROWS", 1)
     consortium = create_consortium(ROW_COUNTS)
     settings = TrainingSettings(
         objective=objective,

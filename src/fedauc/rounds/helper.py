@@ -43,7 +43,7 @@ class Helper:
         match message:
             case StartRound():
                 self._start_round(message)
-            case AddKeys():
+            case AddKeys() if self._round:  # Otherwise a message was lost, and the epoch ends.
                 keys: dict[int, list[MemberKey]] = defaultdict(list)
                 for key in message.keys:
                     keys[key.member_index % self._environment.worker_count].append(key)
