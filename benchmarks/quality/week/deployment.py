@@ -14,8 +14,6 @@ from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 
 RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "runbook.md"
 REPLICA_COUNT = 3
-# All processes share one machine.
-REPLICA_SETTINGS = "worker_count = 1\nelection_timeout_seconds = 3\n"
 CONNECT_TIMEOUT_SECONDS = 120
 
 
@@ -39,7 +37,7 @@ class Deployment:
         self.run_script(f"fedauc init consortium {addresses}")
         for replica_id in range(REPLICA_COUNT):
             path = directory / f"consortium/replicas/{replica_id}/replica.toml"
-            path.write_text(REPLICA_SETTINGS + path.read_text())
+            path.write_text("worker_count = 1\n" + path.read_text())
             self._start_service(f"replica_{replica_id}", "coordinator", path.parent)
 
     def get_data_path(self, name: str) -> Path:
@@ -48,9 +46,8 @@ class Deployment:
     def get_member_directory(self, name: str) -> Path:
         return self.directory / "consortium" / "members" / name
 
-    def start_member(self, name: str, source: Path | None = None) -> None:
-        source = source or self.get_data_path(name)
-        arguments = "member", self.get_member_directory(name), "--data", source
+    def start_member(self, name: str) -> None:
+        arguments = "member", self.get_member_directory(name), "--data", self.get_data_path(name)
         self.members[name] = self._start_service(name, *arguments)
 
     def wait_for_members(self) -> None:
