@@ -21,6 +21,7 @@ class SumTrace(NamedTuple):
     """The values of a round that only some of the replicas learn."""
 
     vectors: Vectors
+    gradient_norms: tuple[float, float]
     plan: SumPlan
     levels: NDArray[np.uint8]
     products: Integers  # [update_count, 2, vector_count], without noise.
@@ -68,7 +69,7 @@ def sum_updates(
     if np.abs(sums).max() >= 2**31:
         aggregate = opening.create_empty_aggregate(aggregate, norms)
     scores = add_group_scores(summaries, plan, histograms, generator)
-    return SumTrace(vectors, plan, levels, products, OpenedSum(aggregate, scores, reply))
+    return SumTrace(vectors, norms, plan, levels, products, OpenedSum(aggregate, scores, reply))
 
 
 def summarize_update(update: PayloadView) -> Summary:
