@@ -48,5 +48,6 @@ that fix in 0.24 and require it.
 ## Dependency bounds
 
 Bounds had been written from memory, and two were wrong. `benchmarks/installation.sh lowest` now installs them.
+It found a third: some INT96 timestamps do not survive a round trip in pyarrow 22, and do in 23.
 The cap on `ml_dtypes` excluded 0.6, the first release with Python 3.15 wheels, although only 0.7 is slow: the
 import takes 14 ms of CPU time in 0.5.4 and 0.6.0, and 1,177 ms in 0.7.0. Only 0.7 is excluded now.
