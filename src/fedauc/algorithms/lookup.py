@@ -1,6 +1,6 @@
 """Adds one weight per merchant, or per value of a similar column, to another model's score.
 
-    score = network(x) + the sum over lookup inputs of `lookup.weight`[the value's index]
+    score = network(x) + LOOKUP_SCALE * the sum over lookup inputs of `lookup.weight`[index]
 
 An indicator input costs one weight per hidden unit, so only a column's most frequent values can
 have one. See journal/high-cardinality.md.
@@ -17,6 +17,18 @@ from fedauc.data.spec import LOOKUP_INPUT_UNIT
 
 # The weights form a matrix only so that the Kronecker preconditioner applies to them.
 TABLE_WIDTH = 64
+# A rare value has little curvature, so the damping limits its steps. Stored models depend on this.
+LOOKUP_SCALE = 6.0
+PRIOR_PRECISION, PRIOR_WIDTH = 10.0, 0.2  # In units of the score.
+
+
+def compute_lookup_ridge(weights: FloatArray) -> FloatArray:
+    """Return the penalty's diagonal, times the row count of the rarer class.
+
+    The prior is Cauchy-like, because most merchants have no effect and a few have a very large one.
+    """
+    divisors = 1 + np.square(weights * LOOKUP_SCALE / PRIOR_WIDTH)
+    return np.asarray(PRIOR_PRECISION * LOOKUP_SCALE**2 / divisors)
 
 
 class LookupModel(Model):
@@ -62,7 +74,7 @@ class _LookupJacobian:
         return products + _sum_weights(vector[-self._size :], self._indexes)
 
     def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
-        repeated = coefficients.repeat(self._indexes.shape[1])
+        repeated = LOOKUP_SCALE * coefficients.repeat(self._indexes.shape[1])
         sums = np.bincount(self._indexes.ravel(), repeated, self._size)
         return np.concatenate([self._jacobian.sum_gradients(coefficients), sums], dtype=np.float32)
 
@@ -70,11 +82,11 @@ class _LookupJacobian:
         self, row_weights: FloatArray
     ) -> Iterator[tuple[FloatArray, FloatArray]]:
         yield from self._jacobian.iterate_factor_roots(row_weights)
-        repeated = row_weights.repeat(self._indexes.shape[1])
+        repeated = LOOKUP_SCALE**2 * row_weights.repeat(self._indexes.shape[1])
         sums = np.bincount(self._indexes.ravel(), repeated, self._size).astype(np.float32)
         sums = sums.reshape(-1, TABLE_WIDTH)
         yield np.diag(np.sqrt(sums.sum(axis=1))), np.diag(np.sqrt(sums.sum(axis=0)))
 
 
 def _sum_weights(table: FloatArray, indexes: NDArray[np.int64]) -> FloatArray:
-    return np.asarray(table[indexes].sum(axis=1), np.float32)
+    return np.asarray(LOOKUP_SCALE * table[indexes].sum(axis=1), np.float32)

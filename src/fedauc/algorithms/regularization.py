@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from fedauc.algorithms.lookup import LookupModel, compute_lookup_ridge
 from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
@@ -57,6 +58,8 @@ class Penalty:
         )
         self._scales = (multiplier * self._is_matrix).astype(np.float32)
         self._groups = model.input_indexes + 1
+        network = model.network if isinstance(model, LookupModel) else model
+        self._lookup = slice(network.parameter_count, None)
 
     def compute_ridge(
         self, weights: FloatArray, curvatures: FloatArray, rare_row_count: float, l1_scale: float
@@ -81,5 +84,6 @@ class Penalty:
         magnitudes = abs(weights)
         divisors = (magnitudes + L1_SMOOTHING) * (1 + magnitudes / L1_SATURATION)
         ridge: FloatArray = penalties[self._groups] / divisors + L2_PENALTY / rare_row_count
+        ridge[self._lookup] = compute_lookup_ridge(weights[self._lookup]) / rare_row_count
         ridge *= self._scales
         return ridge

@@ -9,7 +9,7 @@ import numpy as np
 import onnx
 from onnx import TensorProto, helper
 
-from fedauc.algorithms.lookup import LookupModel
+from fedauc.algorithms.lookup import LOOKUP_SCALE, LookupModel
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from fedauc.algorithms.network import COSINE_OFFSET, COSINE_TERMS, SQUARE_SCALE, BasisNetwork
 from fedauc.client.model_file import ModelFileError, TrainedModel
@@ -37,7 +37,7 @@ def _add_lookup(builder: GraphBuilder, network: LookupModel, table: FloatArray, 
     indexes = add_node("Div", indexes, add_constant(LOOKUP_INPUT_UNIT, np.float32))
     indexes = builder.add_cast(indexes, TensorProto.INT64)
     indexes = add_node("Add", indexes, add_constant(network.offsets, np.int64))
-    terms = add_node("Gather", add_constant(table.ravel(), np.float32), indexes)
+    terms = add_node("Gather", add_constant(LOOKUP_SCALE * table.ravel(), np.float32), indexes)
     return add_node("ReduceSum", terms, add_constant([1], np.int64))
 
 
