@@ -105,10 +105,10 @@ async def measure_commits(replica: Replica, entry_count: int) -> None:
         latencies.append(time.perf_counter() - start_time)
         await asyncio.sleep(INTERVAL_SECONDS - latencies[-1])
     print(f"commit of 500 KB every 40 ms: {format_latencies(latencies)}")
-    attachment = os.urandom(2_000_000)
+    data = os.urandom(2_000_000)
     start_time = time.perf_counter()
-    await replica.wait_for_commit(max(log.propose_entry(b"", attachment) for _ in range(50)))
-    print(f"burst of 50 attachments of 2 MB: {time.perf_counter() - start_time:.2f} s")
+    await replica.wait_for_commit(max(log.propose_entry(data) for _ in range(50)))
+    print(f"burst of 50 entries of 2 MB: {time.perf_counter() - start_time:.2f} s")
     print(f"elections under load: {log.get_status().term - term}", flush=True)
 
 
@@ -177,7 +177,7 @@ def measure_long_log(directory: Path, entry_count: int) -> None:
     with lock_directory(directory) as filesystem:
         store = LogStore(filesystem, initial, StoreLimits())
         for index in range(1, entry_count + 1):
-            store.append_entry(1, b"%d" % index + data, None)
+            store.append_entry(1, b"%d" % index + data)
             if index % 10 == 0 or index == entry_count:
                 for operation in store.take_batch():
                     operation()

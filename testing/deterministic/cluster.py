@@ -52,14 +52,10 @@ class CheckedNode(ConsensusNode):
 
     checker: LogChecker
 
-    def propose_entry(self, data: bytes, attachment: bytes | None = None) -> int:
-        index = super().propose_entry(data, attachment)
-        self.checker.record_proposal(index, self.store.metadata.term, data, attachment)
+    def propose_entry(self, data: bytes) -> int:
+        index = super().propose_entry(data)
+        self.checker.record_proposal(index, self.store.metadata.term, data)
         return index
-
-    def release_attachments(self, last_index: int) -> None:
-        self.checker.released_index = max(self.checker.released_index, last_index)
-        super().release_attachments(last_index)
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         super().confirm_leadership(self.checker.wrap_read(self, callback))
@@ -91,8 +87,7 @@ class ReplicaProcess(Process):
             store.filesystem.drop_cache(name)
         is_intact = store.scrub_metadata()
         for index in range(store.durable_index, 0, -1):
-            location, has_attachment = store.locate_record(index), store.has_attachment(index)
-            if verify_record(store.filesystem, *location, has_attachment) is None:
+            if verify_record(store.filesystem, *store.locate_record(index)) is None:
                 store.scrub_entry(index)
                 is_intact = False
         return is_intact

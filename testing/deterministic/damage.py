@@ -91,7 +91,6 @@ def _loses_metadata(disk: SimulatedDisk, damage: Damage) -> bool:
 
 def _inspect_entries(disk: SimulatedDisk, indexes: set[int]) -> dict[Position, bool]:
     """Return whether each entry with a header is intact, in the segments that hold `indexes`."""
-    metadata = records.read_metadata(disk) or records.create_metadata("", 0, 1)
     first_indexes = segments.list_first_indexes(disk)
     entries = {}
     for first_index in {max(item for item in first_indexes if item <= index) for index in indexes}:
@@ -99,8 +98,6 @@ def _inspect_entries(disk: SimulatedDisk, indexes: set[int]) -> dict[Position, b
             if not record.is_gap:
                 header = record.header
                 is_intact = records.read_data(disk, first_index, record) is not None
-                if is_intact and records.has_attachment(header, metadata):
-                    is_intact = records.read_attachment(disk, header) is not None
                 is_intact = is_intact and records.is_prefix_intact(disk, first_index, record)
                 entries[header.entry_index, header.term] = is_intact
     return entries

@@ -23,7 +23,6 @@ from testing.deterministic.scheduler import ViolationError
 class CommittedEntry(NamedTuple):
     term: int
     data: bytes
-    attachment: bytes | None
     commit_term: int
 
 
@@ -33,13 +32,12 @@ class LogChecker:
         self.lost_replica_id: int | None = None  # The one replica that may have forgotten entries.
         # By replica: the (index, term) of entries that were damaged and may not be repaired yet.
         self.damaged_entries: list[set[tuple[int, int]]] = [set() for _ in disks]
-        self.released_index = 0
         self.leader_logs: dict[int, list[int]] = {}  # By term: the entries' terms at the election.
         self._disks = disks
-        self._proposals: dict[tuple[int, int], tuple[bytes, bytes | None]] = {}
+        self._proposals: dict[tuple[int, int], bytes] = {}
 
-    def record_proposal(self, index: int, term: int, data: bytes, attachment: bytes | None) -> None:
-        self._proposals[index, term] = data, attachment
+    def record_proposal(self, index: int, term: int, data: bytes) -> None:
+        self._proposals[index, term] = data
 
     def check_election(self, node: ConsensusNode) -> None:
         store, term = node.store, node.store.metadata.term
@@ -48,14 +46,14 @@ class LogChecker:
         self.leader_logs[term] = [
             self._get_term(store, index + 1) for index in range(store.last_index)
         ]
-        self.record_proposal(store.last_index, term, b"", None)
+        self.record_proposal(store.last_index, term, b"")
         for index, entry in enumerate(self.committed, 1):
             self._check_completeness(term, index, entry)
 
     def check_commit(self, node: ConsensusNode, index: int) -> None:
         term = self._get_term(node.store, index)
         if index > len(self.committed):
-            entry = CommittedEntry(term, *self._proposals[index, term], node.store.metadata.term)
+            entry = CommittedEntry(term, self._proposals[index, term], node.store.metadata.term)
             self.committed.append(entry)
             self._check_durability(index, term)
             for leader_term in self.leader_logs:
@@ -63,13 +61,8 @@ class LogChecker:
         entry = self.committed[index - 1]
         if term != entry.term:
             raise ViolationError(f"entry {index} committed in terms {entry.term} and {term}")
-        has_attachment = entry.attachment is not None and index > self.released_index
-        if has_attachment and not (node.store.has_attachment(index) or node.store.is_gap(index)):
-            raise ViolationError(f"the attachment of entry {index} vanished before its release")
         with suppress(EntryUnavailableError):
-            if node.read_entry(index) != entry.data or (
-                has_attachment and node.read_attachment(index) != entry.attachment
-            ):
+            if node.read_entry(index) != entry.data:
                 raise ViolationError(f"entry {index} differs from its proposal")
 
     def wrap_read(self, node: ConsensusNode, callback: Callable[[], None]) -> Callable[[], None]:

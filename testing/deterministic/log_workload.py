@@ -1,7 +1,9 @@
-"""Random proposals, reads and releases on every replica that considers itself the leader."""
+"""Random proposals and reads on every replica that considers itself the leader."""
 
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import Faults
+
+_STEADY_GAP_SECONDS = 0.25
 
 
 class LogWorkload:
@@ -14,7 +16,8 @@ class LogWorkload:
         self._scheduler.call_later(0, self._send_requests)
 
     def stop_faults(self) -> None:
-        """This workload has none."""
+        """Add steady requests, because the liveness check would take a long gap for a stall."""
+        self._send_requests(_STEADY_GAP_SECONDS)
 
     def is_progress(self, entry: bytes) -> bool:
         return bool(entry)
@@ -30,22 +33,19 @@ class LogWorkload:
             for index in range(1, process.store.commit_index + 1):
                 self._cluster.checker.check_commit(process.node, index)
 
-    def _send_requests(self) -> None:
+    def _send_requests(self, gap_seconds: float | None = None) -> None:
         if not self._is_active:
             return
         for replica_id, process in list(self._cluster.processes.items()):
             process.execute_action(self._call_log, replica_id)
-        delay_seconds = self._scheduler.random.expovariate(1 / self._mean_gap_seconds)
-        self._scheduler.call_later(delay_seconds, self._send_requests)
+        delay_seconds = gap_seconds or self._scheduler.random.expovariate(
+            1 / self._mean_gap_seconds
+        )
+        self._scheduler.call_later(delay_seconds, self._send_requests, gap_seconds)
 
     def _call_log(self, replica_id: int) -> None:
         node, random = self._cluster.processes[replica_id].node, self._scheduler.random
         if node.leader and self._is_active and not node.state.host_impairment:
             for _ in range(random.choice((0, 1, 1, 1, 4))):
-                attachment = (
-                    random.randbytes(random.randrange(40)) if random.random() < 0.3 else None
-                )
-                node.propose_entry(random.randbytes(random.randrange(1, 200)), attachment)
+                node.propose_entry(random.randbytes(random.randrange(1, 200)))
             node.confirm_leadership(lambda: self._cluster.counts.update(["confirmed read"]))
-        if random.random() < 0.1:
-            node.release_attachments(random.randint(0, node.get_status().commit_index))

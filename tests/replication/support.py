@@ -25,14 +25,14 @@ class ScriptedCluster(Cluster):
     def wait_for_convergence(self):
         self.wait_until(self.has_converged)
 
-    def propose_entry(self, data, attachment=None, replica_id=None):
+    def propose_entry(self, data, replica_id=None):
         self.wait_until(self.find_leader)
         leader = self.find_leader() if replica_id is None else self.processes[replica_id]
-        leader.execute_action(leader.node.propose_entry, data, attachment)
+        leader.execute_action(leader.node.propose_entry, data)
         return leader.store.last_index
 
-    def commit_entry(self, data, attachment=None, replica_id=None):
-        index = self.propose_entry(data, attachment, replica_id)
+    def commit_entry(self, data, replica_id=None):
+        index = self.propose_entry(data, replica_id)
         self.wait_until(lambda: len(self.checker.committed) >= index)
         assert self.checker.committed[index - 1].data == data
         return index

@@ -55,7 +55,7 @@ def test_migration_survives_a_power_loss_at_every_step():
             store = open_store(disk)
             assert (store.durable_index, store.commit_index, store.metadata.term) == (16, 16, 2)
             assert not store.metadata.has_lost_data
-            assert store.read_part(3, "attachment") == b"attachment"
+            assert not records.list_files_by_index(disk, ".attachment")
             log = ReadOnlyLog(disk)
             assert (list(log), log.damage) == (ENTRIES, [])
             # The first release reads this file, and must refuse the migrated log.
@@ -70,7 +70,7 @@ def test_zeroed_header_sectors_are_repaired_from_peers(indexes):
     cluster = Cluster(Scheduler(0), 3)
     cluster.disks[:] = map(load_disk, range(3))
     checker = cluster.checker
-    checker.committed = [CommittedEntry(term, data, None, term) for _, term, data in ENTRIES]
+    checker.committed = [CommittedEntry(term, data, term) for _, term, data in ENTRIES]
     checker.leader_logs = {1: [1], 2: [1] * 11 + [2]}
     for disk, index in zip(cluster.disks, indexes, strict=False):
         offset = sum(records.RECORD_PREFIX_BYTES + len(data) for *_, data in ENTRIES[8 : index - 1])

@@ -2,19 +2,18 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.offline import ReadOnlyLog
 from tests.replication.support import DROP, ScriptedCluster
 
 
 def create_cluster_with_history():
     cluster = ScriptedCluster(3)
     for number in range(30):
-        cluster.commit_entry(b"data %02d" % number, b"attachment %02d" % number)
+        cluster.commit_entry(b"data %02d" % number)
     cluster.scheduler.run_for(1)
     return cluster
 
 
-@pytest.mark.parametrize("content", [b"data 03", b"attachment 03", b"data 29"])
+@pytest.mark.parametrize("content", [b"data 03", b"data 29"])
 def test_bit_flip_is_repaired_without_discarding_later_entries(content):
     cluster = create_cluster_with_history()
     expected_contents = cluster.disks[1].copy_durable_contents()
@@ -25,7 +24,7 @@ def test_bit_flip_is_repaired_without_discarding_later_entries(content):
     assert process.store.last_index == 31
     index = int(content[-2:]) + 2
     with pytest.raises(EntryUnavailableError):
-        process.node.read_entry(index), process.node.read_attachment(index)
+        process.node.read_entry(index)
     cluster.scheduler.run_for(3)
     contents = cluster.disks[1].copy_durable_contents()
     name = next(name for name, stored in expected_contents.items() if content in stored)
@@ -59,20 +58,6 @@ def test_leader_gives_up_an_uncommitted_entry_that_has_no_other_copy():
     cluster.wait_until(lambda: len(cluster.checker.committed) > 1)
     cluster.wait_for_convergence()
     assert {entry.data for entry in cluster.checker.committed} == {b""}
-
-
-def test_released_attachments_are_deleted_and_not_needed_for_catching_up():
-    cluster = create_cluster_with_history()
-    for process in cluster.processes.values():
-        process.execute_action(process.node.release_attachments, 30)
-    cluster.replace_disk(1, {})
-    cluster.start_replica(1)
-    cluster.wait_for_convergence()
-    for replica_id, disk in enumerate(cluster.disks):
-        assert sum(name.endswith(".attachment") for name in disk.list_files()) == 1
-        assert cluster.processes[replica_id].node.read_attachment(31) == b"attachment 29"
-        log = ReadOnlyLog(disk)
-        assert (len(list(log)), log.damage) == (31, [])
 
 
 def test_lost_segment_and_index_are_repaired_without_a_leader():

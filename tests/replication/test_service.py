@@ -46,8 +46,8 @@ class Cluster:
         services = self.services.values()
         return next((item for item in services if item.get_status().role == "leader"), None)
 
-    async def commit_entry(self, data, attachment=None):
-        index = (await wait_until_async(self.find_leader)).propose_entry(data, attachment)
+    async def commit_entry(self, data):
+        index = (await wait_until_async(self.find_leader)).propose_entry(data)
         await self.wait_for_commit(index)
         return index
 
@@ -74,7 +74,7 @@ async def run_cluster(directory, replica_count):
 def test_entries_survive_a_restart_of_all_replicas(tmp_path, replica_count):
     async def run_test():
         async with run_cluster(tmp_path, replica_count) as cluster:
-            index = await cluster.commit_entry(b"data", b"attachment")
+            index = await cluster.commit_entry(b"data")
             for replica_id in range(replica_count):
                 await cluster.stop_replica(replica_id)
             for replica_id in range(replica_count):
@@ -82,11 +82,24 @@ def test_entries_survive_a_restart_of_all_replicas(tmp_path, replica_count):
             await cluster.commit_entry(b"later")
             for service in cluster.services.values():
                 assert service.read_entry(index) == b"data"
-                assert service.read_attachment(index) == b"attachment"
             confirmed = asyncio.Event()
             cluster.find_leader().confirm_leadership(confirmed.set)
             assert not confirmed.is_set()
             await wait_until_async(confirmed.is_set)
+
+    asyncio.run(run_test())
+
+
+def test_small_entry_shares_the_sync_of_the_next_one(tmp_path):
+    async def run_test():
+        async with run_cluster(tmp_path, 1) as cluster:
+            await cluster.commit_entry(b"first")
+            service, commit_indexes = cluster.services[0], []
+            service._on_change = lambda: commit_indexes.append(service.get_status().commit_index)
+            service.propose_entry(b"small")
+            index = service.propose_entry(bytes(1 << 20))
+            await wait_until_async(lambda: index in commit_indexes)
+            assert index - 1 not in commit_indexes
 
     asyncio.run(run_test())
 
@@ -160,7 +173,7 @@ def test_invalid_use_is_refused(tmp_path):
             with pytest.raises(StorageError, match="locked by a running replica"):
                 cluster.start_replica(0)
             with pytest.raises(LogUsageError, match="exceeds the limit"):
-                leader.propose_entry(bytes(MAX_ENTRY_BYTES), b"x")
+                leader.propose_entry(bytes(MAX_ENTRY_BYTES + 1))
             with pytest.raises(LogUsageError, match="not committed"):
                 leader.read_entry(99)
             leader.receive_message(0, b"\xc1 not a message")

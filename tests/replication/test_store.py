@@ -34,15 +34,13 @@ def flush_store(store):
 
 def read_entries(store, last_index=None):
     indexes = range(1, (last_index or store.last_index) + 1)
-    return [
-        (store.read_part(index, "data"), store.read_part(index, "attachment")) for index in indexes
-    ]
+    return [store.read_part(index, "data") for index in indexes]
 
 
 def append_entries(store, term, count):
     for _ in range(count):
         data = b"%d:%d" % (term, store.last_index + 1)
-        store.append_entry(term, data, b"attachment " + data)
+        store.append_entry(term, data)
 
 
 def create_committed_disk():
@@ -86,7 +84,7 @@ def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
 
 def test_entry_that_survived_a_failed_sync_in_the_page_cache_becomes_durable():
     disk, store = create_store()
-    store.append_entry(1, b"data", None)
+    store.append_entry(1, b"data")
     disk.steps_until_failure, disk.is_failure_an_error = 2, True
     with pytest.raises(OSError, match="simulated"):
         flush_store(store)
@@ -120,7 +118,7 @@ def test_missing_segment_is_queued_for_repair_and_later_entries_stay(indexes):
     store = open_store(disk)
     assert list(store.damaged_parts) == [(index, "data") for index in indexes]
     for index in set(range(1, 9)) - set(indexes):
-        assert store.read_part(index, "data") == entries[index - 1][0]
+        assert store.read_part(index, "data") == entries[index - 1]
 
 
 def test_loss_of_both_files_of_the_last_segment_counts_as_lost_data():
@@ -167,7 +165,7 @@ def test_misdirected_record_is_not_taken_for_the_original():
     store = open_store(disk)
     with pytest.raises(EntryUnavailableError):
         store.read_part(5, "data")
-    assert store.read_part(6, "data") == entries[5][0]
+    assert store.read_part(6, "data") == entries[5]
 
 
 @pytest.mark.parametrize("entry_count", [2, 3])

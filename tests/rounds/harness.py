@@ -58,9 +58,6 @@ class MemoryLog:
         assert 1 <= index <= self.commit_index
         return self.entries[index - 1]
 
-    def release_attachments(self, last_index):
-        pass
-
     def confirm_leadership(self, callback):
         self.reads.append(callback)
 

@@ -55,7 +55,7 @@ class Follower:
                         "Move this log directory away to rejoin the cluster"
                     )
                 store.truncate_log(index)
-            store.append_entry(entry.term, entry.data, entry.attachment)
+            store.append_entry(entry.term, entry.data)
             is_match = True
         if is_match:
             self.matched_index = max(self.matched_index, index)

@@ -27,20 +27,11 @@ class ReplicatedLog(Protocol):
 
     def get_status(self) -> LogStatus: ...
 
-    def propose_entry(self, data: bytes, attachment: bytes | None = None) -> int:
-        """Append an entry as the leader and return its index.
-
-        `attachment` is as durable as the entry, but is stored outside the log until released.
-        """
+    def propose_entry(self, data: bytes) -> int:
+        """Append an entry as the leader and return its index."""
 
     def read_entry(self, index: int) -> bytes:
         """Return a committed entry. A new leader's first entry is empty."""
-
-    def read_attachment(self, index: int) -> bytes:
-        """Return the attachment of a committed entry that has not been released."""
-
-    def release_attachments(self, last_index: int) -> None:
-        """Delete the attachments of committed entries up to `last_index`."""
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         """Call `callback` once a majority has confirmed this leader after this call.

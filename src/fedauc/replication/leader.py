@@ -62,7 +62,7 @@ class Leader:
         self._store = state.store
         self.first_index = self._store.last_index + 1
         self.progress = {peer_id: Progress(self.first_index, False) for peer_id in state.peer_ids}
-        self._store.append_entry(state.metadata.term, b"", None)
+        self._store.append_entry(state.metadata.term, b"")
         self._start_time = self._heartbeat_time = state.now
         self._round_number = 0
         self._needs_round = True
@@ -200,13 +200,10 @@ class Leader:
         while index <= store.last_index and size < MAX_BATCH_BYTES:
             try:
                 data = store.read_part(index, "data")
-                attachment = (
-                    store.read_part(index, "attachment") if store.has_attachment(index) else None
-                )
             except EntryUnavailableError:
                 break  # Replication continues after the repair.
-            entries.append(Entry(store.get_term(index), data, attachment))
-            size += len(data) + len(attachment or b"") + ENTRY_OVERHEAD_BYTES
+            entries.append(Entry(store.get_term(index), data))
+            size += len(data) + ENTRY_OVERHEAD_BYTES
             index += 1
         return entries, size
 

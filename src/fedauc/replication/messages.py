@@ -12,7 +12,6 @@ from fedauc.replication.store import Part
 class Entry(msgspec.Struct, array_like=True):
     term: int
     data: bytes
-    attachment: bytes | None  # None also after its release.
 
 
 class _Body(msgspec.Struct, array_like=True, tag=True):
@@ -67,8 +66,8 @@ class RepairRequest(msgspec.Struct, array_like=True, tag=True, frozen=True):
     is_committed: bool
 
 
-# A "damaged" copy is known to have been synced. Only an attachment can be "released".
-CopyState = Literal["intact", "released", "damaged", "possibly torn", "missing"]
+# A "damaged" copy is known to have been synced.
+CopyState = Literal["intact", "damaged", "possibly torn", "missing"]
 
 
 class RepairResponse(_Body):

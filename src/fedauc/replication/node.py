@@ -27,8 +27,9 @@ from fedauc.replication.state import Contact, ReplicaState
 from fedauc.replication.status import describe_unavailability
 from fedauc.replication.store import LogStore
 
-MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES  # Data and attachment together.
+MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES
 _IDLE_SECONDS = 0.5  # After this time without a new entry, the commit index is stored.
+_IDLE_WRITE_COUNT = 4  # A slow disk waits this many write times, as that write may delay an entry.
 _FILE_CHECK_SECONDS = 1.0
 _HANDOVER_INTERVAL_SECONDS = 5.0  # Bounds the elections if no successor can win.
 
@@ -88,26 +89,17 @@ class ConsensusNode:
             impairment,
         )
 
-    def propose_entry(self, data: bytes, attachment: bytes | None = None) -> int:
+    def propose_entry(self, data: bytes) -> int:
         if self.leader is None:
             raise LogUsageError(f"replica {self.state.replica_id} is not the leader")
-        if (size := len(data) + len(attachment or b"")) > MAX_ENTRY_BYTES:
+        if (size := len(data)) > MAX_ENTRY_BYTES:
             raise LogUsageError(f"a log entry of {size} bytes exceeds the limit {MAX_ENTRY_BYTES}")
-        self.store.append_entry(self.state.metadata.term, data, attachment)
+        self.store.append_entry(self.state.metadata.term, data)
         return self.store.last_index
 
     def read_entry(self, index: int) -> bytes:
         self._require_committed(index)
         return self.store.read_part(index, "data")
-
-    def read_attachment(self, index: int) -> bytes:
-        self._require_committed(index)
-        if not self.store.has_attachment(index):
-            raise EntryUnavailableError(f"log entry {index} has no attachment, or it was released")
-        return self.store.read_part(index, "attachment")
-
-    def release_attachments(self, last_index: int) -> None:
-        self.store.release_attachments(last_index)
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         if self.leader:
@@ -130,10 +122,11 @@ class ConsensusNode:
         else:
             self._step_down()
         self._repair.send_requests()
+        idle_seconds = max(_IDLE_SECONDS, _IDLE_WRITE_COUNT * state.write_seconds)
         if store.is_writing or self._last_indexes != (store.last_index, store.commit_index):
             self._last_indexes = (store.last_index, store.commit_index)
             self._change_time = state.now
-        elif state.now - self._change_time >= _IDLE_SECONDS:
+        elif state.now - self._change_time >= idle_seconds:
             store.save_commit_index()
         if state.now >= self._file_check_time and not store.has_pending_writes:
             self._file_check_time = state.now + _FILE_CHECK_SECONDS

@@ -22,8 +22,6 @@ class ReadOnlyLog:
         metadata = records.read_metadata(filesystem)
         if metadata is None and not records.list_files_by_index(filesystem, ".segment"):
             raise StorageError("the directory holds no log")
-        self._has_metadata = metadata is not None
-        # Without metadata it is unknown which attachments are released, so none is required.
         self.metadata = metadata or records.create_metadata("", 0, 1)
         self._extent = find_extent(filesystem, self.metadata)
         self.last_index = self._extent.last_index
@@ -77,9 +75,6 @@ class ReadOnlyLog:
             problems.append(f"{location}: header checksum mismatch")
         if (data := records.read_data(filesystem, first_index, record)) is None:
             problems.append(f"{location}: data checksum mismatch")
-        is_required = self._has_metadata and records.has_attachment(header, self.metadata)
-        if is_required and records.read_attachment(filesystem, header) is None:
-            problems.append(f"{records.get_attachment_name(header)}: missing or checksum mismatch")
         return data, problems
 
     def _report_gap(self, first_missing_index: int, next_index: int) -> None:

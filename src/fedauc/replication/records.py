@@ -3,7 +3,6 @@
 metadata, metadata.1 to .3  term, crash vector and flags; written to the two pairs in turn
 <first index>.segment       records: two copies of the header, then the entry's data
 <first index>.index         one slot per record, with its header and offset
-<index>-<digest>.attachment
 """
 
 import struct
@@ -16,7 +15,6 @@ from fedauc.replication.filesystem import DIRECTORY, FileSystem, StorageError
 
 FORMAT_VERSION = 2
 METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
-NO_ATTACHMENT = bytes(16)
 
 _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct("<QQQQI16s16s")
@@ -39,7 +37,6 @@ class Metadata(msgspec.Struct, kw_only=True):
     sequence_number: int = 0  # The intact copy with the highest number is current.
     term: int = 0
     commit_index: int = 0  # A lower bound; entries up to it are durable here.
-    released_index: int = 0
     has_lost_data: bool = False  # Set from a detected loss until recovery completes.
     skips_recovery: bool = False  # Set by `fedauc recover`, for the next start only.
 
@@ -61,7 +58,7 @@ class Header(NamedTuple):
     durable_index: int  # Known to be durable when this record was written.
     data_bytes: int
     data_digest: bytes
-    attachment_digest: bytes
+    reserved: bytes = bytes(16)  # Format 1 stored the digest of an attachment file here.
 
 
 class Record(NamedTuple):
@@ -79,7 +76,7 @@ class Record(NamedTuple):
 
 def create_gap(index: int, term: int) -> Record:
     """Return the placeholder of an entry that has no intact header."""
-    return Record(Header(index, term, 0, 0, 0, b"", NO_ATTACHMENT), _UNKNOWN_OFFSET)
+    return Record(Header(index, term, 0, 0, 0, b""), _UNKNOWN_OFFSET)
 
 
 def create_metadata(cluster_id: str, replica_id: int, replica_count: int) -> Metadata:
@@ -112,10 +109,6 @@ def get_segment_name(first_index: int) -> str:
 
 def get_index_name(first_index: int) -> str:
     return f"{first_index:016d}.index"
-
-
-def get_attachment_name(header: Header) -> str:
-    return f"{header.entry_index:016d}-{header.attachment_digest.hex()}.attachment"
 
 
 def list_files_by_index(
@@ -207,17 +200,6 @@ def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes
     offset = record.offset + RECORD_PREFIX_BYTES
     data = filesystem.read(get_segment_name(first_index), offset, record.header.data_bytes)
     return data if compute_digest(data) == record.header.data_digest else None
-
-
-def read_attachment(filesystem: FileSystem, header: Header) -> bytes | None:
-    """Return the entry's attachment, or None if it is damaged or missing."""
-    attachment = filesystem.read(get_attachment_name(header))
-    return attachment if compute_digest(attachment) == header.attachment_digest else None
-
-
-def has_attachment(header: Header, metadata: Metadata) -> bool:
-    is_released = header.entry_index <= metadata.released_index
-    return header.attachment_digest != NO_ATTACHMENT and not is_released
 
 
 def read_metadata_copy(filesystem: FileSystem, name: str) -> Metadata | None:

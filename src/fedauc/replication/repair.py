@@ -1,4 +1,4 @@
-"""Replaces damaged headers, entries and attachments with any peer's copy. It needs no leader.
+"""Replaces damaged headers and entries with any peer's copy. It needs no leader.
 
 An uncommitted entry may have no intact copy. It would block a leader forever, so the leader
 discards it once its peers' answers show that a majority cannot have acknowledged it. This follows
@@ -49,10 +49,6 @@ class Repair:
         if response.state == "intact":
             store.repair_part(request.index, request.part, response.content)
             self.send_requests()
-        elif response.state == "released":
-            # Only the attachment of a committed entry is ever released.
-            store.commit_index = max(store.commit_index, request.index)
-            store.release_attachments(request.index)
         elif request in self._answers:
             self._answers[request][peer_id] = message, response.state
 
@@ -101,8 +97,6 @@ class Repair:
             if later_index < store.last_index and store.is_gap(later_index + 1):
                 return self._classify_damage(later_index + 1), b""  # It may have that term.
             return "missing", b""
-        if request.part == "attachment" and not store.has_attachment(index):
-            return "released", b""
         try:
             return "intact", store.read_part(index, request.part)
         except EntryUnavailableError:

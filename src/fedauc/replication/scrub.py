@@ -21,19 +21,15 @@ async def scrub_log(store: LogStore) -> None:
             if index > store.durable_index:
                 continue
             first_index, record = store.locate_record(index)
-            size = await asyncio.to_thread(
-                verify_record, store.filesystem, first_index, record, store.has_attachment(index)
-            )
-            # The entry may have been truncated or released meanwhile, so the store decides.
+            size = await asyncio.to_thread(verify_record, store.filesystem, first_index, record)
+            # The entry may have been truncated meanwhile, so the store decides.
             if size is None and index <= store.durable_index:
                 store.scrub_entry(index)
             await asyncio.sleep(max((size or 0) / _BYTES_PER_SECOND, _MIN_ENTRY_SECONDS))
         await asyncio.sleep(_PASS_INTERVAL_SECONDS)
 
 
-def verify_record(
-    filesystem: FileSystem, first_index: int, record: Record, has_attachment: bool
-) -> int | None:
+def verify_record(filesystem: FileSystem, first_index: int, record: Record) -> int | None:
     """Return the number of bytes read, or None if any of them are damaged."""
     if record.is_gap:
         return None
@@ -41,12 +37,9 @@ def verify_record(
     size = record.end_offset - record.offset
     filesystem.drop_cache(records.get_segment_name(first_index), record.offset, size)
     filesystem.drop_cache(records.get_index_name(first_index))
-    if has_attachment:
-        filesystem.drop_cache(records.get_attachment_name(record.header))
-    data = records.read_data(filesystem, first_index, record)
-    attachment = records.read_attachment(filesystem, record.header) if has_attachment else b""
-    if data is None or attachment is None:
-        return None
-    is_intact = records.is_prefix_intact(filesystem, first_index, record)
-    is_intact = is_intact and records.is_slot_intact(filesystem, first_index, record)
-    return len(data) + len(attachment) if is_intact else None
+    is_intact = (
+        records.read_data(filesystem, first_index, record) is not None
+        and records.is_prefix_intact(filesystem, first_index, record)
+        and records.is_slot_intact(filesystem, first_index, record)
+    )
+    return size if is_intact else None

@@ -1,8 +1,10 @@
 """Runs the consensus core on an asyncio event loop, with one thread for disk writes.
 
-A proposal reaches the writer thread and the peers before `propose_entry` returns. After a failed
-write or sync no batch completes, so nothing more is acknowledged, and `run` raises. If files
-vanish, the log is opened again and recovers as after a restart.
+A large proposal reaches the writer thread and the peers before `propose_entry` returns. A small one
+waits for the end of the loop iteration, so that it shares its sync with any that follow it.
+
+After a failed write or sync no batch completes, so nothing more is acknowledged, and `run` raises.
+If files vanish, the log is opened again and recovers as after a restart.
 """
 
 import asyncio
@@ -20,7 +22,7 @@ import msgspec
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import MissingFileError, StorageError, lock_directory
-from fedauc.replication.fragments import Assembler, FragmentError, Splitter
+from fedauc.replication.fragments import FRAGMENT_BYTES, Assembler, FragmentError, Splitter
 from fedauc.replication.interface import EntryUnavailableError, LogStatus
 from fedauc.replication.messages import Message
 from fedauc.replication.node import ConsensusNode
@@ -104,26 +106,20 @@ class LogService:
     def get_status(self) -> LogStatus:
         return self._node.get_status()
 
-    def propose_entry(self, data: bytes, attachment: bytes | None = None) -> int:
-        index = self._node.propose_entry(data, attachment)
-        self._advance_node()
+    def propose_entry(self, data: bytes) -> int:
+        index = self._node.propose_entry(data)
+        if len(data) < FRAGMENT_BYTES:
+            self._schedule_advance()
+        else:
+            self._advance_node()
         return index
 
     def read_entry(self, index: int) -> bytes:
         return self._node.read_entry(index)
 
-    def read_attachment(self, index: int) -> bytes:
-        return self._node.read_attachment(index)
-
-    def release_attachments(self, last_index: int) -> None:
-        self._node.release_attachments(last_index)
-
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         self._node.confirm_leadership(callback)
-        if not self._is_advance_scheduled:
-            # All requests of one event loop iteration share one round of heartbeats.
-            self._is_advance_scheduled = True
-            asyncio.get_running_loop().call_soon(self._advance_node)
+        self._schedule_advance()  # The requests of one loop iteration share a round of heartbeats.
 
     def set_impairment(self, reason: str) -> None:
         self._node.set_impairment(reason)
@@ -200,6 +196,11 @@ class LogService:
             self._advance_node(partial(self._node.handle_tick, now - previous_time))
             previous_time = now
             await asyncio.sleep(interval_seconds)
+
+    def _schedule_advance(self) -> None:
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            asyncio.get_running_loop().call_soon(self._advance_node)
 
     def _advance_node(self, apply_input: Callable[[], None] | None = None) -> None:
         self._is_advance_scheduled = False

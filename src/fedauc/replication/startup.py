@@ -94,7 +94,6 @@ def restore_log(
     metadata.format_version = records.FORMAT_VERSION
     metadata.has_lost_data |= extent.durable_index > extent.last_index
     metadata.commit_index = min(metadata.commit_index, extent.last_index)
-    metadata.released_index = min(metadata.released_index, extent.last_index)
     if active_records:
         metadata.term = max(metadata.term, active_records[-1].header.term)
     # A detected loss is recorded before its evidence is deleted.
@@ -113,22 +112,18 @@ def restore_log(
                 continue
             segment_records = segments.read_records(filesystem, first_index, next_index)
         damaged_indexes += _restore_segment(
-            filesystem, first_index, segment_records, metadata, extent.durable_index
+            filesystem, first_index, segment_records, extent.durable_index
         )
     size = records.get_end_offset(active_records)
     segments.truncate_segment(filesystem, active_index, len(active_records), size)
-    for index, name in records.list_files_by_index(filesystem, ".attachment"):
-        if not metadata.released_index < index <= extent.last_index:
-            filesystem.delete(name)
+    # In format 1, these files held members' unmasked updates until a round applied them.
+    for _, name in records.list_files_by_index(filesystem, ".attachment"):
+        filesystem.delete(name)
     return extent, damaged_indexes
 
 
 def _restore_segment(
-    filesystem: FileSystem,
-    first_index: int,
-    segment_records: list[Record],
-    metadata: Metadata,
-    durable_index: int,
+    filesystem: FileSystem, first_index: int, segment_records: list[Record], durable_index: int
 ) -> list[int]:
     """Give both files their full size, and return the indexes of entries found to be damaged."""
     name = records.get_segment_name(first_index)
@@ -139,7 +134,7 @@ def _restore_segment(
     for index, record in enumerate(segment_records, first_index):
         is_intact = not record.is_gap and record.end_offset <= stored_size
         if is_intact and index > durable_index:
-            is_intact = _rewrite_entry(filesystem, first_index, record, metadata)
+            is_intact = _rewrite_entry(filesystem, first_index, record)
         if not is_intact:
             damaged_indexes.append(index)
     filesystem.sync(name)
@@ -147,20 +142,12 @@ def _restore_segment(
     return damaged_indexes
 
 
-def _rewrite_entry(
-    filesystem: FileSystem, first_index: int, record: Record, metadata: Metadata
-) -> bool:
-    """Write the intact parts of a possibly unsynced entry again. Return whether all are intact.
+def _rewrite_entry(filesystem: FileSystem, first_index: int, record: Record) -> bool:
+    """Write a possibly unsynced entry again. Return whether its data is intact.
 
     After a failed fsync, the page cache can hold bytes that are marked clean and are not on disk.
     """
     data = records.read_data(filesystem, first_index, record)
     buffers = [records.encode_record_prefix(record), data or b""]
     filesystem.write(records.get_segment_name(first_index), record.offset, buffers)
-    if records.has_attachment(record.header, metadata):
-        if (attachment := records.read_attachment(filesystem, record.header)) is None:
-            return False
-        name = records.get_attachment_name(record.header)
-        records.write_file(filesystem, name, attachment)
-        filesystem.sync(name)
     return data is not None

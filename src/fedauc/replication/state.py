@@ -50,6 +50,10 @@ class ReplicaState:
             return f"a write to its log has been blocked for over {STALL_SECONDS:g} s"
         return self.host_impairment
 
+    @property
+    def write_seconds(self) -> float:
+        return max(self._previous_write_seconds, self.current_write_seconds)
+
     def advance_time(self, elapsed_seconds: float) -> None:
         elapsed_seconds = min(max(elapsed_seconds, 0.0), self.election_timeout_seconds / 4)
         self.now += elapsed_seconds
@@ -94,5 +98,5 @@ class ReplicaState:
             self.trust,
             body,
             bool(self.impairment),
-            max(self._previous_write_seconds, self.current_write_seconds),
+            self.write_seconds,
         )

@@ -9,7 +9,7 @@ Before a batch writes to a file, it checks that the earlier bytes are still ther
 log was deleted therefore acknowledges nothing more.
 """
 
-from bisect import bisect_right, insort
+from bisect import bisect_right
 from collections.abc import Callable
 from functools import partial
 from typing import Literal, NamedTuple
@@ -22,7 +22,7 @@ from fedauc.replication.records import Header, Metadata, Record
 from fedauc.replication.startup import load_metadata, restore_log
 
 Operation = Callable[[], None]
-Part = Literal["header", "data", "attachment"]
+Part = Literal["header", "data"]
 
 ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that limits in bytes also bound entry counts.
 
@@ -61,11 +61,9 @@ class LogStore:
         )
         self.damaged_parts: dict[tuple[int, Part], None] = {}  # An ordered set.
         self._limits = limits
-        self._contents = WriteBackCache[tuple[int, Part], bytes](limits.cache_bytes)
+        self._contents = WriteBackCache[int, bytes](limits.cache_bytes)
         self._sealed_records = WriteBackCache[int, list[Record]](limits.cached_segment_count)
         self._sealed_records_with_gaps: dict[int, list[Record]] = {}
-        self._attachments = records.list_files_by_index(filesystem, ".attachment")
-        self._requested_release_index = 0
 
         self._operations: list[Operation] = []
         self._unsynced_names: dict[str, None] = {}
@@ -137,19 +135,16 @@ class LogStore:
         first_index = self._first_indexes[position]
         return first_index, self._load_sealed_records(position)[index - first_index]
 
-    def has_attachment(self, index: int) -> bool:
-        return records.has_attachment(self.locate_record(index)[1].header, self.metadata)
-
     def read_part(self, index: int, part: Part) -> bytes:
         """Return verified content, or queue it for repair and raise `EntryUnavailableError`."""
-        record = self.locate_record(index)[1]
+        first_index, record = self.locate_record(index)
         if record.is_gap:
             raise EntryUnavailableError(f"the header of log entry {index} is damaged")
         if part == "header":
             return records.encode_header(record.header)
-        content = self._contents.get_value((index, part))
+        content = self._contents.get_value(index)
         if content is None and (index, part) not in self.damaged_parts:
-            content = self._read_from_disk(index, part)
+            content = records.read_data(self.filesystem, first_index, record)
         if content is None:
             self.damaged_parts[index, part] = None
             raise EntryUnavailableError(f"the {part} of log entry {index} is damaged")
@@ -165,12 +160,10 @@ class LogStore:
             self._write_record(first_index, record, b"")
         if not records.is_slot_intact(self.filesystem, first_index, record):
             self._write_slot(first_index, record)
-        parts: list[Part] = ["data", "attachment"] if self.has_attachment(index) else ["data"]
-        for part in parts:
-            if self._read_from_disk(index, part) is None:
-                self.damaged_parts[index, part] = None
-                if (content := self._contents.get_value((index, part))) is not None:
-                    self.repair_part(index, part, content)
+        if records.read_data(self.filesystem, first_index, record) is None:
+            self.damaged_parts[index, "data"] = None
+            if (content := self._contents.get_value(index)) is not None:
+                self.repair_part(index, "data", content)
 
     def scrub_metadata(self) -> bool:
         """Rewrite both pairs of metadata files if one is damaged. Return whether all are intact."""
@@ -185,7 +178,7 @@ class LogStore:
 
     def check_files(self) -> None:
         """Raise `MissingFileError` if a file has vanished. No write may be pending."""
-        expected_names = {*records.METADATA_NAMES, *(name for _, name in self._attachments)}
+        expected_names = set(records.METADATA_NAMES)
         for get_name in (records.get_segment_name, records.get_index_name):
             expected_names.update(map(get_name, self._first_indexes))
         if missing_names := expected_names.difference(self.filesystem.list_files()):
@@ -195,23 +188,16 @@ class LogStore:
             require_file(self.filesystem, name, records.get_end_offset(self._active_records))
 
     def repair_part(self, index: int, part: Part, content: bytes) -> None:
-        """Overwrite a damaged part in place if `content` has the digest in its header."""
+        """Overwrite a damaged part in place. Data must have the digest in its header."""
         first_index, record = self.locate_record(index)
         if part == "header":
             self._fill_gap(first_index, records.decode_header(content))
-            return
-        header = record.header
-        expected_digest = header.data_digest if part == "data" else header.attachment_digest
-        if records.compute_digest(content) != expected_digest:
-            return
-        if part == "data":
+        elif records.compute_digest(content) == record.header.data_digest:
             self._write_record(first_index, record, content)
-            self._cache_content((index, "data"), content)
-        else:
-            self._write_attachment(header, content)
-        del self.damaged_parts[index, part]
+            self._cache_content(index, content)
+            del self.damaged_parts[index, part]
 
-    def append_entry(self, term: int, data: bytes, attachment: bytes | None) -> None:
+    def append_entry(self, term: int, data: bytes) -> None:
         if (
             records.get_end_offset(self._active_records) >= self._limits.segment_bytes
             or len(self._active_records) >= self._limits.segment_entry_count
@@ -226,15 +212,12 @@ class LogStore:
             self.durable_index,
             len(data),
             records.compute_digest(data),
-            records.NO_ATTACHMENT if attachment is None else records.compute_digest(attachment),
         )
-        if attachment is not None:
-            self._write_attachment(header, attachment)
         record = Record(header, records.get_end_offset(self._active_records))
         self._active_records.append(record)
         self._write_record(self._first_indexes[-1], record, data)
         self._write_slot(self._first_indexes[-1], record)
-        self._cache_content((self.last_index, "data"), data)
+        self._cache_content(self.last_index, data)
 
     def truncate_log(self, index: int) -> None:
         """Delete the uncommitted entries from `index` on."""
@@ -258,23 +241,15 @@ class LogStore:
         self.last_index = index - 1
         self.durable_index = min(self.durable_index, self.last_index)
         self._batch_last_index = min(self._batch_last_index, self.last_index)
-        self._delete_attachments(lambda attachment_index: attachment_index >= index)
         self.damaged_parts = {key: None for key in self.damaged_parts if key[0] < index}
-
-    def release_attachments(self, last_index: int) -> None:
-        last_index = min(last_index, self.commit_index)
-        self._requested_release_index = max(self._requested_release_index, last_index)
 
     def take_batch(self) -> list[Operation]:
         """Return the pending operations, or none while a batch is in flight."""
         if self.is_writing:
             return []
-        has_released = self._advance_released_index()
         if self._metadata_batch_number == self._next_batch_number:
             self._write_metadata()
         self._queue_syncs()
-        if has_released:
-            self._delete_attachments(lambda index: index <= self.metadata.released_index)
         operations, self._operations = self._operations, []
         if operations:
             self._next_batch_number += 1
@@ -288,34 +263,6 @@ class LogStore:
         self.completed_batch_number += 1
         self.durable_index = self._batch_last_index
         self._contents.evict_values(self.completed_batch_number)
-
-    def _advance_released_index(self) -> bool:
-        index = self._requested_release_index
-        if index <= self.metadata.released_index:
-            return False
-        has_files = bool(self._attachments) and self._attachments[0][0] <= index
-        if not has_files and all(part != "attachment" for _, part in self.damaged_parts):
-            return False
-        self.save_commit_index()
-        self.metadata.released_index = index
-        self._metadata_batch_number = self._next_batch_number
-        self.damaged_parts = {
-            key: None for key in self.damaged_parts if key[1] != "attachment" or key[0] > index
-        }
-        return True
-
-    def _delete_attachments(self, is_selected: Callable[[int], bool]) -> None:
-        for index, name in self._attachments:
-            if is_selected(index):
-                self._operations.append(partial(self.filesystem.delete, name))
-                self._contents.discard_value((index, "attachment"))
-        self._attachments = [item for item in self._attachments if not is_selected(item[0])]
-
-    def _read_from_disk(self, index: int, part: Part) -> bytes | None:
-        first_index, record = self.locate_record(index)
-        if part == "data":
-            return records.read_data(self.filesystem, first_index, record)
-        return records.read_attachment(self.filesystem, record.header)
 
     def _load_sealed_records(self, position: int) -> list[Record]:
         first_index, next_index = self._first_indexes[position : position + 2]
@@ -400,21 +347,14 @@ class LogStore:
         slot = records.encode_index_slot(record)
         self._operations.append(partial(self.filesystem.write, name, offset, [slot]))
 
-    def _write_attachment(self, header: Header, attachment: bytes) -> None:
-        name = records.get_attachment_name(header)
-        insort(self._attachments, (header.entry_index, name))
-        self._queue_operation(records.write_file, name, attachment)
-        self._unsynced_names |= {name: None, DIRECTORY: None}
-        self._cache_content((header.entry_index, "attachment"), attachment)
-
     def _prepare_write(self, unsynced_names: dict[str, None], name: str, offset: int) -> None:
         if name not in unsynced_names:
             unsynced_names[name] = None
             self._queue_operation(require_file, name, offset)
 
-    def _cache_content(self, key: tuple[int, Part], content: bytes) -> None:
+    def _cache_content(self, index: int, content: bytes) -> None:
         size = len(content) + ENTRY_OVERHEAD_BYTES
-        self._contents.put_value(key, content, size, self._next_batch_number)
+        self._contents.put_value(index, content, size, self._next_batch_number)
 
     def _queue_operation(self, function: Callable[..., None], *arguments: object) -> None:
         self._operations.append(partial(function, self.filesystem, *arguments))

@@ -29,7 +29,6 @@ from fedauc.rounds.records import (
     MembersEnrolled,
     Record,
     UpdateRecord,
-    UpdatesAccepted,
     VersionCommitted,
     compute_digest,
     decode_record,
@@ -239,7 +238,6 @@ class Coordinator:
         ):
             for name in checkpoint.__struct_fields__:
                 setattr(self.state, name, getattr(checkpoint, name))
-            self._log.release_attachments(index)
         self._checkpoint = None
 
     def _change_term(self, term: int) -> None:
@@ -267,8 +265,6 @@ class Coordinator:
                 entry = self._log.read_entry(index)
                 record = decode_record(entry)
             state.apply_record(record, entry)
-            if isinstance(record, UpdatesAccepted):
-                self._log.release_attachments(index)
             self._observe_record(record)
 
     def _observe_record(self, record: DecodedRecord | None) -> None:
