@@ -24,5 +24,6 @@ each read fixed none of the six seeds tried. The cause in the seed that we exami
 before its sync: the dirty page hid the damage. The scrub now syncs the file and then drops the cached
 range, which fixed every seed tried and covers the first guess too.
 
-**Left as is.** A read error (EIO) stops the replica; it is not repaired like a checksum mismatch.
-Catch-up reads run on the leader's event loop, up to 16 MiB at a time.
+The header copies, the index file and the truncation were later redesigned; see damage-recovery.md.
+
+**Left as is.** Catch-up reads run on the leader's event loop, up to 16 MiB at a time.
