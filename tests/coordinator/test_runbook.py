@@ -43,8 +43,12 @@ class Runbook:
 
     def enroll_replacement(self, replica_id):
         directory = self.cluster.directory.parent / f"replacement-{replica_id}"
-        options = "--role", "replica", "--output", directory
+        key_directory = directory.with_name(f"new-key-{replica_id}")
+        self.run_command("enroll", key_directory, "--create-request")
+        request = key_directory / "request.pem"
+        options = "--role", "replica", "--output", directory, "--request", request
         self.run_command("enroll", self.cluster.directory, replica_id, *options)
+        (key_directory / "key.pem").rename(directory / "key.pem")
         config = load_replica_config(directory)
         config.worker_count = 1
         save_config(config)

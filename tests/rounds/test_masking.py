@@ -237,7 +237,9 @@ def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
         liar = system.members[0]
         liar.rows = liar.rows._replace(positive=-3 * liar.rows.positive)
         liar.compute_payload = partial(compute_false_scores, liar)
-        system.start_job(rounds=len(faults), objective=objective, quorum_fraction=1)
+        system.start_job(
+            rounds=len(faults), objective=objective, quorum_fraction=1, straggler_timeout_seconds=60
+        )
         for inject_fault in faults:
             system.send_updates([0, 1, 2])
             inject_fault(system)

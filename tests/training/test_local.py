@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.scores import CODES_PER_UNIT
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import TrainingError
-from fedauc.training.local import create_local_trainer
+from fedauc.training.local import SCORE_NOISE_DEVIATION, create_local_trainer
 from fedauc.training.payload import MAX_BATCH_ROWS, decode_update
 from fedauc.training.settings import TrainingSettings
 from tests.training.support import Job, create_consortium
@@ -31,6 +32,27 @@ def test_no_gradient_has_fewer_than_min_class_rows(min_class_rows):
         assert all(size == 0 or size >= min_class_rows for size in update.batch_sizes)
 
 
+def test_copies_of_few_rows_are_declared_as_a_small_batch():
+    consortium = create_consortium([(60, 500)])
+    consortium.members[0].positive[3:] = consortium.members[0].positive[0]
+    (update,) = compute_updates(Job(consortium, TrainingSettings(model=MODEL), min_class_rows=1))
+    assert (update.row_counts, update.batch_sizes) == ((60, 500), (3, 500))
+
+
+def test_gradients_and_reused_rows_scores_have_secret_noise_without_regularization():
+    consortium = create_consortium([(1, 1), (1, 500)])
+    job = Job(consortium, TrainingSettings(model=MODEL, regularization=0))
+    for index, negative_deviation in enumerate([SCORE_NOISE_DEVIATION, 0]):
+        plan, rows = job.engine.create_member_plan(job.plan, index), consortium.members[index]
+        trainers = [create_local_trainer(plan, rows, noise_seed=seed) for seed in range(200)]
+        payloads = [trainer.compute_update(job.snapshots[0].broadcast, 0) for trainer in trainers]
+        updates = [decode_update(payload, PARAMETER_COUNT) for payload in payloads]
+        deviations = np.std([[codes[0] for codes in item.score_codes] for item in updates], axis=0)
+        expected = SCORE_NOISE_DEVIATION, negative_deviation
+        assert deviations / CODES_PER_UNIT == pytest.approx(expected, rel=0.2)
+        assert (updates[0].gradients != updates[1].gradients).any(axis=1).all()
+
+
 def test_min_class_rows_above_the_largest_batch_is_refused():
     with pytest.raises(TrainingError, match="min_class_rows is 4097"):
         Job(create_consortium(), TrainingSettings(), min_class_rows=MAX_BATCH_ROWS + 1)
@@ -50,7 +72,8 @@ def test_noise_cannot_be_derived_from_the_plan_and_the_broadcast():
     assert first.compute_update(broadcast, 0) != second.compute_update(broadcast, 0)
 
 
-def test_shared_scores_are_those_of_the_gradient():
+def test_shared_scores_are_those_of_the_gradient(monkeypatch):
+    monkeypatch.setattr("fedauc.training.local.SCORE_NOISE_DEVIATION", 0)
     # The gradient of the output bias is the mean coefficient of the batch's noisy scores.
     settings = TrainingSettings(model=MODEL, positive_batch_rows=500, negative_batch_rows=2000)
     job = Job(create_consortium(), settings)

@@ -17,6 +17,7 @@ from fedauc.api import Cluster, JobError, load_model, predict_table, save_model
 from fedauc.coordinator.verification import verify_log
 from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_members
+from tests.support import wait_until
 
 
 def extract_fixture(directory):
@@ -86,6 +87,12 @@ def test_old_job_has_a_report_and_was_promoted(cluster):
     assert {(item.status, sum(item.row_counts)) for item in report.members} == {
         ("participated", 500)
     }
+
+
+def test_unmasked_updates_of_the_old_release_are_deleted(cluster, root, tmp_path):
+    extract_fixture(tmp_path)
+    assert list(tmp_path.rglob("*.attachment"))
+    wait_until(lambda: not list(root.rglob("*.attachment")))
 
 
 def test_job_that_was_running_ends_with_a_reason(cluster):

@@ -128,6 +128,8 @@ class MemberOutcomes:
                 row_counts, row_ceilings, class_weights, strict=True
             )
         ):
+            if any(member.declared_row_counts or ()):
+                return "excluded", "had no weight in a class, because screening removed its groups"
             return "withheld", (
                 f"withheld rows: it has {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate "
                 "rows, and a class has fewer distinct rows than its min_class_rows"

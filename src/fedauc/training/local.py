@@ -20,6 +20,10 @@ from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update, 
 
 DEFAULT_MIN_CLASS_ROWS = 1
 MAX_REPEAT_COUNTS = 8, 2
+# A row that is scored in most rounds of many jobs can be fitted to its scores (journal/masking.md).
+# Noise is added to the scores of all fraud rows, and of a member's legitimate rows if it has few.
+SCORE_NOISE_DEVIATION = 0.6
+MAX_NOISY_NEGATIVE_ROWS = 4 * MIN_GROUP_ROWS
 NO_CODES = np.empty(0, np.int16)
 
 
@@ -58,6 +62,8 @@ class MemberTrainer:
             scores, gradient[:] = compute_class_gradient(
                 self._model, decoded, class_index, batch, rate, generator
             )
+            if class_index == 1 and row_count <= MAX_NOISY_NEGATIVE_ROWS:
+                scores = _add_score_noise(scores, generator)
             codes[class_index] = quantize_scores(scores[:batch_size])
             if not gradient @ gradient <= MAX_GRADIENT_VALUE**2:  # Cheaper than clipping always.
                 gradient.clip(-MAX_GRADIENT_VALUE, MAX_GRADIENT_VALUE, out=gradient)
@@ -111,7 +117,12 @@ def compute_class_gradient(
     scores, gradient = broadcast.noise.sum_gradients(
         model, broadcast.weights, rows, table, generator
     )
-    return scores[: len(batch)], gradient
+    scores = scores[: len(batch)]
+    return _add_score_noise(scores, generator) if class_index == 0 else scores, gradient
+
+
+def _add_score_noise(scores: FloatArray, generator: np.random.Generator) -> FloatArray:
+    return generator.normal(scores, SCORE_NOISE_DEVIATION).astype(np.float32)
 
 
 def create_local_trainer(
