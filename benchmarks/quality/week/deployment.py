@@ -46,8 +46,9 @@ class Deployment:
     def get_member_directory(self, name: str) -> Path:
         return self.directory / "consortium" / "members" / name
 
-    def start_member(self, name: str) -> None:
-        arguments = "member", self.get_member_directory(name), "--data", self.get_data_path(name)
+    def start_member(self, name: str, source: Path | None = None) -> None:
+        source = source or self.get_data_path(name)
+        arguments = "member", self.get_member_directory(name), "--data", source
         self.members[name] = self._start_service(name, *arguments)
 
     def wait_for_members(self) -> None:
