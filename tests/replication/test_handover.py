@@ -47,3 +47,12 @@ def test_follower_that_a_stalled_leader_cannot_hear_grants_pre_votes():
     cluster.scheduler.run_for(0.5)
     cluster.commit_entry(b"data")
     assert cluster.find_leader().replica_id != leader_id
+
+
+def test_idle_leader_with_only_one_way_links_is_replaced():
+    cluster = ScriptedCluster(3)
+    leader_id, unreachable_id, unheard_id = cluster.list_leader_first()
+    for link in ((leader_id, unreachable_id), (unheard_id, leader_id)):
+        cluster.conditions.drop_times[link] = math.inf
+    cluster.scheduler.run_for(3)
+    assert cluster.find_leader().replica_id != leader_id

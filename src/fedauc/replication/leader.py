@@ -45,6 +45,7 @@ class Window:
 class Progress:
     next_index: int
     is_probing: bool  # No entries are sent until the follower accepts `next_index - 1`.
+    response_time: float
     match_index: int = 0
     trust: Trust = Trust.LOST  # Until a response shows better.
     round_number: int = 0
@@ -61,7 +62,9 @@ class Leader:
         self._state = state
         self._store = state.store
         self.first_index = self._store.last_index + 1
-        self.progress = {peer_id: Progress(self.first_index, False) for peer_id in state.peer_ids}
+        self.progress = {
+            peer_id: Progress(self.first_index, False, state.now) for peer_id in state.peer_ids
+        }
         self._store.append_entry(state.metadata.term, b"")
         self._start_time = self._heartbeat_time = state.now
         self._round_number = 0
@@ -71,8 +74,12 @@ class Leader:
         self._reads: deque[tuple[int, Callable[[], None]]] = deque()
 
     def has_quorum(self, timeout_seconds: float) -> bool:
+        """Only responses count, because other messages do not show that a peer hears the leader."""
         state = self._state
         reachable = state.get_reachable_replicas(timeout_seconds)
+        for peer_id, progress in self.progress.items():
+            if state.now - progress.response_time > timeout_seconds:
+                reachable.pop(peer_id, None)
         is_new = state.now - self._start_time <= timeout_seconds
         return is_new or is_quorum(reachable.values(), state.replica_count)
 
@@ -103,13 +110,14 @@ class Leader:
 
     def handle_new_incarnations(self, replica_ids: list[int]) -> None:
         for peer_id in replica_ids:
-            self.progress[peer_id] = Progress(self._store.last_index + 1, True)
+            self.progress[peer_id] = Progress(self._store.last_index + 1, True, self._state.now)
         self._recovery_round_number = self._round_number + 1
         self._recovery_index = self._store.last_index
         self._needs_round = True
 
     def handle_response(self, peer_id: int, trust: Trust, response: AppendResponse) -> None:
         progress = self.progress[peer_id]
+        progress.response_time = self._state.now
         progress.trust = min(progress.trust, trust)
         progress.round_number = max(progress.round_number, response.round_number)
         progress.match_index = max(progress.match_index, response.durable_index)
@@ -121,6 +129,7 @@ class Leader:
 
     def handle_rejection(self, peer_id: int, rejection: AppendRejection) -> None:
         progress = self.progress[peer_id]
+        progress.response_time = self._state.now
         if rejection.rewind_count != progress.rewind_count:
             return
         index = self._store.find_last_index(rejection.hint_index, rejection.hint_term)
