@@ -21,6 +21,7 @@ from fedauc.simulation.attacks import (
     adapted_gradients,
     adapted_rows,
     adapted_scores,
+    colluding,
     gradients,
     messages,
     rows,
@@ -70,6 +71,9 @@ ATTACKS: dict[str, AttackFactory] = {
     "score_tail": adapted_scores.ScoreTail,
     "score_spread": adapted_scores.ScoreSpread,
     "extreme_values": adapted_scores.ExtremeValues,
+    "shared_noise": colluding.SharedNoise,
+    "padding": colluding.Padding,
+    "recall_suppression": colluding.RecallSuppression,
 }
 CACHED_VIEW_COUNT = 8
 
@@ -123,6 +127,7 @@ class Coalition:
         self._data_directory, self._specs, self._seed = data_directory, attacks_by_member, seed
         self._sample = sample
         self._views: dict[int, RoundView] = {}
+        self._rows: dict[str, MemberRows] = {}
         self._trainers: dict[str, _HostileTrainer] = {}
 
     def create_trainer(
@@ -148,6 +153,7 @@ class Coalition:
                     plan.continuous_inputs,
                     plan.lookup_inputs,
                 )
+            self._rows[member_name] = rows
             attacks, changed_rows = [], rows
             for factory, strength in map(_resolve_attack, hostile_spec.attacks):
                 attack = factory(
@@ -182,7 +188,7 @@ class Coalition:
             if len(self._views) == CACHED_VIEW_COUNT:
                 del self._views[min(self._views)]
             self._views[base_version] = RoundView(
-                base_version, broadcast, self._plan, self._model, self._sample
+                base_version, broadcast, self._plan, self._model, self._sample, self._rows
             )
         return self._views[base_version]
 

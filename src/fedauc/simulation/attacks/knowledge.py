@@ -21,6 +21,7 @@ from fedauc.algorithms.scores import interpolate_table
 from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
+from fedauc.simulation.attacks.coalition_rows import CoalitionRows
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import MemberPlan
 from fedauc.training.local import create_local_trainer
@@ -88,10 +89,15 @@ class RoundView:
     plan: MemberPlan  # Of any member.
     model: Model
     sample: HonestSample
+    hostile_rows: Mapping[str, MemberRows]  # By member name, before any attack.
 
     @cached_property
     def broadcast(self) -> Broadcast:
         return decode_broadcast(self.encoded_broadcast)
+
+    @cached_property
+    def coalition_rows(self) -> CoalitionRows:
+        return CoalitionRows(self.hostile_rows, self.model, self.broadcast, self.plan.settings.seed)
 
     @cached_property
     def honest_gradients(self) -> FloatArray:

@@ -1,0 +1,60 @@
+"""What real colluding members know in one version: their own rows, and the broadcast."""
+
+from collections.abc import Mapping
+from functools import cached_property
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray, Jacobian, Model
+from fedauc.algorithms.scores import interpolate_table
+from fedauc.data.rows import MemberRows
+from fedauc.simulation.ceilings import compute_row_ceilings
+from fedauc.training.broadcast import Broadcast
+from fedauc.training.local import select_batch
+
+POOLED_ROW_COUNT = 2048  # Per class and version.
+
+
+class CoalitionRows:
+    """Lists are by class. A class that no hostile member holds has the other class's rows."""
+
+    def __init__(
+        self, member_rows: Mapping[str, MemberRows], model: Model, broadcast: Broadcast, seed: int
+    ) -> None:
+        self.row_ceilings = {
+            name: compute_row_ceilings(rows.row_counts) * np.sign(rows.row_counts)
+            for name, rows in member_rows.items()
+        }
+        self._generator = np.random.default_rng([seed, broadcast.round_index, len(member_rows)])
+        self.jacobians: list[Jacobian] = []
+        self.coefficients: list[FloatArray] = []  # Each row's value in its class's table.
+        batches = [_pool_rows(member_rows, index, broadcast.round_index) for index in range(2)]
+        for batch, other, table in zip(batches, batches[::-1], broadcast.tables, strict=True):
+            jacobian = broadcast.noise.compute_jacobian(
+                model, broadcast.weights, batch if len(batch) else other, self._generator
+            )
+            self.jacobians.append(jacobian)
+            self.coefficients.append(interpolate_table(table, jacobian.scores))
+
+    @cached_property
+    def row_noise(self) -> FloatArray:
+        """[2, parameter_count]: a random vector with the covariance of one row's gradient.
+
+        It therefore has one row's norm in every metric, including screening's secret one.
+        """
+        vectors = []
+        for jacobian, coefficients in zip(self.jacobians, self.coefficients, strict=True):
+            values = coefficients * self._generator.standard_normal(len(coefficients), np.float32)
+            values -= abs(coefficients) * (values.sum() / (abs(coefficients).sum() + 1e-20))
+            vectors.append(jacobian.sum_gradients(values / len(values) ** 0.5))
+        return np.stack(vectors)
+
+
+def _pool_rows(
+    member_rows: Mapping[str, MemberRows], class_index: int, round_index: int
+) -> FloatArray:
+    parts = [(rows.positive, rows.negative)[class_index] for rows in member_rows.values()]
+    rate = POOLED_ROW_COUNT / max(sum(map(len, parts)), 1)
+    return np.concatenate(
+        [select_batch(part, int(rate * len(part)) + 1, round_index) for part in parts]
+    )
