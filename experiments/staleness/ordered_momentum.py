@@ -6,10 +6,10 @@ it. `AveragedWeightsTrainer` computes its gradients at the averaged weights.
 """
 
 import numpy as np
+from fedauc.training.aggregator import UpdateAggregator
 
 from fedauc.algorithms import optimizer
 from fedauc.algorithms.objectives import compute_class_scales
-from fedauc.training.aggregator import UpdateAggregator
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.trainer import RoundTrainer
 

@@ -17,11 +17,11 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
 from scipy.stats import rankdata
 
 from benchmarks.quality.final_auc import select_late_members, select_slow_members
 from fedauc.algorithms import optimizer
-from fedauc.algorithms.input_noise import InputNoise, compute_noise_basis
 from fedauc.algorithms.model import create_model
 from fedauc.algorithms.objectives import compute_class_scales
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
