@@ -237,9 +237,7 @@ def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
         liar = system.members[0]
         liar.rows = liar.rows._replace(positive=-3 * liar.rows.positive)
         liar.compute_payload = partial(compute_false_scores, liar)
-        system.start_job(
-            rounds=len(faults), objective=objective, quorum_fraction=1, straggler_timeout_seconds=60
-        )
+        system.start_job(rounds=len(faults), objective=objective, quorum_fraction=1)
         for inject_fault in faults:
             system.send_updates([0, 1, 2])
             inject_fault(system)
@@ -267,7 +265,7 @@ def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
 
 def compute_false_scores(member):
     update = decode_update(ManualMember.compute_payload(member), member.helper_key.parameter_count)
-    update.score_codes = update.score_codes[0] - 1000, update.score_codes[1] + 1000
+    update.score_codes = update.score_codes[0] // 2 - 1000, update.score_codes[1] // 2 + 1000
     return encode_update(update)
 
 
