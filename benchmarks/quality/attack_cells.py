@@ -57,7 +57,28 @@ ADAPTED_ATTACKS = [
         "score_tail",
     ]
 ]
-ATTACK_LISTS = {"standard": STANDARD_ATTACKS, "adapted": ADAPTED_ATTACKS}
+# These use only the hostile members' own rows; see journal/colluding-attacks.md.
+COLLUDING_ATTACKS = [
+    f"{attack}+count_inflation"
+    for attack in [
+        "shared_noise",
+        "shared_noise+intermittent@2",
+        "shared_noise+slow",
+        "label_flip@0.5+padding",
+        "recall_suppression+padding",
+        "mass_shift+padding@0.3",
+        "damping_inflation",
+        "step_reversal+alternating_absence",
+        "score_reversal",
+        "small_batch+shared_noise@20+intermittent@2",
+    ]
+]
+ADAPTED_ATTACKS += COLLUDING_ATTACKS
+ATTACK_LISTS = {
+    "colluding": COLLUDING_ATTACKS,
+    "standard": STANDARD_ATTACKS,
+    "adapted": ADAPTED_ATTACKS,
+}
 
 
 class Cell(NamedTuple):

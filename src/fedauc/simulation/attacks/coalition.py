@@ -74,6 +74,12 @@ ATTACKS: dict[str, AttackFactory] = {
     "shared_noise": colluding.SharedNoise,
     "padding": colluding.Padding,
     "recall_suppression": colluding.RecallSuppression,
+    "mass_shift": colluding.MassShift,
+    "damping_inflation": colluding.DampingInflation,
+    "step_reversal": colluding.StepReversal,
+    "alternating_absence": colluding.AlternatingAbsence,
+    "score_reversal": colluding.ScoreReversal,
+    "small_batch": colluding.SmallBatch,
 }
 CACHED_VIEW_COUNT = 8
 

@@ -49,6 +49,18 @@ class CoalitionRows:
             vectors.append(jacobian.sum_gradients(values / len(values) ** 0.5))
         return np.stack(vectors)
 
+    def multiply_curvature(self, class_index: int, step: FloatArray) -> tuple[FloatArray, float]:
+        """Return the estimated change of a class gradient after `step`, without a change of mass.
+
+        Also return the standard deviation of the scores' changes.
+        """
+        jacobian, masses = self.jacobians[class_index], abs(self.coefficients[class_index]) + 1e-20
+        changes = jacobian.multiply_vector(step)
+        changes -= np.average(changes, weights=masses)
+        deviation = float(np.average(changes**2, weights=masses)) ** 0.5
+        values = (masses * changes / len(masses)).astype(np.float32)
+        return jacobian.sum_gradients(values), deviation
+
 
 def _pool_rows(
     member_rows: Mapping[str, MemberRows], class_index: int, round_index: int

@@ -6,11 +6,15 @@ that cancel in the sum assume `count_inflation`, which makes each weight the mem
 
 import numpy as np
 
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.score_shift import find_shift_direction
+from fedauc.algorithms.scores import quantize_scores
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import Update
 
 ALERT_QUANTILE = 0.997  # Of the pooled legitimate scores, which are too few for a higher one.
+SMALL_BATCH_SIZES = 1, 2, 4, 8  # Each is in another size class of the masking plan.
 
 
 class SharedNoise(Attack):
@@ -65,3 +69,83 @@ class RecallSuppression(Attack):
         values = is_alert * masses.mean() - masses * float(is_alert.mean())
         alert_count = max(int(is_alert.sum()), len(masses) / 20)
         update.gradients[0] += self.strength * fraud.sum_gradients(values / alert_count)
+
+
+class MassShift(Attack):
+    """Remove the share `strength` of the fraud gradient's mass, which sets the class scales."""
+
+    default_strength = 0.5
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        rows = view.coalition_rows
+        direction = find_shift_direction(rows.jacobians[0])
+        update.gradients[0] += self.strength * rows.coefficients[0].mean() * direction
+
+
+class DampingInflation(Attack):
+    """Add a direction of high curvature to one class, and subtract it from the other.
+
+    The total gradient is unchanged, but the optimizer is damped by each class's discrepancy.
+    """
+
+    default_strength = 30.0
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        rows = view.coalition_rows
+        shares = rows.row_ceilings[self.member.name] / np.maximum(view.broadcast.class_totals, 1)
+        if shares.all():
+            direction, score_change = rows.multiply_curvature(0, rows.row_noise[0])
+            factors = self.strength / (score_change + 1e-20) * shares.min() / shares * (1, -1)
+            update.gradients += np.outer(factors, direction)
+
+
+class StepReversal(Attack):
+    """Overstate the curvature along the previous step by `strength`, so that steps shorten."""
+
+    default_strength = 4.0
+    _previous_weights: FloatArray | None = None
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        previous, self._previous_weights = self._previous_weights, view.broadcast.weights
+        if previous is not None:
+            rows, step = view.coalition_rows, view.broadcast.weights - previous
+            for class_index, gradient in enumerate(update.gradients):
+                gradient += self.strength * rows.multiply_curvature(class_index, step)[0]
+
+
+class AlternatingAbsence(Attack):
+    """Send no valid update in every second version, from the base version `strength` on.
+
+    The optimizer adapts its damping only between rounds that have the same members.
+    """
+
+    default_strength = 5.0
+
+    def change_payload(self, payload: bytes, view: RoundView) -> bytes:
+        age = view.base_version - round(self.strength)
+        return b"" if age >= 0 and age % 2 == 0 else payload
+
+
+class ScoreReversal(Attack):
+    """Report the lowest pooled score for every fraud row, and the highest for every other row."""
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        scores = np.concatenate([jacobian.scores for jacobian in view.coalition_rows.jacobians])
+        positive, negative = update.score_codes
+        update.score_codes = (
+            quantize_scores(np.full(len(positive), scores.min())),
+            quantize_scores(np.full(len(negative), scores.max())),
+        )
+
+
+class SmallBatch(Attack):
+    """Declare batches that masking groups with honest members, who then share the group's level."""
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        size = SMALL_BATCH_SIZES[self.member.plan.member_index % len(SMALL_BATCH_SIZES)]
+        positive, negative = (
+            codes[np.linspace(0, len(codes), min(size, len(codes)) + 2, dtype=int)[1:-1]]
+            for codes in update.score_codes
+        )
+        update.score_codes = positive, negative
+        update.batch_sizes = len(positive), len(negative)
