@@ -136,16 +136,17 @@ class MemberHost:
     def _send_message(self, replica_id: int, message: MemberMessage) -> None:
         self._privacy_checker.check_member_message(replica_id, message)
         draw_boolean, connection = self._scheduler.draw_boolean, self.connections[replica_id]
-        if isinstance(message, Update) and draw_boolean(self.misbehaviour_probability):
+        if isinstance(message, Update) and self.misbehaviour_probability:
             send_extra = partial(self._send_extra, replica_id, self.session.get_mask_key())
-            seconds = self._scheduler.draw_duration(0.001, 0.3)
-            if self.may_damage_masks and draw_boolean(0.5):
+            if self.may_damage_masks and draw_boolean(0.2):
                 send_extra("wrong mask", create_conflicting_update(message, bit_index=30))
-            elif draw_boolean(0.6):
-                update = create_conflicting_update(message)
-                self.process.call_later(seconds, send_extra, "second payload", update)
-            else:
-                self.process.call_later(seconds, send_extra, "repeated update", message)
+            elif draw_boolean(self.misbehaviour_probability):
+                seconds = self._scheduler.draw_duration(0.001, 0.3)
+                if draw_boolean(0.6):
+                    update = create_conflicting_update(message)
+                    self.process.call_later(seconds, send_extra, "second payload", update)
+                else:
+                    self.process.call_later(seconds, send_extra, "repeated update", message)
         connection.outbound.send(message)
 
     def _send_extra(self, replica_id: int, mask_key: bytes, name: str, update: Update) -> None:

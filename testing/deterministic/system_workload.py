@@ -211,9 +211,9 @@ class SystemWorkload:
         """The paused leader's workers keep serving an old version to the restarted member."""
         if host := self._draw_host():
             host.process.pause()
-            self._scheduler.call_later(2.5, host.process.resume)
-            member = self._random.choice(self._members)
-            self._scheduler.call_later(self._random.uniform(0.8, 2.0), member.crash)
+            self._scheduler.call_later(4.0, host.process.resume)
+            for member in self._random.sample(self._members, 2):
+                self._scheduler.call_later(self._random.uniform(0.8, 3.5), member.crash)
 
     def _disturb_connections(self) -> None:
         connections: list[Connection] = [

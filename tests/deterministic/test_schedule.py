@@ -36,7 +36,7 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-recovery-rule", "lacks committed entry"),
         ("truncate-at-damage", "lacks committed entry"),
         ("no-handover", "liveness: a commit"),
-        ("no-deduplication", "at-most-once"),
+        ("no-deduplication", "the log lists it"),  # Its stale mask keeps the copy out of the sum.
         ("no-linearizable-read", "linearizable-read"),
         ("no-leadership-confirmation", "a read saw entry"),
         ("no-member-quorum", "member-quorum"),
