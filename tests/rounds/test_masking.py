@@ -1,6 +1,7 @@
 """The masked sum on the real state machines: what replicas see, liars, and role failures."""
 
 import copy
+from collections import deque
 from functools import partial
 from itertools import chain
 from random import Random
@@ -16,7 +17,7 @@ from fedauc.masking.opening import RangeCheck
 from fedauc.masking.plan import FULL_LEVEL, SumPlan
 from fedauc.member.session import MemberSession
 from fedauc.rounds.leader import MAX_FAILED_CHECKS
-from fedauc.rounds.role_messages import NoiseSeed, OpenSum, Ping, ScreenGroups
+from fedauc.rounds.role_messages import NoiseSeed, OpenSum, Ping, Pong, ScreenGroups
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.masked_payload import admit_masked_payload
 from fedauc.training.payload import HEADER, decode_update, encode_update
@@ -182,6 +183,17 @@ def test_restart_of_the_helper_starts_a_new_epoch(system):
     system.peers[1] = Peer(system, 1)
     run_for(system, 0.125)
     assert run_checked_round(system).masking.helper == 2
+
+
+def test_helper_that_restarts_before_its_first_request_refuses_no_honest_update(system):
+    requests = system.peers[1].received
+    system.peers[1] = restarted = Peer(system, 1)
+    for message in requests:
+        restarted.handle_peer_message(0, message)
+    system.queue = deque(call for call in system.queue if not isinstance(call.args[-1], Pong))
+    system.send_updates()
+    run_for(system, 0.125)
+    assert run_checked_round(system).refusals == []
 
 
 def test_helper_refuses_a_second_opening(system):

@@ -44,6 +44,7 @@ class Epochs:
         self.awaited_screener_id: int | None = None  # The caller sets it while a reply is due.
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
+        self._helper_key = b""
         self._environment = environment
         own_id = environment.replica_id
         peer_ids = [peer_id for peer_id in range(environment.replica_count) if peer_id != own_id]
@@ -92,12 +93,11 @@ class Epochs:
             peer.received_count += 1
             peer.missed_count = 0
             return
-        previous, peer.pong = peer.pong or message, message
+        peer.pong = message
         # A peer that the helper's seed does not reach is of no use, and times out.
         if message.has_noise_seed or self.helper_id in (None, peer_id):
             peer.is_live, peer.missed_count = True, 0
-        has_lost_key = peer_id == self.helper_id and message.public_key != previous.public_key
-        if has_lost_key or not message.is_intact or message.sent_count != peer.received_count:
+        if not message.is_intact or message.sent_count != peer.received_count:
             peer.failure_count += not self.is_broken
             self._break_epoch(f"replica {peer_id} lost a message or its state")
         peer.has_workers = message.has_workers
@@ -132,7 +132,7 @@ class Epochs:
         lowest_rank = min((peer.rank for peer in live_peers.values()), default=None)
         for peer_id, peer in live_peers.items():
             if peer.pong and peer.rank == lowest_rank:
-                self.helper_id = peer_id
+                self.helper_id, self._helper_key = peer_id, peer.pong.public_key
                 self._send_pings()
                 return
 
@@ -141,7 +141,9 @@ class Epochs:
         interval_seconds = environment.peer_timeout_seconds / PINGS_PER_TIMEOUT
         self.deadline = environment.get_monotonic_time() + interval_seconds
         for peer_id, peer in self._peers.items():
-            ping = Ping(self.epoch_id, self.job_id, self.helper_id, peer.sent_count)
+            ping = Ping(
+                self.epoch_id, self.job_id, self.helper_id, self._helper_key, peer.sent_count
+            )
             environment.send_to_peer(peer_id, ping)
 
     def _break_epoch(self, reason: str) -> None:

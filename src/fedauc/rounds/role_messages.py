@@ -22,6 +22,7 @@ class Ping(Message, frozen=True):
 
     job_id: int
     helper_id: int | None
+    helper_key: bytes  # A helper that has restarted since it offered this key cannot serve.
     sent_count: int
 
 

@@ -114,7 +114,9 @@ class _Epoch:
     def _handle_ping(self, ping: Ping) -> None:
         environment = self._environment
         self._is_intact &= ping.sent_count == self._received_count
-        if self._is_intact and ping.helper_id == environment.replica_id:
+        is_helper = ping.helper_id == environment.replica_id
+        self._is_intact &= not is_helper or ping.helper_key == self._public_key
+        if self._is_intact and is_helper:
             if self._helper is None:
                 self._helper = Helper(environment, self._send_reply)
                 self._noise_seed = environment.draw_secret(KEY_BYTES)
