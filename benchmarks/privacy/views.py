@@ -103,19 +103,19 @@ class Views:
 
         The screener's derivable vectors are taken as known, with their secret noise.
         """
-        return [self._observe_round(item, item.groups, False) for item in job.rounds]
+        return [self._observe_round(item, item.groups, False) for item in job.rounds[1:]]
 
     def observe_two_replicas(self, job):
         """The log, the leader, and the helper that screens large groups under known vectors."""
         minimum = MIN_GROUP_ROWS_WITHOUT_SCREENER
         return [
             self._observe_round(item, item.groups_without_screener, True, minimum)
-            for item in job.rounds
+            for item in job.rounds[1:]
         ]
 
     def observe_known_vectors(self, job):
         """A control: the screener knows all vectors."""
-        return [self._observe_round(item, item.groups, True) for item in job.rounds]
+        return [self._observe_round(item, item.groups, True) for item in job.rounds[1:]]
 
     def observe_unmasked_updates(self, job):
         """A control, which is also the difference of two sums of identical payloads."""
@@ -139,7 +139,11 @@ class Views:
         ]
 
     def _observe_gradients(self, job, values):
-        observation = Observation(self._members.repeat(self._row_counts), values)
+        # The first round's batches are sized by the ceilings, and may omit a member's last rows.
+        sizes = zip(self._row_counts, map(len, job.rounds[0].scores), strict=True)
+        is_used = np.concatenate([np.arange(row_count) < size for row_count, size in sizes])
+        set_indexes = np.where(is_used, self._members.repeat(self._row_counts), -1)
+        observation = Observation(set_indexes, values)
         return [ObservedRound(job.rounds[0].broadcast, gradients=observation)]
 
     def _observe_round(self, recorded, groups, knows_all_vectors, min_rows=MIN_GROUP_ROWS):
