@@ -93,6 +93,14 @@ def test_false_batch_sizes_do_not_lower_honest_levels():
     assert (plan.get_term_levels(compute_full_levels(plan))[:10, 0] == FULL_LEVEL).all()
 
 
+@pytest.mark.parametrize("has_screener", [True, False])
+def test_small_batch_with_many_declared_rows_does_not_lower_its_group(has_screener):
+    sizes = [(4, 64)] * 300
+    plan = create_test_plan(sizes, [(400, 6400)] * 15 + sizes[15:], has_screener)
+    assert (compute_full_levels(plan) == FULL_LEVEL).all()
+    assert (plan.base_weights[0] <= 1.5 * plan.base_weights[-1]).all()
+
+
 def test_lowered_group_also_lowers_its_members_other_class():
     plan = create_test_plan([(8, 40)] * 40)
     levels = plan.get_term_levels(plan.compute_levels(np.arange(40) > 0, MIN_SUM_ROWS))

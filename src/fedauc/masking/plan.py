@@ -18,6 +18,7 @@ FULL_LEVEL = 16
 REQUIRED_ROW_COUNT = 1024
 REQUIRED_ROW_SHARE = 1 / 4
 MAX_ROW_WEIGHT_RATIO = 2  # Between the heaviest row of a sum and the rows that count as its spread.
+MAX_SMALL_BATCH_RATIO = 1.5  # The same before screening, for the batches that may be grouped.
 
 Integers = NDArray[np.int64]
 TERM_DTYPE = np.dtype(
@@ -101,14 +102,10 @@ class SumPlan:
     ) -> NDArray[np.float64]:
         """Return the factor, at most 1, that brings each term's weight per row within the limit."""
         row_weights = self.compute_weights(levels) / np.maximum(self.batch_sizes, FULL_SCALE_ROWS)
-        limits = np.zeros(2)
-        for class_index, sizes in enumerate(self.row_counts.T):
-            required = max(min_sum_rows, min(REQUIRED_ROW_COUNT, REQUIRED_ROW_SHARE * sizes.sum()))
-            order = np.argsort(-row_weights[:, class_index])
-            position = np.searchsorted(sizes[order].cumsum(), required)
-            if position < len(order):
-                weight = row_weights[order[position], class_index]
-                limits[class_index] = MAX_ROW_WEIGHT_RATIO * weight
+        limits = [
+            MAX_ROW_WEIGHT_RATIO * _find_required_row_weight(weights, row_counts, min_sum_rows)
+            for weights, row_counts in zip(row_weights.T, self.row_counts.T, strict=True)
+        ]
         ratios = np.ones_like(row_weights)
         np.divide(limits, row_weights, out=ratios, where=row_weights > limits)
         return ratios
@@ -130,6 +127,10 @@ def create_plan(
     terms["row_count"] = np.minimum(batch_sizes, np.ceil(class_weights))
     shares = class_weights / class_weights.sum(axis=0).clip(1e-30)
     base_weights = np.rint(TOTAL_BASE_WEIGHT * shares / compute_batch_scales(batch_sizes.clip(1)))
+    for weights, row_counts, sizes in zip(
+        base_weights.T, terms["row_count"].T, batch_sizes.T, strict=True
+    ):
+        _limit_small_batches(weights, row_counts, sizes)
     terms["base_weight"] = np.maximum(base_weights, class_weights >= batch_sizes.clip(1))
     terms["group_index"] = terms["score_group_index"] = -1
     min_rows = MIN_GROUP_ROWS if has_screener else MIN_GROUP_ROWS_WITHOUT_SCREENER
@@ -149,6 +150,29 @@ def create_plan(
             groups = _form_groups(sizes[order], MIN_GROUP_ROWS)
             class_terms["score_group_index"][order] = first_index + groups
     return SumPlan(terms.tobytes())
+
+
+def _limit_small_batches(
+    weights: NDArray[np.float64], row_counts: Integers, batch_sizes: Integers
+) -> None:
+    """Limit, in place, the weight per row of each batch that may be grouped.
+
+    A member that declares many rows and a small batch would otherwise lower its group's level.
+    """
+    divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
+    row_weight = _find_required_row_weight(weights / divisors, row_counts, 1)
+    limits = np.floor(MAX_SMALL_BATCH_RATIO * row_weight * divisors)
+    np.minimum(weights, limits, out=weights, where=row_counts < MIN_GROUP_ROWS_WITHOUT_SCREENER)
+
+
+def _find_required_row_weight(
+    row_weights: NDArray[np.float64], row_counts: Integers, min_sum_rows: int
+) -> float:
+    """Return the weight of the lightest of the rows over which one class's sum must be spread."""
+    required = max(min_sum_rows, min(REQUIRED_ROW_COUNT, REQUIRED_ROW_SHARE * row_counts.sum()))
+    order = np.argsort(-row_weights)
+    position = np.searchsorted(row_counts[order].cumsum(), required)
+    return float(row_weights[order[position]]) if position < len(order) else 0.0
 
 
 def _form_groups(sizes: Integers, min_rows: int) -> Integers:

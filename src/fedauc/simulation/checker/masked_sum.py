@@ -67,6 +67,15 @@ def compute_base_weights(
     shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
     scales = batch_sizes.clip(1, FULL_SCALE_ROWS) / FULL_SCALE_ROWS
     weights = np.rint(TOTAL_BASE_WEIGHT * shares / scales)
+    row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
+    divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
+    for index in np.flatnonzero(row_counts.any(axis=0)):
+        row_weights = np.sort((weights / divisors)[:, index].repeat(row_counts[:, index]))
+        limits = np.floor(
+            1.5 * row_weights[-min(1024, (len(row_weights) + 3) // 4)] * divisors[:, index]
+        )
+        is_limited = (row_counts[:, index] < 512) & (weights[:, index] > limits)
+        weights[is_limited, index] = limits[is_limited]
     return np.where((weights == 0) & (class_weights >= batch_sizes.clip(1)), 1, weights)
 
 
