@@ -47,3 +47,18 @@ The tests now match the violation's message.
 
 Bandwidth, TLS, the asyncio drivers, the operator API, malformed updates, revocation, `fedauc recover`
 and damage on several replicas at once. The last two have scripted tests.
+
+## Detection rates before sector faults and masking
+
+| Mutation | Detected in | Violation |
+|---|---|---|
+| `no-fsync` | 1,000 of 1,000 | A commit without a durable majority |
+| `acknowledge-before-fsync` | 873 of 1,000 | The same |
+| `no-recovery-rule` | 165 of 1,000 | A leader lacks a committed entry; two leaders in a term |
+| `no-crash-vectors` | 8 of 100,000 | The same |
+| `no-deduplication` | 471 of 1,000 | An update applied twice, or past its age |
+| `no-linearizable-read` | 29 of 1,000 | A restarted member receives an old version |
+| `no-leadership-confirmation` | 32 of 1,000 | A read misses a commit |
+| `no-member-quorum` | 503 of 1,000 | A version with too few members |
+| `double-sum` | 1,000 of 1,000 | The aggregate differs from the payloads' sum |
+| `wrong-pool-tag` | 485 of 1,000 | The pool differs from the scores that were sent |
