@@ -16,7 +16,7 @@ from fedauc.masking import streams
 from fedauc.masking.opening import RangeCheck
 from fedauc.masking.plan import FULL_LEVEL, SumPlan
 from fedauc.member.session import MemberSession
-from fedauc.rounds.leader import MAX_FAILED_CHECKS
+from fedauc.rounds.leader import MAX_FAILED_CHECKS, JobLeader
 from fedauc.rounds.role_messages import NoiseSeed, OpenSum, Ping, Pong, ScreenGroups
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.masked_payload import admit_masked_payload
@@ -233,6 +233,13 @@ def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
         "fedauc.rounds.helper.expand_sum_noise",
         lambda seed, *arguments: streams.expand_sum_noise(bytes(32), *arguments),
     )
+    base_versions, prepare_round = [0], JobLeader._prepare_round
+
+    def record_base_version(leader, trainer, base_version, snapshot):
+        base_versions.append(base_version)
+        prepare_round(leader, trainer, base_version, snapshot)
+
+    monkeypatch.setattr(JobLeader, "_prepare_round", record_base_version)
 
     class SeededSystem(System):
         def create_environment(self, replica_id, *arguments):
@@ -242,7 +249,7 @@ def test_faults_change_no_weight_and_no_metric(objective, monkeypatch):
             return environment
 
         def draw_round_secret(self, size_bytes):
-            return Random(self.coordinator.state.version).randbytes(size_bytes)
+            return Random(base_versions[-1]).randbytes(size_bytes)
 
     def run_job(faults):
         system = SeededSystem(ROW_COUNTS)

@@ -10,11 +10,13 @@ Martens and Grosse, 2015).
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray, Jacobian, split_blocks, split_matrices
+from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
 
 CURVATURE_ROW_COUNT = 3072
@@ -63,10 +65,11 @@ class Curvature:
         self.kronecker = KroneckerFactors(matrix_shapes, self._blocks)
 
     def multiply_vector(self, vector: FloatArray) -> FloatArray:
-        product = np.zeros_like(vector)
-        for jacobian, row_weights in self._blocks:
-            product += jacobian.sum_gradients(row_weights * jacobian.multiply_vector(vector))
-        return product
+        def multiply_block(block: tuple[Jacobian, FloatArray]) -> FloatArray:
+            jacobian, row_weights = block
+            return jacobian.sum_gradients(row_weights * jacobian.multiply_vector(vector))
+
+        return sum(map_in_parallel(multiply_block, self._blocks), np.zeros_like(vector))
 
 
 class KroneckerFactors:
@@ -77,12 +80,10 @@ class KroneckerFactors:
     ) -> None:
         self._shapes = matrix_shapes
         self._factors = [[_create_blocks(size) for size in shape] for shape in matrix_shapes]
-        for jacobian, row_weights in row_blocks:
-            layer_roots = jacobian.iterate_factor_roots(row_weights)
-            for factors, roots in zip(self._factors, layer_roots, strict=True):
-                for blocks, root in zip(factors, roots, strict=True):
-                    for block, part in zip(blocks, np.array_split(root, len(blocks)), strict=True):
-                        block += part @ part.T
+        blocks = [block for factors in self._factors for factor in factors for block in factor]
+        for terms in map_in_parallel(_compute_factor_terms, row_blocks):
+            for block, term in zip(blocks, terms, strict=True):
+                block += term
         for left, _ in self._factors:
             trace = sum(np.trace(block) for block in left) + 1e-30
             for block in left:
@@ -121,35 +122,53 @@ class KroneckerFactors:
         self, side_scales: Sequence[Sequence[FloatArray]], transform_eigenvalues: LinearMap
     ) -> LinearMap:
         """Return S f(S K S) S for a vector or a stack of vectors. S is diagonal."""
+        decompositions = map_in_parallel(
+            lambda arguments: _decompose_factor(*arguments),
+            zip(chain(*self._factors), chain(*side_scales), strict=True),
+        )
         layers = []
-        for factors, scales in zip(self._factors, side_scales, strict=True):
-            (left_values, left), (right_values, right) = map(_decompose_factor, factors, scales)
+        for (left_values, left), (right_values, right) in zip(
+            decompositions[::2], decompositions[1::2], strict=True
+        ):
             transposes = [block.T for block in left], [block.T for block in right]
             gains = transform_eigenvalues(np.outer(left_values, right_values))
             layers.append((transposes, gains, (left, right)))
 
-        def apply_map(vectors: FloatArray) -> FloatArray:
+        def map_vector(vector: FloatArray) -> FloatArray:
             products = [
                 _multiply_sides(gains * _multiply_sides(matrix, *transposes), *bases)
-                for vector in np.atleast_2d(vectors)
                 for matrix, (transposes, gains, bases) in zip(
                     split_matrices(vector, self._shapes), layers, strict=True
                 )
             ]
-            return np.concatenate(products, axis=None).reshape(vectors.shape)
+            return np.concatenate(products, axis=None)
+
+        def apply_map(vectors: FloatArray) -> FloatArray:
+            return np.reshape(map_in_parallel(map_vector, np.atleast_2d(vectors)), vectors.shape)
 
         return apply_map
 
 
+def _split_factor(values: FloatArray) -> list[FloatArray]:
+    if len(values) <= MAX_BLOCK_SIZE:
+        return [values]
+    return np.array_split(values, math.ceil(len(values) / MAX_BLOCK_SIZE))
+
+
 def _create_blocks(size: int) -> _Blocks:
-    parts = np.array_split(np.arange(size), math.ceil(size / MAX_BLOCK_SIZE))
-    return [np.zeros((len(part), len(part)), np.float32) for part in parts]
+    return list(map(np.diag, _split_factor(np.zeros(size, np.float32))))
+
+
+def _compute_factor_terms(row_block: tuple[Jacobian, FloatArray]) -> _Blocks:
+    jacobian, row_weights = row_block
+    roots = chain.from_iterable(jacobian.iterate_factor_roots(row_weights))
+    return [part @ part.T for root in roots for part in _split_factor(root)]
 
 
 def _decompose_factor(blocks: _Blocks, scales: FloatArray) -> tuple[FloatArray, _Blocks]:
     """Return the eigenvalues of S F S, and S times its eigenvectors."""
     eigenvalues, bases = [], []
-    for block, part in zip(blocks, np.array_split(scales, len(blocks)), strict=True):
+    for block, part in zip(blocks, _split_factor(scales), strict=True):
         values, vectors = np.linalg.eigh(block * part * part[:, None])
         eigenvalues.append(values.clip(0))
         bases.append(vectors * part[:, None])
@@ -158,7 +177,9 @@ def _decompose_factor(blocks: _Blocks, scales: FloatArray) -> tuple[FloatArray, 
 
 def _multiply_sides(matrix: FloatArray, left: _Blocks, right: _Blocks) -> FloatArray:
     """Return `left @ matrix @ right.T`."""
+    if len(left) == len(right) == 1:
+        return left[0] @ matrix @ right[0].T
     for blocks in (left, right):
-        parts = zip(blocks, np.array_split(matrix, len(blocks)), strict=True)
+        parts = zip(blocks, _split_factor(matrix), strict=True)
         matrix = np.concatenate([block @ part for block, part in parts]).T
     return matrix

@@ -7,6 +7,7 @@ the last `torch.nn.Linear`. Only parameters that require gradients are trained.
 
 import math
 import pkgutil
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import cache, partial
@@ -26,6 +27,7 @@ class TorchModel(Model):
         # Parallelism comes from processes. On a busy machine, a thread pool that waits for its
         # slowest thread stalls a replica for longer than the election timeout.
         torch.set_num_threads(1)
+        self._lock = threading.RLock()  # A forward pass replaces the module's parameters and hooks.
         self._factory_name, self._input_width = factory_name, input_width
         # The fixed seed gives every process the same buffers and frozen parameters.
         self.module = self._create_module(seed=0)
@@ -76,7 +78,7 @@ class TorchModel(Model):
         hook = get_dropout and partial(_apply_dropout, cache(get_dropout))
 
         def compute_output(vector: torch.Tensor) -> torch.Tensor:
-            with ExitStack() as stack:
+            with self._lock, ExitStack() as stack:
                 if hook and len(self._linear_layers) > 1:
                     stack.enter_context(self._linear_layers[-1].register_forward_pre_hook(hook))
                 return self._call_module(vector, rows)
@@ -86,9 +88,10 @@ class TorchModel(Model):
     def _call_module(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
         parts = zip(self.parameter_shapes.items(), vector.split(self._sizes), strict=True)  # type: ignore[no-untyped-call]
         parameters = {name: part.view(shape) for (name, shape), part in parts}
-        output: torch.Tensor = torch.func.functional_call(
-            self.module, parameters, torch.tensor(rows)
-        )
+        with self._lock:
+            output: torch.Tensor = torch.func.functional_call(
+                self.module, parameters, torch.tensor(rows)
+            )
         return output.reshape(len(rows))
 
     def _create_module(self, seed: int) -> torch.nn.Module:

@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from fedauc.algorithms.parallel import start_threads
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.coordinator.fork_server import ForkServer
@@ -79,6 +80,7 @@ class Replica:
         self._peers.handlers[Topic.HEALTH] = self._health.handle_report
         self._peers.handlers[Topic.ROLES] = self._handle_role_message
         self._executor = ThreadPoolExecutor(1, "trainer")
+        start_threads()
         engine = TrainingEngine()
         environment = Environment(
             replica_id=config.replica_id,

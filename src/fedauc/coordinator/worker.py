@@ -11,6 +11,7 @@ import socket
 
 import msgspec
 
+from fedauc.algorithms.parallel import start_threads
 from fedauc.coordinator.channel import Channel
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import describe_error
@@ -134,4 +135,5 @@ def run_worker(config: ReplicaConfig, channel_socket: socket.socket) -> None:
     async def main() -> None:
         await Worker(config).run(channel_socket)
 
+    start_threads()
     run_service(main())

@@ -63,15 +63,15 @@ class Helper:
     def _start_round(self, message: StartRound) -> None:
         if self._round and message.version <= self._round.version:
             raise RefusedOpeningError(f"version {message.version} was already started")
-        self._round, self._opening, self._partial_sums = message, None, []
+        self._round, self._partial_sums = message, []
         self._environment.broadcast_message(message)
 
     def _open_sum(self, message: OpenSum) -> None:
-        if self._round is None or message.version != self._round.version:
-            return
-        if self._opening is not None:
+        if self._opening and message.version == self._opening.version:
             if message != self._opening:
                 raise RefusedOpeningError(f"version {message.version} was already opened")
+            return
+        if self._round is None or message.version != self._round.version:
             return
         levels = np.frombuffer(message.levels, np.uint8)
         if reason := SumPlan(message.plan).find_disclosure(levels, self._round.min_sum_rows):

@@ -5,18 +5,22 @@ leadership changes, a worker, the helper or the screener fails, or the job ends.
 first update of each member, and only the version that lists an update accepts it.
 
 The rounds are one generator, which yields its next deadline whenever it must wait. The trainer's
-long computations run as tasks, so that they do not delay the log's heartbeats.
+long computations run as tasks, so that they do not delay the log's heartbeats. The next round is
+prepared while its base version is evaluated and replicated. If that version does not commit, the
+epoch ends.
 """
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
+from fedauc.masking.quantization import Vectors
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.protocol.member_messages import HelperKey
 from fedauc.protocol.operator_messages import Job, JobStatus
@@ -60,7 +64,6 @@ class _Round:
     phase_start_time: float
     phase_seconds: dict[str, float] = field(default_factory=dict)
     is_collecting: bool = True
-    masked_sum: MaskedSum | None = None
     # The worker, record and summary of each member's first update.
     arrivals: dict[int, tuple[int, UpdateRecord, Summary]] = field(default_factory=dict)
     member_indexes: list[int] = field(default_factory=list)  # Those that passed the range check.
@@ -85,6 +88,8 @@ class JobLeader:
         self._propose_record = propose_record
         self._job = archive.read_job(state.jobs[-1])
         self._keys = MemberKeys()
+        self._preparation: tuple[int, Snapshot, Future[Vectors]] | None = None
+        self._masked_sum: MaskedSum | None = None  # Of the newest round that is prepared.
         self._failed_check_counts: Counter[int] = Counter()
         self._commit_seconds = 0.0
         self.attendance = Attendance(environment, state, self._job)
@@ -102,19 +107,20 @@ class JobLeader:
         if message.round_id != current.round_id:
             return
         match message:
-            case Arrivals() if current.is_collecting and current.masked_sum:
-                self._add_arrivals(current.masked_sum, worker_index, message)
+            case Arrivals() if current.is_collecting and self._masked_sum:
+                self._add_arrivals(self._masked_sum, worker_index, message)
             case Refusal(reason=str(reason)):
                 self.attendance.refusals[message.member_index] = reason
             case PartialSum(data=data) | ShardScores(data=data):
                 current.results[worker_index] = data
 
     def handle_role_result(self, message: RoleResult) -> None:
-        if self._round.masked_sum:
-            self._round.masked_sum.handle_result(message)
+        if self._masked_sum:
+            self._masked_sum.handle_result(message)
 
     def advance_state(self) -> None:
         """Do what is due. Raises `TrainingError` if the job cannot continue."""
+        self._start_prepared_sum()
         self.deadline = next(self._steps, math.inf)
 
     def get_status(self, job: Job) -> JobStatus:
@@ -136,8 +142,9 @@ class JobLeader:
         )
         arguments = job.plan, self._state.version, snapshot, pool, chunks
         trainer = yield from self._run_task(partial(environment.engine.create_trainer, *arguments))
+        self._prepare_round(trainer, self._state.version, snapshot)
         while True:
-            record = yield from self._run_round(trainer, snapshot)
+            record = yield from self._run_round(trainer)
             self._propose_record(record)
             while self._state.version < record.version:
                 yield math.inf
@@ -149,14 +156,29 @@ class JobLeader:
         self.attendance.open_round(snapshot.is_waiting_round, findings)
         return _Round(next(self._round_ids), self._environment.get_monotonic_time())
 
-    def _run_round(self, trainer: Trainer, parent: Snapshot) -> Steps[VersionCommitted]:
+    def _create_secret_generator(self) -> np.random.Generator:
+        return np.random.default_rng(int.from_bytes(self._environment.draw_secret(KEY_BYTES)))
+
+    def _prepare_round(self, trainer: Trainer, base_version: int, snapshot: Snapshot) -> None:
+        task = partial(trainer.prepare_round, self._create_secret_generator())
+        self._preparation = base_version, snapshot, self._environment.start_task(task)
+        self._masked_sum = None
+
+    def _start_prepared_sum(self) -> MaskedSum | None:
+        """Give the helper the round's vectors as soon as they exist."""
+        if self._preparation and self._preparation[-1].done():
+            (version, snapshot, future), self._preparation = self._preparation, None
+            self._masked_sum = MaskedSum(
+                self._epochs, self._keys, self._job.plan, version, snapshot, future.result()
+            )
+        return self._masked_sum
+
+    def _run_round(self, trainer: Trainer) -> Steps[VersionCommitted]:
         current, environment = self._round, self._environment
-        generator = np.random.default_rng(int.from_bytes(environment.draw_secret(KEY_BYTES)))
-        vectors = yield from self._run_task(partial(trainer.prepare_round, generator))
-        current.masked_sum = masked_sum = MaskedSum(
-            self._epochs, self._keys, self._job.plan, self._state.version, parent, vectors
-        )
-        environment.broadcast_message(OpenRound(current.round_id, vectors))
+        generator = self._create_secret_generator()
+        while (masked_sum := self._start_prepared_sum()) is None:
+            yield math.inf
+        environment.broadcast_message(OpenRound(current.round_id, masked_sum.vectors))
         self._record_phase("prepare")
 
         screener_id = yield from self._collect_updates(masked_sum)
@@ -176,6 +198,8 @@ class JobLeader:
         environment.broadcast_message(Evaluate(current.round_id, weights))
         self._record_phase("step")
         snapshot = yield from self._run_task(trainer.create_snapshot)
+        if not snapshot.is_final:
+            self._prepare_round(trainer, self._state.version + 1, snapshot)
         self._record_phase("snapshot")
         shard_scores = yield from self._gather_results(environment.worker_count)
         self._record_phase("evaluate")

@@ -67,7 +67,7 @@ class MaskedSum:
         vectors: Vectors,
     ) -> None:
         """`snapshot` is that of `version`, the base version of the round's updates."""
-        self._epochs, self._keys, self._version, self._vectors = epochs, keys, version, vectors
+        self._epochs, self._keys, self._version, self.vectors = epochs, keys, version, vectors
         self._min_sum_rows = training_plan.settings.min_sum_rows
         self._gradient_norms = snapshot.gradient_norms
         self.range_check = RangeCheck(len(training_plan.row_ceilings), vectors)
@@ -110,7 +110,7 @@ class MaskedSum:
             self._min_sum_rows,
             self.plan.data,
             self.plan.sum_groups(products).tobytes(),
-            compute_product_units(self._vectors, self._gradient_norms).tobytes(),
+            compute_product_units(self.vectors, self._gradient_norms).tobytes(),
             request,
         )
         self._screener_id = epochs.awaited_screener_id = screener_id
@@ -140,7 +140,7 @@ class MaskedSum:
         generator: np.random.Generator,
     ) -> tuple[OpenedSum, Masking]:
         assert self.screening is not None and self._mask_sum is not None
-        plan, parameter_count = self.plan, self._vectors.get_matrix().shape[1]
+        plan, parameter_count = self.plan, self.vectors.get_matrix().shape[1]
         sums, histograms = add_partial_sums(partial_sums, plan, parameter_count)
         masks, histogram_masks = add_partial_sums([self._mask_sum], plan, parameter_count)
         values = (sums - masks).view(np.int32)
@@ -148,7 +148,7 @@ class MaskedSum:
         weights = plan.compute_weights(levels)
         aggregate = compute_aggregate(values, plan, weights, self._gradient_norms)
         checksums = np.frombuffer(self.screening.checksums, np.int64).reshape(2, -1)
-        if has_wrapped := has_sum_wrapped(values, checksums, self._vectors, weights):
+        if has_wrapped := has_sum_wrapped(values, checksums, self.vectors, weights):
             aggregate = create_empty_aggregate(aggregate, self._gradient_norms)
         assert self._epochs.helper_id is not None
         masking = Masking(
