@@ -3,8 +3,9 @@ import pytest
 
 from fedauc.masking.helper import MaskHolder, MemberKey
 from fedauc.masking.opening import RangeCheck
+from fedauc.masking.plan import create_plan
 from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_gradient, quantize_vectors
-from fedauc.masking.shares import ProductShares, TermKind, compute_share_products
+from fedauc.masking.shares import ProductShares, ShareReducer, TermKind
 from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
 
 RANDOM_COUNT = 14
@@ -19,8 +20,9 @@ class SingleShare:
         return self.share
 
     def compute_products(self, vectors):
-        matrix = vectors.get_matrix().astype(float)
-        return compute_share_products(self, [0], [TERM_KINDS], matrix)
+        reducer = ShareReducer(self)
+        reducer.open_round(vectors)
+        return reducer.add_members([0], [TERM_KINDS])
 
 
 def draw_vectors(generator, parameter_count):
@@ -51,6 +53,22 @@ def test_products_are_exact_modulo_the_ring(parameter_count):
     matrix = vectors.get_matrix().astype(np.int32).view(np.uint32)
     share = np.where(vectors.get_matrix()[0] > 0, 2**31 - 1, 2**31 + 1).astype(np.uint32)
     assert (SingleShare(share).compute_products(vectors)[0, 0] == matrix @ share).all()
+
+
+def test_sum_is_exact_when_weights_members_and_keys_change_between_rounds():
+    generator = np.random.default_rng(0)
+    holder = MaskHolder(generator.bytes(32), generator.bytes(32))
+    for version in range(20):
+        holder.open_round(version, draw_vectors(generator, 50))
+        new_members = [version % 5] if version else range(5)
+        kinds = TermKind.GRADIENT, TermKind.GRADIENT
+        holder.add_keys([MemberKey(index, 0, generator.bytes(32), kinds) for index in new_members])
+        members, sizes = np.sort(generator.permutation(5)[:4]), np.full((4, 2), 64)
+        plan = create_plan(members, members, sizes, 1.0 * sizes, members < 0, True, generator)
+        levels = generator.choice(np.uint8([0, 3, 16, 16]), plan.group_count)
+        masks = [[holder.get_gradient_share(index, side) for side in (0, 1)] for index in members]
+        expected = np.einsum("ic,icp->cp", plan.compute_weights(levels), masks).astype(np.uint32)
+        assert holder.sum_masks(plan, levels) == expected.tobytes()
 
 
 def test_rounding_has_no_bias_and_a_large_gradient_is_clipped():

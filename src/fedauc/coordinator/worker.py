@@ -25,7 +25,7 @@ from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 0.25
-FLUSH_DELAY_SECONDS = 0.004
+FLUSH_DELAY_SECONDS = 0.012
 # `Ingest` limits messages per model. The rate here bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
     max_message_bytes=MAX_UPDATE_BYTES,

@@ -1,6 +1,7 @@
 """Mask keys, and the AES key streams that become masks and noise."""
 
 import struct
+from functools import lru_cache
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -18,6 +19,8 @@ NOISE_TERM_COUNT = 4
 MAX_NOISE = 2**26
 
 Ring = NDArray[np.uint32]  # Integers modulo 2**32.
+
+_create_zeros = lru_cache(maxsize=4)(bytes)
 
 
 class KeyPair:
@@ -71,4 +74,6 @@ def expand_sum_noise(seed: bytes, widths: NDArray[np.int64], parameter_count: in
 
 def _expand_stream(cipher: AESGCM, version: int, stream_index: int, size_bytes: int) -> bytes:
     """Return `size_bytes` of key stream, and an unused tag. GCM is twice as fast as CTR here."""
-    return cipher.encrypt(struct.pack("<QI", version, stream_index), bytes(size_bytes), None)
+    return cipher.encrypt(
+        struct.pack("<QI", version, stream_index), _create_zeros(size_bytes), None
+    )

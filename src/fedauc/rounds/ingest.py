@@ -55,7 +55,7 @@ from fedauc.training.interface import Engine, MalformedUpdateError
 
 # A correct member sends one message per model. The rest of the allowance is for retries.
 MESSAGES_PER_MODEL = 16
-FLUSH_BATCH_SIZE = 16
+FLUSH_BATCH_SIZE = 8
 
 
 class ProtocolError(FedaucError):

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import compute_share_products, sum_shares
+from fedauc.masking.shares import ShareReducer
 from fedauc.masking.streams import Ring
 from fedauc.rounds.records import UpdateRecord
 from fedauc.rounds.worker_messages import (
@@ -42,7 +42,7 @@ class Shard:
         self._send = send
         self._evaluator = engine.create_evaluator(job.plan, job.chunks)
         self._round_id = 0
-        self._matrix = np.empty((0, 0))
+        self._reducer = ShareReducer(self)
         self._updates: dict[int, MaskedUpdate] = {}
         self._unreported: list[UpdateRecord] = []
 
@@ -50,7 +50,7 @@ class Shard:
         match message:
             case OpenRound():
                 self.end_round()
-                self._matrix = message.vectors.get_matrix().astype(np.float64)
+                self._reducer.open_round(message.vectors)
                 self._round_id, self.is_open = message.round_id, True
             case SumUpdates():
                 self._sum_updates(message)
@@ -67,7 +67,7 @@ class Shard:
         """Add `update` to the open round, unless the member already has one in it."""
         if member_index in self._updates or update.payload is None:
             return
-        admitted = admit_masked_payload(update.payload, self._matrix.shape[1])
+        admitted = admit_masked_payload(update.payload, self._reducer.parameter_count)
         self._updates[member_index] = admitted
         update_id = member_index, update.job_id, update.base_version
         self._unreported.append(
@@ -80,7 +80,7 @@ class Shard:
             member_indexes = [record.member_index for record in records]
             summaries = [self._updates[index].summary for index in member_indexes]
             term_kinds = [summary.term_kinds for summary in summaries]
-            products = compute_share_products(self, member_indexes, term_kinds, self._matrix)
+            products = self._reducer.add_members(member_indexes, term_kinds)
             self._send(Arrivals(self._round_id, records, summaries, list(map(bytes, products))))
 
     def report_refusal(self, name: str, reason: str | None) -> None:
@@ -96,5 +96,5 @@ class Shard:
     def _sum_updates(self, message: SumUpdates) -> None:
         self.is_open = False
         plan, levels = SumPlan(message.plan), np.frombuffer(message.levels, np.uint8)
-        data = sum_shares(self, message.member_indexes, plan, levels, self._matrix.shape[1])
+        data = self._reducer.sum_shares(message.member_indexes, plan, levels)
         self._send(PartialSum(self._round_id, data))
