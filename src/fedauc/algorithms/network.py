@@ -59,6 +59,8 @@ class BasisNetwork(Model):
         self.input_scales[self.continuous_inputs] = 1
         max_basis_count = (MAX_EMBEDDING_WIDTH - input_width) // max(len(continuous_inputs), 1)
         self.basis_count = min(1 + len(COSINE_TERMS), max(max_basis_count, 0))
+        cosine_terms = np.array(COSINE_TERMS, np.float32)[: max(self.basis_count - 1, 0)]
+        self._amplitudes, self._frequencies = cosine_terms.T[..., None]
         self._head_shape = settings.head_count, settings.head_size
         self._unit_count = unit_count = settings.unit_count
         width = input_width + self.basis_count * len(continuous_inputs)
@@ -119,15 +121,17 @@ class BasisNetwork(Model):
 
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
         input_width = len(self.input_scales)
-        embedding[:input_width], embedding[-1] = (rows * self.input_scales).T, 1
+        np.multiply(rows.T, self.input_scales[:, None], out=embedding[:input_width])
+        embedding[-1] = 1
         if not self.basis_count:
             return
-        values = embedding[self.continuous_inputs]
-        square, *cosines = embedding[input_width:-1].reshape(self.basis_count, *values.shape)
-        np.multiply(values * values - 1, SQUARE_SCALE, out=square)
+        values = embedding.take(self.continuous_inputs, axis=0).ravel()
+        bases = embedding[input_width:-1].reshape(self.basis_count, len(values))
+        np.multiply(values * values - 1, SQUARE_SCALE, out=bases[0])
         values += COSINE_OFFSET
-        for cosine, (amplitude, frequency) in zip(cosines, COSINE_TERMS, strict=False):
-            np.multiply(np.cos(frequency * values), amplitude, out=cosine)
+        cosines = np.multiply(self._frequencies, values, out=bases[1:])
+        np.cos(cosines, out=cosines)
+        cosines *= self._amplitudes
 
     def _run_forward(
         self, weights: FloatArray, rows: FloatArray, dropout_factors: FloatArray | None

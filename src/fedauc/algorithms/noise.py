@@ -5,13 +5,14 @@ noise on continuous inputs has their correlations. See journal/optimizer.md.
 """
 
 import math
-from functools import partial
+import operator
+from functools import partial, reduce
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.model import FloatArray, Jacobian, Model, split_blocks
+from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Jacobian, Model, split_blocks
 from fedauc.algorithms.scores import interpolate_table
 
 MAX_CORRELATED_COLUMNS = 96  # Bounds the factor to 10 KB. The most correlated columns are chosen.
@@ -34,8 +35,9 @@ class Noise(NamedTuple):
         columns, factor = self.correlations
         values = _draw_uniform(generator, 1, *rows.shape[::-1])
         values[columns] = factor @ values[columns]
-        perturbed: FloatArray = rows + values.T * self.input_deviations
-        return perturbed
+        values *= self.input_deviations[:, None]
+        values += rows.T
+        return values.T
 
     def compute_jacobian(
         self, model: Model, weights: FloatArray, rows: FloatArray, generator: np.random.Generator
@@ -53,16 +55,18 @@ class Noise(NamedTuple):
         generator: np.random.Generator,
     ) -> tuple[FloatArray, FloatArray]:
         """Return the scores of one or more `rows`, and the sum of `table(score) * grad score`."""
-        scores, gradient = np.empty(len(rows), np.float32), np.zeros_like(weights)
-        for block_scores, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
-            jacobian = self.compute_jacobian(model, weights, block, generator)
-            block_scores[:] = jacobian.scores
-            coefficients = interpolate_table(table, jacobian.scores)
-            if self.dropout < MIN_ROW_DEVIATION:
-                deviation = math.sqrt(MIN_ROW_DEVIATION**2 - self.dropout**2)
-                coefficients *= 1 + _draw_uniform(generator, deviation, len(block))
-            gradient += jacobian.sum_gradients(coefficients)
-        return scores, gradient
+        if len(rows) > BLOCK_ROW_COUNT:
+            sum_block = partial(
+                self.sum_gradients, model, weights, table=table, generator=generator
+            )
+            scores, gradients = zip(*map(sum_block, split_blocks(rows)), strict=True)
+            return np.concatenate(scores), reduce(operator.iadd, gradients)
+        jacobian = self.compute_jacobian(model, weights, rows, generator)
+        coefficients = interpolate_table(table, jacobian.scores)
+        if self.dropout < MIN_ROW_DEVIATION:
+            deviation = math.sqrt(MIN_ROW_DEVIATION**2 - self.dropout**2)
+            coefficients *= 1 + _draw_uniform(generator, deviation, len(rows))
+        return jacobian.scores, jacobian.sum_gradients(coefficients)
 
     def _draw_dropout(self, generator: np.random.Generator, *shape: int) -> FloatArray:
         factors = _draw_uniform(generator, self.dropout, *shape)

@@ -30,6 +30,9 @@ def list_distinct_rows(rows: NDArray[np.float32], max_count: int) -> list[int]:
 
     A gradient of copies of one row reveals that row, so a privacy limit counts copies once.
     """
+    checksums = np.add.reduce(rows[:max_count].view(np.uint32), axis=1, dtype=np.uint32).tolist()
+    if len(set(checksums)) == len(checksums):
+        return list(range(len(checksums)))
     indexes: dict[bytes, int] = {}
     for index, row in enumerate(rows):
         indexes.setdefault(row.tobytes(), index)

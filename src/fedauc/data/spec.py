@@ -5,10 +5,11 @@
 - Every step is an interpolation, a comparison or a text match, so ONNX can express it exactly.
 """
 
+import operator
 import re
 from collections.abc import Hashable, Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, repeat
 
 import msgspec
 import numpy as np
@@ -55,11 +56,12 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
                 f"feature {self.column!r}: knots and outputs must have the same length, "
                 f"from 2 to {MAX_KNOT_COUNT}"
             )
-        if not all(abs(value) <= MAX_MAGNITUDE for value in self.knots + self.levels):
+        if not _is_bounded(self.knots + self.levels, MAX_MAGNITUDE):
             raise ValueError(f"feature {self.column!r}: knots and levels must be finite float32")
-        if not np.all(np.diff(self.get_knots()) > 0):
+        knots = self.get_knots().tolist()
+        if not all(map(operator.lt, knots, knots[1:])):
             raise ValueError(f"feature {self.column!r}: knots must be strictly increasing")
-        if not all(abs(value) <= MAX_OUTPUT_MAGNITUDE for value in self.outputs):
+        if not _is_bounded(self.outputs, MAX_OUTPUT_MAGNITUDE):
             raise ValueError(
                 f"feature {self.column!r}: outputs must be within ±{MAX_OUTPUT_MAGNITUDE:g}"
             )
@@ -255,3 +257,7 @@ def _require_distinct_columns(column_names: list[str]) -> None:
         if key in keys:
             raise ValueError(f"column {name!r} is listed twice")
         keys.add(key)
+
+
+def _is_bounded(values: Sequence[float], limit: float) -> bool:
+    return all(map(operator.le, map(abs, values), repeat(limit)))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import partial
 
@@ -87,13 +88,17 @@ class Member:
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
         self.session.handle_message(replica_id, message)
         if isinstance(message, Reply) and message.receipt:
-            self._record.add_receipt(message.receipt)
+            self.write_record(self._record.add_receipt, message.receipt)
         elif isinstance(message, PromotedModel) and replica_id == self.session.leader_id:
             directory = self.config.directory
             self.session.promoted_version = store_promoted_model(directory, message.model)
         if self.session.assignment is not self._assignment:
             self._change_job(self.session.assignment)
         self.answer_model()
+
+    def write_record(self, add_event: Callable[..., None], *arguments: object) -> None:
+        """No message depends on it, so a process with several members may defer it."""
+        add_event(*arguments)
 
     def handle_disconnect(self, replica_id: int) -> None:
         self.session.handle_disconnect(replica_id)
@@ -119,7 +124,9 @@ class Member:
     def _send_and_record(self, replica_id: int, message: MemberMessage) -> None:
         self.send_message(replica_id, message)
         if isinstance(message, Update):
-            self._record.add_update(message.job_id, message.base_version, message.payload)
+            self.write_record(
+                self._record.add_update, message.job_id, message.base_version, message.payload
+            )
         elif isinstance(message, Decline):
             self._record.add_decline(message.job_id, message.reason)
 

@@ -19,6 +19,7 @@ class SentRecord:
     def __init__(self, member_directory: Path) -> None:
         self._directory = member_directory / RECORD_DIRECTORY
         self._job_id = 0
+        self._path = self._directory / "job-000000.jsonl"
         self._last_fields: dict[str, dict[str, object]] = {}  # By event.
         self._has_warned = False
 
@@ -55,12 +56,13 @@ class SentRecord:
         try:
             if job_id != self._job_id:
                 self._job_id, self._last_fields, self._has_warned = job_id, {}, False
+                self._path = self._directory / f"job-{job_id:06d}.jsonl"
                 self._directory.mkdir(exist_ok=True)
             if self._last_fields.get(event) == fields:
                 return
             self._last_fields[event] = fields
             header = {"format_version": FORMAT_VERSION, "time": datetime.now(UTC), "event": event}
-            with (self._directory / f"job-{job_id:06d}.jsonl").open("ab", buffering=0) as file:
+            with self._path.open("ab", buffering=0) as file:
                 file.write(msgspec.json.encode(header | fields) + b"\n")
         except OSError as error:
             if not self._has_warned:

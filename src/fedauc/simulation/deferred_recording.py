@@ -26,15 +26,15 @@ class DeferredRecorder(Recorder):
         self._is_check_scheduled = False
         get_time, target.get_time = target.get_time, lambda: self._call_time
         self.get_time = get_time
-        self.emit = lambda event: self._enqueue_call(target.emit, event)
+        self.emit = lambda event: self.enqueue_call(target.emit, event)
 
     def record_sent(
         self, member: str, replica_id: int, message: MemberMessage, mask_key: bytes = b""
     ) -> None:
-        self._enqueue_call(self._target.record_sent, member, replica_id, message, mask_key)
+        self.enqueue_call(self._target.record_sent, member, replica_id, message, mask_key)
 
     def record_reply(self, member: str, replica_id: int, reply: Reply, is_discarded: bool) -> None:
-        self._enqueue_call(self._target.record_reply, member, replica_id, reply, is_discarded)
+        self.enqueue_call(self._target.record_reply, member, replica_id, reply, is_discarded)
 
     def flush_events(self) -> None:
         for call_time, function, arguments in self._queue:
@@ -42,7 +42,7 @@ class DeferredRecorder(Recorder):
             function(*arguments)
         self._queue.clear()
 
-    def _enqueue_call(self, function: Callable[..., object], *arguments: object) -> None:
+    def enqueue_call(self, function: Callable[..., object], *arguments: object) -> None:
         self._queue.append((self.get_time(), function, arguments))
         if not self._is_check_scheduled:
             self._schedule_check()

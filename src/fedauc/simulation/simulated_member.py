@@ -28,6 +28,7 @@ from fedauc.protocol.member_messages import (
     encode_message,
 )
 from fedauc.simulation.attacks.coalition import Coalition
+from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.version_gate import VersionGate
@@ -57,7 +58,7 @@ class HostContext:
     """What the members of one process share."""
 
     executor: Executor
-    recorder: Recorder
+    recorder: DeferredRecorder
     coalition: Coalition
     gate: VersionGate | None
     summary: HostSummary
@@ -163,6 +164,9 @@ class SimulatedMember(Member):
                 summary.version_times.setdefault(model.version, arrival_time)
 
         connection.on_message = lambda data: self._deliver_after_delay(deliver_data, data)
+
+    def write_record(self, add_event: Callable[..., None], *arguments: object) -> None:
+        self._context.recorder.enqueue_call(add_event, *arguments)
 
     def handle_disconnect(self, replica_id: int) -> None:
         if not self.is_terminated:

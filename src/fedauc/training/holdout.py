@@ -162,20 +162,22 @@ def select_probe_rows(features: FloatArray) -> bytes:
 class HoldoutEvaluator:
     def __init__(self, model: Model, input_width: int, chunks: Sequence[bytes]) -> None:
         self._model = model
-        self._chunks = {
-            _CHUNK_HEADER.unpack_from(chunk)[2]: decode_part([chunk], Part.REPORT, input_width)
+        self._chunks = {  # Column-major, as the default model reads them.
+            _CHUNK_HEADER.unpack_from(chunk)[2]: [
+                np.asfortranarray(rows) for rows in decode_part([chunk], Part.REPORT, input_width)
+            ]
             for chunk in chunks
             if get_chunk_part(chunk) == Part.REPORT
         }
 
     def score_holdout(self, weights: bytes) -> bytes:
         vector = np.frombuffer(weights, np.float32)
-        return msgspec.msgpack.encode(
-            [
-                [index, *(self._model.compute_scores(vector, rows).tobytes() for rows in classes)]
-                for index, classes in self._chunks.items()
-            ]
-        )
+
+        def score_chunk(index: int) -> list[object]:
+            scores = (self._model.compute_scores(vector, rows) for rows in self._chunks[index])
+            return [index, *(values.tobytes() for values in scores)]
+
+        return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
 
 
 def collect_report_scores(shard_scores: Sequence[bytes]) -> tuple[FloatArray, FloatArray]:
