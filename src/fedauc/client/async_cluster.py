@@ -4,6 +4,7 @@ import asyncio
 import sys
 import uuid
 from collections.abc import AsyncIterator
+from concurrent.futures import Future
 from pathlib import Path
 from types import NoneType
 
@@ -12,6 +13,7 @@ import msgspec
 from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.rows import Holdout
+from fedauc.data.spec import FeatureSpec
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
@@ -58,22 +60,40 @@ class AsyncCluster:
         The leader refuses a `request_id` whose job has other settings or tables.
         """
         # Imported here because PyArrow would slow the start of every other command.
-        from fedauc.client.submission import create_request, read_job_holdout, score_baseline
+        from fedauc.client.submission import (
+            create_request,
+            read_job_holdout,
+            resolve_warm_start,
+            score_baseline,
+        )
 
         spec, request_id = validate_job_spec(spec), request_id or uuid.uuid4().hex
         if not spec.holdout:
             raise JobFileError("the job has no `holdout`: the path of the held-out table")
         promoted_task = asyncio.create_task(self._get_promoted_model())
+        roster_task = asyncio.create_task(self.publish_roster())
+        attempt_id, loop = uuid.uuid4().hex, asyncio.get_running_loop()
 
         async def read_table() -> tuple[TrainedModel | None, Holdout]:
             if (version := spec.warm_start_version) == "latest":
                 parent = await promoted_task
             else:
                 parent = await self.get_model(version) if version else None
-            return parent, await asyncio.to_thread(read_job_holdout, spec, parent)
+            fitted: Future[FeatureSpec] = Future()
+            reading = loop.run_in_executor(None, read_job_holdout, spec, parent, fitted.set_result)
+            await asyncio.wait(
+                (asyncio.wrap_future(fitted), reading), return_when=asyncio.FIRST_COMPLETED
+            )
+            if fitted.done():
+                await roster_task
+                resolved = resolve_warm_start(spec, parent)
+                await self._call_leader(
+                    api.AnnounceJob(attempt_id, resolved, fitted.result()), NoneType
+                )
+            return parent, await reading
 
         (parent, holdout), promoted, _ = await asyncio.gather(
-            read_table(), promoted_task, self.publish_roster()
+            read_table(), promoted_task, roster_task
         )
         preparation = asyncio.to_thread(create_request, spec, request_id, holdout, parent)
         if promoted is None:
@@ -84,11 +104,14 @@ class AsyncCluster:
                 asyncio.to_thread(score_baseline, spec, promoted, holdout)
             )
             request, chunks = await preparation
-            request = msgspec.structs.replace(request, baseline=api.Baseline(promoted.version))
+            request = msgspec.structs.replace(
+                request, attempt_id=attempt_id, baseline=api.Baseline(promoted.version)
+            )
             job = await self._send_submission(request, chunks)
             baseline, score_chunks = await scoring
             request = msgspec.structs.replace(request, baseline=baseline)
             chunks |= score_chunks
+        request = msgspec.structs.replace(request, attempt_id=attempt_id)
         while job is None:
             job = await self._send_submission(request, chunks)
         return job

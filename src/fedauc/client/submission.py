@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -42,28 +42,36 @@ def create_request(
         chunk_digests = list(executor.map(compute_digest, chunks))
     request = SubmitJob(
         request_id,
-        _resolve_warm_start(spec, parent),
+        resolve_warm_start(spec, parent),
         holdout.spec,
         probe_rows,
         chunk_digests,
-        attempt_id=uuid.uuid4().hex,
         request_digest=_compute_request_digest(spec, table_digests.result()),
         table_digests=table_digests.result(),
     )
     return request, dict(zip(chunk_digests, chunks, strict=True))
 
 
-def _resolve_warm_start(spec: JobSpec, parent: TrainedModel | None) -> JobSpec:
+def resolve_warm_start(spec: JobSpec, parent: TrainedModel | None) -> JobSpec:
     if parent is None:
         return msgspec.structs.replace(spec, warm_start_version=None)
     model = parent.model_settings if spec.model == ModelSettings() else spec.model
     return msgspec.structs.replace(spec, warm_start_version=parent.version, model=model)
 
 
-def read_job_holdout(spec: JobSpec, parent: TrainedModel | None) -> Holdout:
+def read_job_holdout(
+    spec: JobSpec,
+    parent: TrainedModel | None,
+    on_spec: Callable[[FeatureSpec], object] = lambda feature_spec: None,
+) -> Holdout:
     assert spec.holdout is not None
     read_table = partial(
-        read_holdout, spec.holdout, spec.label, spec.features, split_column=spec.split_column
+        read_holdout,
+        spec.holdout,
+        spec.label,
+        spec.features,
+        split_column=spec.split_column,
+        on_spec=on_spec,
     )
     if parent and parent.model_settings.module:  # A module's weights cannot take new inputs.
         return read_table(spec=parent.feature_spec)

@@ -131,6 +131,8 @@ class OperatorApi:
             case api.PutChunk():
                 if compute_digest(request.data) not in state.chunk_indexes:
                     await self._commit_record(ChunkStored(request.data))
+            case api.AnnounceJob():
+                self._coordinator.announce_job(request)
             case api.SubmitJob():
                 return await self._submit_job(request)
             case api.CancelJob(job_id, reason):

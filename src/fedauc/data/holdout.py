@@ -1,7 +1,7 @@
 """Reads the held-out table: fits or extends the spec, and encodes and hashes every row."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -46,10 +46,12 @@ def read_holdout(
     *,
     split_column: str | None = None,
     parent_spec: FeatureSpec | None = None,
+    on_spec: Callable[[FeatureSpec], object] = lambda spec: None,
 ) -> Holdout:
     """Encode the table with `spec`, else with the spec in the settings, else with a fitted one.
 
     A fitted spec keeps the inputs of `parent_spec`, and adds the new columns and categories.
+    `on_spec` receives the spec before the rows are encoded.
     """
     if (inherited := spec or parent_spec) and (key := feature_settings.find_conflict(inherited)):
         raise DataError(f"a warm start keeps the model's features, which contradict {key}")
@@ -76,6 +78,9 @@ def read_holdout(
     else:
         selection = select_features(spec, other_columns + _list_constant_columns(dataset, spec))
         batches, labels = _read_rows(dataset, selection, label, spec.labels)
+    if spec.statistics is None:
+        spec = msgspec.structs.replace(spec, statistics=profile_table(batches, spec))
+    on_spec(spec)
 
     # A flag that is constant here may vary in a table that contains this one. Constant text, such
     # as the name of the export, describes the table and not the row.
@@ -93,8 +98,6 @@ def read_holdout(
 
     with ThreadPoolExecutor(pa.cpu_count()) as executor:
         hashes = list(executor.map(convert_batch, batches, np.cumsum(list(map(len, batches)))))
-    if spec.statistics is None:
-        spec = msgspec.structs.replace(spec, statistics=profile_table(batches, spec))
     return Holdout(spec, features, labels, np.concatenate(hashes))
 
 

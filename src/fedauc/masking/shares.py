@@ -79,7 +79,9 @@ class ShareReducer:
             shares = [
                 self._holder.get_histogram_share(member_indexes[i // 2], i % 2) for i in indexes
             ]
-            products[indexes, : len(shifts)] += np.sum(shares, 1, np.uint32)[:, None] << shifts
+            products[indexes, : len(shifts)] += (
+                np.sum(shares, 1, np.uint32, keepdims=True) << shifts
+            )
         return products.reshape(-1, 2, self.vector_count)
 
     def remove_member(self, member_index: int) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import suppress
 from functools import partial
 
 from fedauc.data.errors import DataError
@@ -36,6 +37,9 @@ REPLICA_LIMITS = Limits(
     max_message_bytes=32 << 20, max_buffered_bytes=32 << 20, max_messages_per_second=None
 )
 LOAD_RETRY_SECONDS = 10.0
+PREFETCH_TIMEOUT_SECONDS = 300.0  # Rows of an announced job that has not started are then freed.
+
+_LoadedJob = tuple[CheckedRows, LocalTrainer | None]
 
 
 class Member:
@@ -56,6 +60,8 @@ class Member:
         self._executor = executor
         self._assignment: Assignment | None = None
         self._load_task: asyncio.Task[None] | None = None
+        self._prefetch: tuple[Assignment, asyncio.Future[_LoadedJob | None]] | None = None
+        self._prefetch_timer: asyncio.TimerHandle | None = None
         self._trainer: LocalTrainer | None = None
         self._logged_errors: dict[int, str] = {}
 
@@ -92,6 +98,8 @@ class Member:
         elif isinstance(message, PromotedModel) and replica_id == self.session.leader_id:
             directory = self.config.directory
             self.session.promoted_version = store_promoted_model(directory, message.model)
+        elif isinstance(message, Assignment) and replica_id == self.session.leader_id:
+            self._prefetch_rows(message)
         if self.session.assignment is not self._assignment:
             self._change_job(self.session.assignment)
         self.answer_model()
@@ -135,6 +143,24 @@ class Member:
             self._logged_errors[replica_id] = reason
             logger.warning("%s: no connection to replica %d: %s", self.name, replica_id, reason)
 
+    def _prefetch_rows(self, assignment: Assignment) -> None:
+        def read_files() -> _LoadedJob | None:
+            with suppress(Exception):  # The job reads the files again, and reports the error.
+                return self._read_files(assignment, False)
+            return None
+
+        if self._assignment or (self._prefetch and not self._prefetch[1].done()):
+            return
+        self._discard_prefetch()
+        loop = asyncio.get_running_loop()
+        self._prefetch = assignment, loop.run_in_executor(self._executor, read_files)
+        self._prefetch_timer = loop.call_later(PREFETCH_TIMEOUT_SECONDS, self._discard_prefetch)
+
+    def _discard_prefetch(self) -> None:
+        self._prefetch = None
+        if self._prefetch_timer:
+            self._prefetch_timer.cancel()
+
     def _change_job(self, assignment: Assignment | None) -> None:
         if self._load_task:
             self._load_task.cancel()
@@ -155,11 +181,12 @@ class Member:
         self.answer_model()
 
     async def _load_job(self, assignment: Assignment) -> LocalTrainer:
-        module = assignment.plan.settings.model.module
-        if module and module not in self.config.allowed_modules:
-            raise ConfigError(f"model.module={module!r} is not in this member's allowed_modules")
         is_new_data_expected = bool(self.session.model and self.session.model.is_new_data_expected)
-        checked, trainer = await asyncio.get_running_loop().run_in_executor(
+        prefetch, loaded = self._prefetch, None
+        self._discard_prefetch()
+        if prefetch and prefetch[0] == assignment and not is_new_data_expected:
+            loaded = await prefetch[1]
+        checked, trainer = loaded or await asyncio.get_running_loop().run_in_executor(
             self._executor, self._read_files, assignment, is_new_data_expected
         )
         report = self._intake.register_rows(assignment.label, assignment.feature_spec, checked)
@@ -178,9 +205,10 @@ class Member:
         self._has_stale_rows = checked.is_stale
         return trainer
 
-    def _read_files(
-        self, assignment: Assignment, is_new_data_expected: bool
-    ) -> tuple[CheckedRows, LocalTrainer | None]:
+    def _read_files(self, assignment: Assignment, is_new_data_expected: bool) -> _LoadedJob:
+        module = assignment.plan.settings.model.module
+        if module and module not in self.config.allowed_modules:
+            raise ConfigError(f"model.module={module!r} is not in this member's allowed_modules")
         checked = self._intake.load_rows(
             assignment.job_id,
             assignment.label,

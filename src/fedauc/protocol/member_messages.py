@@ -107,11 +107,14 @@ class Leadership(Message, frozen=True):
 
 
 class Assignment(Message, frozen=True):
+    """Outside a `Reply`, it announces a submission, so that the member reads its files early."""
+
     job_id: int
     job_name: str
     label: str
     feature_spec: FeatureSpec
     plan: MemberPlan
+    attempt_id: str = ""  # Unique to one submission.
 
 
 class Model(Message, frozen=True):
@@ -170,7 +173,7 @@ class Notice(Message, frozen=True):
 
 
 MemberMessage = Subscribe | Update | Decline | DataReport | GetSchema
-ReplicaMessage = Leadership | HelperKey | Reply | PromotedModel | Notice | Schema
+ReplicaMessage = Leadership | HelperKey | Reply | Assignment | PromotedModel | Notice | Schema
 
 
 class _Envelope(msgspec.Struct, gc=False):

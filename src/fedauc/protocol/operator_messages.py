@@ -153,6 +153,14 @@ class Baseline(msgspec.Struct, frozen=True):
     error: str = ""  # Why that version cannot score the table.
 
 
+class AnnounceJob(Request, frozen=True):
+    """Lets members read their files while the tables are uploaded. It changes no stored state."""
+
+    attempt_id: Name
+    spec: JobSpec
+    feature_spec: FeatureSpec
+
+
 class SubmitJob(Request, frozen=True):
     """Returns `Submission`. `rounds.submission.find_submitted_job` recognizes a repetition."""
 
@@ -224,6 +232,7 @@ OperatorRequest = (
     | Enroll
     | Revoke
     | PutChunk
+    | AnnounceJob
     | SubmitJob
     | CancelJob
     | ListJobs

@@ -14,7 +14,7 @@ from typing import Literal
 
 from fedauc.errors import FedaucError, describe_error
 from fedauc.protocol.member_messages import DataReport, Decline, Model
-from fedauc.protocol.operator_messages import Job, JobStatus
+from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
@@ -44,6 +44,7 @@ from fedauc.rounds.role_messages import (
 )
 from fedauc.rounds.roles import ReplicaRoles
 from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.submission import create_announcement
 from fedauc.rounds.worker_messages import (
     ConfirmRead,
     Failure,
@@ -144,6 +145,10 @@ class Coordinator:
             self._deadline = -math.inf
 
         self._log.confirm_leadership(enqueue_read)
+
+    def announce_job(self, request: AnnounceJob) -> None:
+        if self.state.get_running_job() is None:
+            self._environment.broadcast_message(create_announcement(request, self.state))
 
     def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:
         job = self.state.get_running_job()
@@ -327,6 +332,7 @@ class Coordinator:
         digests = digests[worker_index :: self._environment.worker_count]
         return LoadJob(
             job.job_id,
+            job.attempt_id,
             job.name,
             record.spec.label,
             record.feature_spec,

@@ -34,6 +34,7 @@ from fedauc.rounds.records import UpdateRecord
 from fedauc.rounds.role_messages import AddKeys, OpenSum, StartRound
 from fedauc.rounds.shard import HeldUpdate, Shard
 from fedauc.rounds.worker_messages import (
+    AnnounceJob,
     ConfirmRead,
     CoordinatorMessage,
     InviteMembers,
@@ -167,6 +168,9 @@ class Ingest:
             case LoadJob():
                 self.shard = None  # Frees the previous held-out shard first.
                 self.shard = Shard(self._engine, message, self._send)
+            case AnnounceJob():
+                for name in message.members.keys() & self._subscribers:
+                    self._subscribers[name].send(self._create_assignment(message, name))
             case ConfirmRead():
                 self._confirmed_read_id = max(self._confirmed_read_id, message.read_id)
                 self._serve_subscribers()
@@ -324,7 +328,8 @@ class Ingest:
         if model:
             is_new_job = link.newest is None or link.newest[0] < model.job_id
             if is_new_job and model.broadcast is not None:
-                assignment = self._create_assignment(link.name)
+                assert self.shard is not None
+                assignment = self._create_assignment(self.shard.job, link.name)
             link.newest = model.position
             if model.position > link.newest_sent:
                 link.newest_sent, link.message_allowance = model.position, MESSAGES_PER_MODEL
@@ -353,11 +358,11 @@ class Ingest:
             return None
         return None if member_index in self._deferred_members else model
 
-    def _create_assignment(self, name: str) -> Assignment:
-        assert self.shard is not None
-        job = self.shard.job
+    def _create_assignment(self, job: AnnounceJob, name: str) -> Assignment:
         plan = self._engine.create_member_plan(job.plan, job.members[name])
-        return Assignment(job.job_id, job.job_name, job.label, job.feature_spec, plan)
+        return Assignment(
+            job.job_id, job.job_name, job.label, job.feature_spec, plan, job.attempt_id
+        )
 
 
 def _create_receipt(update: HeldUpdate, status: ReceiptStatus, detail: str = "") -> Receipt:

@@ -5,7 +5,8 @@ import msgspec
 from fedauc.algorithms.factory import transfer_weights
 from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.errors import FedaucError
-from fedauc.protocol.operator_messages import Job, SubmitJob
+from fedauc.protocol.operator_messages import AnnounceJob, Job, SubmitJob
+from fedauc.rounds import worker_messages
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.records import JobStarted
 from fedauc.rounds.state import ReplicatedState
@@ -36,6 +37,37 @@ def find_submitted_job(request: SubmitJob, jobs: list[Job]) -> Job | None:
     return None
 
 
+def create_announcement(
+    request: AnnounceJob, state: ReplicatedState
+) -> worker_messages.AnnounceJob:
+    return worker_messages.AnnounceJob(
+        len(state.jobs) + 1,
+        request.attempt_id,
+        request.spec.name,
+        request.spec.label,
+        request.feature_spec,
+        _create_plan(request, state, b""),
+        state.list_active_members(),
+    )
+
+
+def _create_plan(
+    request: AnnounceJob | SubmitJob, state: ReplicatedState, probe_rows: bytes
+) -> TrainingPlan:
+    members = state.list_active_members()
+    return TrainingPlan(
+        settings=request.spec.get_training_settings(),
+        input_width=request.feature_spec.input_width,
+        start_version=state.version,
+        row_ceilings=[
+            member.row_ceilings if member.name in members else (0, 0) for member in state.roster
+        ],
+        probe_rows=probe_rows,
+        continuous_inputs=list_continuous_inputs(request.feature_spec),
+        lookup_inputs=request.feature_spec.list_lookup_inputs(),
+    )
+
+
 def create_job_record(
     request: SubmitJob, state: ReplicatedState, archive: Archive, engine: Engine, wall_time: float
 ) -> JobStarted:
@@ -52,17 +84,7 @@ def create_job_record(
         weights = transfer_weights(
             spec.model, parent.feature_spec, request.feature_spec, parent.weights
         )
-    plan = TrainingPlan(
-        settings=spec.get_training_settings(),
-        input_width=request.feature_spec.input_width,
-        start_version=state.version,
-        row_ceilings=[
-            member.row_ceilings if member.name in members else (0, 0) for member in state.roster
-        ],
-        probe_rows=request.probe_rows,
-        continuous_inputs=list_continuous_inputs(request.feature_spec),
-        lookup_inputs=request.feature_spec.list_lookup_inputs(),
-    )
+    plan = _create_plan(request, state, request.probe_rows)
     chunks = (archive.read_chunk(state.chunk_indexes[digest]) for digest in request.chunk_digests)
     return JobStarted(
         job_id=len(state.jobs) + 1,

@@ -25,15 +25,21 @@ class SetRoster(Message, frozen=True):
     revoked_serials: set[int]
 
 
-class LoadJob(Message, frozen=True):
-    """Also sent on followers, so that a new leader's workers already hold the held-out table."""
+class AnnounceJob(Message, frozen=True):
+    """Describes a job that is being submitted, and may never start."""
 
     job_id: int
+    attempt_id: str
     job_name: str
     label: str
     feature_spec: FeatureSpec
     plan: TrainingPlan
     members: dict[str, int]
+
+
+class LoadJob(AnnounceJob, frozen=True):
+    """Also sent on followers, so that a new leader's workers already hold the held-out table."""
+
     chunks: list[bytes]  # This worker's shard.
 
 
@@ -144,6 +150,7 @@ class ShardScores(RoundMessage, frozen=True):
 
 CoordinatorMessage = (
     SetRoster
+    | AnnounceJob
     | LoadJob
     | SetTerm
     | Publish

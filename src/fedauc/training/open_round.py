@@ -70,7 +70,7 @@ def create_open_round(
     generators = np.random.default_rng([broadcast.round_index, settings.seed]).spawn(2)
     round_rows = settings.positive_batch_rows, settings.negative_batch_rows
     rates = (round_rows / np.maximum(broadcast.class_totals, 1)).tolist()
-    (problem, shift_direction), reference = call_in_parallel(
+    local, reference = call_in_parallel(
         lambda: _create_problem(
             model, state.iterate, rows, broadcast, histograms, rare_row_count, generators[0]
         ),
@@ -79,6 +79,7 @@ def create_open_round(
             and compute_reference_gradients(model, broadcast, rows.step, rates, generators[1])
         ),
     )
+    problem, shift_direction = local
 
     def create_vectors() -> Vectors:
         values = screening.create_vectors(
