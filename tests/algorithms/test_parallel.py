@@ -12,14 +12,8 @@ def single_thread_pool(monkeypatch):
         yield
 
 
-def test_nested_calls_keep_their_order_and_do_not_deadlock(single_thread_pool):
-    def compute_row(factor):
-        return parallel.call_in_parallel(
-            lambda: factor, lambda: parallel.map_in_parallel(factor.__mul__, range(5))
-        )
-
-    expected = [(factor, [factor * value for value in range(5)]) for factor in range(20)]
-    assert parallel.map_in_parallel(compute_row, range(20)) == expected
+def test_results_keep_their_order(single_thread_pool):
+    assert parallel.map_in_parallel(abs, range(0, -500, -1)) == list(range(500))
 
 
 @pytest.mark.parametrize("divisors", [[0, 1, 1], [1, 1, 0]])

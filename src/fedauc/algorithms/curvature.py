@@ -15,7 +15,7 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.model import FloatArray, Jacobian, split_blocks, split_matrices
+from fedauc.algorithms.model import FloatArray, Jacobian, split_matrices
 from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
 
@@ -53,7 +53,7 @@ def sample_curvature_rows(
 
 
 class Curvature:
-    """`jacobians` has one element for each of `split_blocks(row_weights)`."""
+    """`jacobians` are those of consecutive blocks of the rows."""
 
     def __init__(
         self,
@@ -61,7 +61,8 @@ class Curvature:
         jacobians: Sequence[Jacobian],
         row_weights: FloatArray,
     ) -> None:
-        self._blocks = list(zip(jacobians, split_blocks(row_weights), strict=True))
+        ends = np.cumsum([len(jacobian.scores) for jacobian in jacobians])
+        self._blocks = list(zip(jacobians, np.split(row_weights, ends[:-1]), strict=True))
         self.kronecker = KroneckerFactors(matrix_shapes, self._blocks)
 
     def multiply_vector(self, vector: FloatArray) -> FloatArray:
@@ -81,7 +82,7 @@ class KroneckerFactors:
         self._shapes = matrix_shapes
         self._factors = [[_create_blocks(size) for size in shape] for shape in matrix_shapes]
         blocks = [block for factors in self._factors for factor in factors for block in factor]
-        for terms in map_in_parallel(_compute_factor_terms, row_blocks):
+        for terms in map(_compute_factor_terms, row_blocks):
             for block, term in zip(blocks, terms, strict=True):
                 block += term
         for left, _ in self._factors:
@@ -122,10 +123,7 @@ class KroneckerFactors:
         self, side_scales: Sequence[Sequence[FloatArray]], transform_eigenvalues: LinearMap
     ) -> LinearMap:
         """Return S f(S K S) S for a vector or a stack of vectors. S is diagonal."""
-        decompositions = map_in_parallel(
-            lambda arguments: _decompose_factor(*arguments),
-            zip(chain(*self._factors), chain(*side_scales), strict=True),
-        )
+        decompositions = list(map(_decompose_factor, chain(*self._factors), chain(*side_scales)))
         layers = []
         for (left_values, left), (right_values, right) in zip(
             decompositions[::2], decompositions[1::2], strict=True
@@ -144,7 +142,7 @@ class KroneckerFactors:
             return np.concatenate(products, axis=None)
 
         def apply_map(vectors: FloatArray) -> FloatArray:
-            return np.reshape(map_in_parallel(map_vector, np.atleast_2d(vectors)), vectors.shape)
+            return np.reshape(list(map(map_vector, np.atleast_2d(vectors))), vectors.shape)
 
         return apply_map
 

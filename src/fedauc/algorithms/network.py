@@ -23,7 +23,6 @@ from fedauc.algorithms.model import (
     split_blocks,
     split_matrices,
 )
-from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.data.spec import FeatureSpec, NumericFeature
 
 # Stored models depend on the constants of this group.
@@ -99,10 +98,10 @@ class BasisNetwork(Model):
         return [indexes.get(key, -1) for key in product(range(self.basis_count), inputs)]
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
-        scores = map_in_parallel(
-            lambda block: self._run_forward(weights, block, None)[0], split_blocks(rows)
-        )
-        return np.concatenate([np.empty(0, np.float32), *scores])
+        scores = np.empty(len(rows), np.float32)
+        for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
+            output[:] = self._run_forward(weights, block, None)[0]
+        return scores
 
     def compute_jacobian(
         self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None

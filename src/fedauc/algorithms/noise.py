@@ -35,9 +35,10 @@ class Noise(NamedTuple):
         columns, factor = self.correlations
         values = _draw_uniform(generator, 1, *rows.shape[::-1])
         values[columns] = factor @ values[columns]
-        values *= self.input_deviations[:, None]
+        perturbed = values.T
+        perturbed *= self.input_deviations
         values += rows.T
-        return values.T
+        return perturbed
 
     def compute_jacobian(
         self, model: Model, weights: FloatArray, rows: FloatArray, generator: np.random.Generator

@@ -11,7 +11,6 @@ import socket
 
 import msgspec
 
-from fedauc.algorithms.parallel import start_threads
 from fedauc.coordinator.channel import Channel
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import describe_error
@@ -135,5 +134,4 @@ def run_worker(config: ReplicaConfig, channel_socket: socket.socket) -> None:
     async def main() -> None:
         await Worker(config).run(channel_socket)
 
-    start_threads()
     run_service(main())

@@ -4,16 +4,16 @@
 and any replica computes the same result.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from fedauc.algorithms.curvature import Curvature, sample_curvature_rows
-from fedauc.algorithms.model import FloatArray, Model, split_blocks
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.objectives import PAIR_OBJECTIVES
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
-from fedauc.algorithms.parallel import call_in_parallel, map_in_parallel
 from fedauc.algorithms.pool import Segment
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.masking.opening import Aggregate
@@ -30,6 +30,7 @@ from fedauc.training.reference import (
 from fedauc.training.settings import TrainingSettings
 
 CANDIDATE_ROW_COUNT = 10_240  # The rows that are scored to sample the curvature's rows.
+CURVATURE_BLOCK_ROW_COUNT = 1056  # One block per thread, also if a few more rows are sampled.
 
 
 @dataclass(frozen=True)
@@ -67,58 +68,37 @@ def create_open_round(
     rare_row_count: float,
     secret_generator: np.random.Generator,
 ) -> OpenRound:
-    generators = np.random.default_rng([broadcast.round_index, settings.seed]).spawn(2)
-    round_rows = settings.positive_batch_rows, settings.negative_batch_rows
-    rates = (round_rows / np.maximum(broadcast.class_totals, 1)).tolist()
-    local, reference = call_in_parallel(
-        lambda: _create_problem(
-            model, state.iterate, rows, broadcast, histograms, rare_row_count, generators[0]
-        ),
-        lambda: (
-            rows.step
-            and compute_reference_gradients(model, broadcast, rows.step, rates, generators[1])
-        ),
-    )
-    problem, shift_direction = local
-
-    def create_vectors() -> Vectors:
-        values = screening.create_vectors(
-            reference,
-            problem.curvature.kronecker,
-            shift_direction * (settings.objective in PAIR_OBJECTIVES),
-            secret_generator,
-        )
-        return quantize_vectors(values, RANDOM_VECTOR_COUNT, secret_generator)
-
-    vectors, apply_gradient = call_in_parallel(
-        create_vectors, lambda: optimizer.prepare_step(state, problem)
-    )
-    return OpenRound(
-        broadcast, problem.curvature, shift_direction, reference, vectors, apply_gradient
-    )
-
-
-def _create_problem(
-    model: Model,
-    weights: FloatArray,
-    rows: CoordinatorRows,
-    broadcast: Broadcast,
-    histograms: FloatArray,
-    rare_row_count: float,
-    generator: np.random.Generator,
-) -> tuple[LocalProblem, FloatArray]:
-    """Also return the shift direction."""
+    generator = np.random.default_rng([broadcast.round_index, settings.seed])
     candidates = select_batch(rows.unlabelled, CANDIDATE_ROW_COUNT, broadcast.round_index)
-    scores = model.compute_scores(weights, candidates)
+    scores = model.compute_scores(state.iterate, candidates)
     indexes, row_weights = sample_curvature_rows(
         scores, histograms.astype(np.float64), broadcast.tables, generator
     )
     sample = candidates[indexes]
-    blocks = split_blocks(sample)
-    jacobians = map_in_parallel(
-        lambda arguments: broadcast.noise.compute_jacobian(model, weights, *arguments),
-        zip(blocks, generator.spawn(len(blocks)), strict=True),
-    )
+    jacobians = [
+        broadcast.noise.compute_jacobian(model, state.iterate, block, generator)
+        for block in np.array_split(sample, math.ceil(len(sample) / CURVATURE_BLOCK_ROW_COUNT))
+    ]
     curvature = Curvature(model.matrix_shapes, jacobians, row_weights)
     problem = LocalProblem(curvature, sample, scores[indexes], row_weights, rare_row_count)
-    return problem, find_shift_direction(jacobians[0])
+    round_rows = settings.positive_batch_rows, settings.negative_batch_rows
+    rates = (round_rows / np.maximum(broadcast.class_totals, 1)).tolist()
+    reference = rows.step and compute_reference_gradients(
+        model, broadcast, rows.step, rates, generator
+    )
+    shift_direction = find_shift_direction(jacobians[0])
+    values = screening.create_vectors(
+        reference,
+        curvature.kronecker,
+        shift_direction * (settings.objective in PAIR_OBJECTIVES),
+        secret_generator,
+    )
+    vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, secret_generator)
+    return OpenRound(
+        broadcast,
+        curvature,
+        shift_direction,
+        reference,
+        vectors,
+        optimizer.prepare_step(state, problem),
+    )

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray, Model
-from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.holdout import ClassRows, Part, decode_part, get_chunk_part
 from fedauc.training.interface import TrainingPlan
@@ -64,11 +63,9 @@ def compute_reference_gradients(
     generator: np.random.Generator,
 ) -> ReferenceGradients:
     gradients = np.empty((SHARD_COUNT, 2, model.parameter_count), np.float32)
+    class_scores: tuple[list[FloatArray], list[FloatArray]] = [], []
     orders = [generator.permutation(len(rows)) for rows in class_rows]
-    generators = generator.spawn(2 * SHARD_COUNT)
-
-    def compute_term(term_index: int) -> FloatArray:
-        shard_index, class_index = divmod(term_index, 2)
+    for shard_index, class_index in np.ndindex(SHARD_COUNT, 2):
         indexes = orders[class_index][shard_index::SHARD_COUNT][: SHARD_BATCH_ROWS[class_index]]
         batch = class_rows[class_index][indexes]
         scores, gradients[shard_index, class_index] = compute_class_gradient(
@@ -77,10 +74,8 @@ def compute_reference_gradients(
             class_index,
             batch,
             min(sampling_rates[class_index], SHARD_BATCH_ROWS[class_index] / len(batch)),
-            generators[term_index],
+            generator,
         )
-        return scores
-
-    term_scores = map_in_parallel(compute_term, range(2 * SHARD_COUNT))
-    positive, negative = np.concatenate(term_scores[::2]), np.concatenate(term_scores[1::2])
+        class_scores[class_index].append(scores)
+    positive, negative = map(np.concatenate, class_scores)
     return ReferenceGradients(gradients, (positive, negative), (len(positive), len(negative)))
