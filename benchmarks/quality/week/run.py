@@ -26,14 +26,15 @@ from fedauc.data.synthetic.traffic import NEW_COLUMN, NEW_COLUMN_DAY
 
 CEILING_FACTOR = 1.5
 # By day: the column that one bank multiplies and the factor, or None for yesterday's file.
-BAD_UPLOADS = {3: ("amount", 100), 5: ("label", 0), 6: None}
+BAD_UPLOADS = {3: ("amount", 100), 5: ("label", 0), 7: None}
 
 
 class Week:
-    def __init__(self, deployment: Deployment) -> None:
+    def __init__(self, deployment: Deployment, objective: str | None) -> None:
         self.deployment = deployment
         self._job_path = deployment.directory / "job.toml"
-        self._job_path.write_text(read_code_block("Once", "toml"))
+        objective_line = f'objective = "{objective}"\n' if objective else ""
+        self._job_path.write_text(read_code_block("Once", "toml") + objective_line)
         self._grown_members: set[str] = set()
         self._unconsenting_members: set[str] = set()
 
@@ -146,10 +147,11 @@ def main() -> None:
     parser.add_argument("week_directory", type=Path)
     parser.add_argument("run_directory", type=Path, help="Must not exist.")
     parser.add_argument("--bad-uploads", action="store_true")
+    parser.add_argument("--objective")
     arguments = parser.parse_args()
     directories = sorted(arguments.week_directory.absolute().glob("day_*"))
     with ExitStack() as stack:
-        week = Week(Deployment(arguments.run_directory.absolute(), stack))
+        week = Week(Deployment(arguments.run_directory.absolute(), stack), arguments.objective)
         for day, directory in enumerate(directories, start=1):
             has_bad_upload = arguments.bad_uploads and day in BAD_UPLOADS
             bad_bank = week.prepare_day(day, directory, has_bad_upload)
