@@ -11,7 +11,8 @@ import argparse
 import json
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -19,11 +20,17 @@ import numpy as np
 
 from benchmarks.target import HONEST_MARGIN, HOSTILE_MARGIN, find_target_index, read_reference_auc
 from fedauc.simulation.report import Report, read_report
-from fedauc.simulation.run_directory import REPORT_FILE
+from fedauc.simulation.run_directory import CLUSTER_DIRECTORY, REPORT_FILE
 
 
 def run_simulate(data_directory: Path, options: Sequence[object]) -> Report:
-    """Return the report of a successful run. Exit with the run's own message otherwise."""
+    with open_run(data_directory, options) as run_directory:
+        return read_report(run_directory / REPORT_FILE)
+
+
+@contextmanager
+def open_run(data_directory: Path, options: Sequence[object]) -> Iterator[Path]:
+    """Yield the directory of a successful run. Exit with the run's own message otherwise."""
     with TemporaryDirectory(prefix="fedauc-benchmark-") as output_directory:
         arguments = ["simulate", data_directory, "--output", output_directory, *options]
         result = subprocess.run(
@@ -31,7 +38,14 @@ def run_simulate(data_directory: Path, options: Sequence[object]) -> Report:
         )
         if result.returncode:
             sys.exit(result.stderr)
-        return read_report(Path(output_directory, REPORT_FILE))
+        yield Path(output_directory)
+
+
+def measure_replica_disk_bytes(run_directory: Path) -> int:
+    return max(
+        sum(512 * path.stat().st_blocks for path in directory.rglob("*"))
+        for directory in run_directory.glob(f"{CLUSTER_DIRECTORY}/deployment/replicas/*")
+    )
 
 
 def measure_run(report: Report, reference_auc: float) -> dict[str, float | None]:
@@ -94,7 +108,10 @@ def main() -> None:
     for seed in arguments.seeds:
         # Logging every payload would be part of the measured time; `--audit` turns it back on.
         options = ["--seed", seed, "--no-audit", *simulate_options]
-        runs.append(measure_run(run_simulate(arguments.data_directory, options), reference_auc))
+        with open_run(arguments.data_directory, options) as run_directory:
+            run = measure_run(read_report(run_directory / REPORT_FILE), reference_auc)
+            run["replica_disk_mebibytes"] = measure_replica_disk_bytes(run_directory) / 2**20
+        runs.append(run)
     if arguments.json:
         print(json.dumps(runs, indent=1))
     else:

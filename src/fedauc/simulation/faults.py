@@ -67,6 +67,7 @@ class FaultInjector:
         self._update_gate()
 
         self._version = 0
+        self._helper_id: int | None = None
         self._version_changed = asyncio.Event()
         self._round_seconds: deque[float] = deque([0.0], ROUND_SAMPLE_SIZE)
         self._faulty_ids: set[int] = set()  # From a fault's start until its repair begins.
@@ -79,7 +80,7 @@ class FaultInjector:
         return bool(self._faulty_ids)
 
     def observe_version(self, summary: VersionSummary) -> None:
-        self._version = summary.version
+        self._version, self._helper_id = summary.version, summary.helper
         self._round_seconds.append(sum(summary.phase_seconds.values()))
         self._version_changed.set()
 
@@ -137,6 +138,7 @@ class FaultInjector:
                 follower_ids = [i for i in ready_ids if statuses[i].log.role != "leader"]
                 candidates, count = {
                     "follower": (follower_ids, 1),
+                    "helper": ([i for i in follower_ids if self._helper_id in (None, i)], 1),
                     "majority": (ready_ids, len(replica_ids) // 2 + 1),
                     "all": (ready_ids, len(replica_ids)),
                 }.get(fault.target, ([], 1))

@@ -24,12 +24,13 @@ SecondsRange = Annotated[list[Seconds], Meta(min_length=2, max_length=2)]
 MillisecondsRange = Annotated[list[Milliseconds], Meta(min_length=2, max_length=2)]
 Version = Annotated[int, Meta(ge=0, le=1 << 62)]
 Action = Literal["kill", "pause", "partition", "wipe", "rollback", "retry", "equivocate"]
-Target = Literal["leader", "follower", "majority", "all", "worker", "members"]
+Target = Literal["leader", "follower", "helper", "majority", "all", "worker", "members"]
 
 DISK_ACTIONS = ("wipe", "rollback")
 ACTIONS_BY_TARGET: dict[Target, tuple[Action, ...]] = {
     "leader": ("kill", "pause", "partition", "wipe", "rollback"),
     "follower": ("kill", "pause", "partition", "wipe", "rollback"),
+    "helper": ("kill", "pause", "partition"),
     "majority": ("kill", "pause", "partition"),
     "all": ("kill", "pause", "partition"),
     "worker": ("kill", "pause"),
@@ -144,7 +145,10 @@ def load_scenario(path: Path | None) -> Scenario:
 
 def validate_replica_count(scenario: Scenario, replica_count: int) -> None:
     for _, fault in scenario.list_cluster_faults():
-        needs_peers = fault.target == "follower" or fault.action in ("partition", *DISK_ACTIONS)
+        needs_peers = fault.target in ("follower", "helper") or fault.action in (
+            "partition",
+            *DISK_ACTIONS,
+        )
         if needs_peers and replica_count < 3:
             raise ScenarioError(
                 f"fault '{fault.format_description()}' requires at least 3 replicas, "
