@@ -124,7 +124,9 @@ def create_empty_aggregate(aggregate: Aggregate, gradient_norms: tuple[float, fl
 def compute_histogram(score_codes: NDArray[np.int16]) -> NDArray[np.uint8]:
     """Return the count of scores nearest to each point of `GRID`, and their negated total."""
     indexes = (score_codes + (MAX_SCORE_CODE + CODES_PER_POINT // 2)) // CODES_PER_POINT
-    return np.append(np.bincount(indexes, minlength=len(GRID)), -len(indexes)).astype(np.uint8)
+    histogram = np.bincount(indexes, minlength=len(GRID) + 1).astype(np.uint8)
+    histogram[-1] = -len(indexes) % 256
+    return histogram
 
 
 def assign_group_scores(
@@ -148,9 +150,11 @@ def assign_group_scores(
     counts = counts * (is_opened | is_unmasked)
 
     owners = np.flatnonzero(is_opened).repeat(counts[is_opened])
-    owners = owners[np.lexsort((generator.random(len(owners)), groups[owners]))]
-    opened = np.tile(_GRID_CODES, int(is_valid.sum())).repeat(histograms[is_valid].ravel())
+    owners = owners[np.argsort(groups[owners] + generator.random(len(owners), np.float32))]
+    bin_counts = histograms[is_valid].ravel()
+    bins = np.flatnonzero(bin_counts != 0)
+    opened = bins.repeat(bin_counts[bins]) % len(GRID)
     codes = np.empty(counts.sum(), np.int16)
     codes[is_unmasked.repeat(counts)] = unmasked_codes
-    codes[is_opened.repeat(counts)] = opened[np.lexsort((opened, owners))]
+    codes[is_opened.repeat(counts)] = _GRID_CODES[np.sort(owners * len(GRID) + opened) % len(GRID)]
     return counts.reshape(-1, 2), codes

@@ -63,7 +63,7 @@ def quantize_gradient(
     batch_scale = min(batch_size / FULL_SCALE_ROWS, 1)
     scale = TYPICAL_NORM / expected_norm * batch_scale
     # The lower limit of a small batch keeps a single row's products far below their noise.
-    norm, max_norm = float(gradient @ gradient) ** 0.5, MAX_NORM * batch_scale**0.5
+    norm, max_norm = float(gradient.dot(gradient)) ** 0.5, MAX_NORM * batch_scale**0.5
     values = gradient * np.float32(max_norm / norm if scale * norm > max_norm else scale)
     start = rounding_seed % _ROUNDING_OFFSET_COUNT
     values += _create_rounding_table(len(values))[start : start + len(values)]

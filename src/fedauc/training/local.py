@@ -24,6 +24,7 @@ MAX_REPEAT_COUNTS = 8, 2
 # Noise is added to the scores of all fraud rows, and of a member's legitimate rows if it has few.
 SCORE_NOISE_DEVIATION = 0.6
 MAX_NOISY_NEGATIVE_ROWS = 4 * MIN_GROUP_ROWS
+ROUND_STRIDE = 0x9E3779B97F4A7C15F39CC0605CEDC835  # Between rounds' noise, as in `PCG64.jumped`.
 NO_CODES = np.empty(0, np.int16)
 
 
@@ -33,8 +34,11 @@ class MemberTrainer:
     ) -> None:
         settings, rows = plan.settings, remove_copies(rows, min_class_rows)
         self._round_rows = settings.positive_batch_rows, settings.negative_batch_rows
-        self._noise_seed = secrets.randbits(128) if noise_seed is None else noise_seed
-        self._member_index, self._member_count = plan.member_index, plan.member_count
+        noise_seed = secrets.randbits(128) if noise_seed is None else noise_seed
+        self._bit_generator = np.random.PCG64([plan.member_index, noise_seed])
+        self._initial_state = self._bit_generator.state
+        self._generator = np.random.Generator(self._bit_generator)
+        self._member_count = plan.member_count
         self._model = create_model(
             settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
         )
@@ -46,9 +50,9 @@ class MemberTrainer:
 
     def compute_update(self, broadcast: bytes, base_version: int) -> bytes:
         decoded = decode_broadcast(broadcast)
-        generator = np.random.default_rng(
-            [self._member_index, decoded.round_index, self._noise_seed]
-        )
+        generator = self._generator
+        self._bit_generator.state = self._initial_state
+        self._bit_generator.advance(decoded.round_index * ROUND_STRIDE % 2**128)
         gradients, codes = np.zeros((2, len(decoded.weights)), np.float32), [NO_CODES, NO_CODES]
         for class_index, gradient in enumerate(gradients):
             if not self._row_counts[class_index]:
