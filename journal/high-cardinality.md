@@ -55,5 +55,5 @@ any other column with thousands of values must be listed in `features.categorica
 
 ## Left
 - ONNX matches a lookup value against a list of spellings, not a pattern. Patterns for 8,192 values
-  would take an estimated 15 MB. A merchant with surrounding spaces is known to `predict` only.
+  would take an estimated 15 MB. A merchant with other padding is known to `predict` only.
 - The margin against hostile members was not measured on a table with merchants.

@@ -87,6 +87,16 @@ def test_saved_and_exported_models_give_the_same_scores(tmp_path, holdout, creat
     np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
+@pytest.mark.parametrize("prefix", ["M", ""])
+def test_onnx_matches_the_space_padding_of_the_holdout(tmp_path, prefix):
+    merchants = [f"{prefix}{text[1:]:<14}" for text in TABLE["merchant_id"].to_pylist()]
+    table = replace_column(TABLE, "merchant_id", merchants)
+    model = create_basis_model(fit_holdout(tmp_path, table).spec)
+    export_onnx(model, tmp_path / "model.onnx")
+    actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
+    np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5)
+
+
 def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
     parent = create_basis_model(holdout.spec)
     path = write_parquet(tmp_path / "next.parquet", create_table(range(500, 1500)))

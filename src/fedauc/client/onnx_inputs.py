@@ -11,6 +11,8 @@ from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, build_pattern, compute_key
 
+_CASE_CHANGES = str, str.lower, str.upper, str.title
+
 
 def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     """Declare the columns, and return the float32 matrix [row_count, spec.input_width]."""
@@ -76,9 +78,7 @@ def _add_categorical_feature(builder: GraphBuilder, feature: CategoricalFeature)
 
 def _list_spellings(value: str) -> list[str]:
     if value == MISSING_CATEGORY:
-        return [
-            change(text) for text in MISSING_SPELLINGS for change in (str, str.upper, str.title)
-        ]
+        return [change(text) for text in MISSING_SPELLINGS for change in _CASE_CHANGES]
     if (digits := compute_key(value)).isdecimal():
         return [value, f"{digits}.0", f"{digits}.00", *map(digits.zfill, range(1, 17))]
-    return [value, value.lower(), value.upper(), value.title()]
+    return [change(text) for text in (value, value.strip()) for change in _CASE_CHANGES]

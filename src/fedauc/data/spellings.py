@@ -80,12 +80,13 @@ def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
     """Return the row count of each category, under the spelling that matches most of its rows."""
     groups: dict[str, Counter[str]] = {}
     for text, count in spelling_counts.items():
-        key, spelling = compute_canonical_key(text), text.strip()
+        key, spelling = compute_canonical_key(text), text
         if key in MISSING_SPELLINGS and key not in ("na", "none"):
             # Punctuation alone, such as `*`, can be a category.
-            key = spelling = text if spelling and not key else MISSING_CATEGORY
+            key = spelling = text if text.strip() and not key else MISSING_CATEGORY
         elif _NUMBER.fullmatch(key):
-            key = spelling = _fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
+            key = _fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
+            spelling = key if text == text.strip() else text  # ONNX cannot trim a lookup value.
         groups.setdefault(key, Counter())[spelling] += count
     # R and Python write a missing value as `NA` and `None`. Either is a category (North America)
     # only if the column also spells a missing value in another way.
