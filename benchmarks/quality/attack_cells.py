@@ -64,12 +64,15 @@ COLLUDING_ATTACKS = [
         "shared_noise",
         "shared_noise+intermittent@2",
         "shared_noise+slow",
+        "shared_noise@0.12",
+        "isotropic_noise",
         "label_flip@0.5+padding",
-        "recall_suppression+padding",
+        "recall_suppression+padding@0.2",
         "mass_shift+padding@0.3",
         "damping_inflation",
         "step_reversal+alternating_absence",
         "score_reversal",
+        "score_reversal+few_scores",
         "small_batch+shared_noise@20+intermittent@2",
     ]
 ]

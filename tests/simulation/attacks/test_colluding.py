@@ -82,6 +82,15 @@ def test_shared_noise_is_equal_across_members_and_new_in_each_version(members):
     assert abs(compute_cosine(offsets, members.compute_offsets("shared_noise", [4]))) < 0.6
 
 
+def test_isotropic_noise_changes_scores_less_than_shared_noise_of_the_same_norm(members):
+    jacobian = members.compute_fraud_jacobian()
+    offsets = [members.compute_offsets(name)[0, 0] for name in ("isotropic_noise", "shared_noise")]
+    isotropic, shared = (
+        jacobian.multiply_vector(offset).std() / np.linalg.norm(offset) for offset in offsets
+    )
+    assert isotropic < shared / 10
+
+
 def test_padding_cancels_in_each_class_sum(members):
     terms = members.shares[..., None] * members.compute_offsets("padding")
     sum_norms = np.linalg.norm(terms.sum(axis=0), axis=1)
@@ -122,6 +131,12 @@ def test_small_batch_keeps_the_row_counts_and_requires_a_group(members):
     for update, rows in zip(members.compute_updates(["small_batch"]), members.rows, strict=True):
         assert update.row_counts == rows.row_counts
         assert 0 < min(update.batch_sizes) <= max(update.batch_sizes) < MIN_GROUP_ROWS
+
+
+def test_few_scores_keeps_the_batch_sizes(members):
+    hostile, honest = (members.compute_updates(attacks)[0] for attacks in (["few_scores"], []))
+    assert hostile.batch_sizes == honest.batch_sizes
+    assert list(map(len, hostile.score_codes)) == [2, 2]
 
 
 def test_alternating_absence_omits_every_second_version(members):

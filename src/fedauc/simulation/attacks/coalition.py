@@ -72,6 +72,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "score_spread": adapted_scores.ScoreSpread,
     "extreme_values": adapted_scores.ExtremeValues,
     "shared_noise": colluding.SharedNoise,
+    "isotropic_noise": colluding.IsotropicNoise,
     "padding": colluding.Padding,
     "recall_suppression": colluding.RecallSuppression,
     "mass_shift": colluding.MassShift,
@@ -80,6 +81,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "alternating_absence": colluding.AlternatingAbsence,
     "score_reversal": colluding.ScoreReversal,
     "small_batch": colluding.SmallBatch,
+    "few_scores": colluding.FewScores,
 }
 CACHED_VIEW_COUNT = 8
 

@@ -5,9 +5,12 @@ from functools import cached_property
 
 import numpy as np
 
+from fedauc.algorithms.curvature import KroneckerFactors
 from fedauc.algorithms.model import FloatArray, Jacobian, Model
+from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.data.rows import MemberRows
+from fedauc.screening.leader import WHITENING_DAMPING
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.local import select_batch
@@ -25,6 +28,7 @@ class CoalitionRows:
             name: compute_row_ceilings(rows.row_counts) * np.sign(rows.row_counts)
             for name, rows in member_rows.items()
         }
+        self._model = model
         self._generator = np.random.default_rng([seed, broadcast.round_index, len(member_rows)])
         self.jacobians: list[Jacobian] = []
         self.coefficients: list[FloatArray] = []  # Each row's value in its class's table.
@@ -48,6 +52,17 @@ class CoalitionRows:
             values -= abs(coefficients) * (values.sum() / (abs(coefficients).sum() + 1e-20))
             vectors.append(jacobian.sum_gradients(values / len(values) ** 0.5))
         return np.stack(vectors)
+
+    @cached_property
+    def isotropic_noise(self) -> FloatArray:
+        """Like `row_noise` in its whitened norm, but mostly in directions of low curvature."""
+        blocks = list(zip(self.jacobians, map(np.abs, self.coefficients), strict=True))
+        curvature = KroneckerFactors(self._model.matrix_shapes, blocks)
+        whiten = curvature.create_whitening(WHITENING_DAMPING)
+        vector = whiten(self._generator.standard_normal(self._model.parameter_count, np.float32))
+        vector *= 1 - find_shift_direction(self.jacobians[0])
+        norms = np.linalg.norm(whiten(np.vstack([self.row_noise, vector])), axis=1)
+        return np.outer(norms[:2] / norms[2], vector)
 
     def multiply_curvature(self, class_index: int, step: FloatArray) -> tuple[FloatArray, float]:
         """Return the estimated change of a class gradient after `step`, without a change of mass.

@@ -29,6 +29,15 @@ class SharedNoise(Attack):
         update.gradients += self.strength * view.coalition_rows.row_noise
 
 
+class IsotropicNoise(Attack):
+    """Add shared noise of low curvature, which a norm from the rows' covariance underestimates."""
+
+    default_strength = 0.4
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        update.gradients += self.strength * view.coalition_rows.isotropic_noise
+
+
 class Padding(Attack):
     """Two halves of the coalition add opposite multiples of `shared_noise`, whose sum is 0.
 
@@ -143,9 +152,22 @@ class SmallBatch(Attack):
 
     def change_update(self, update: Update, view: RoundView) -> None:
         size = SMALL_BATCH_SIZES[self.member.plan.member_index % len(SMALL_BATCH_SIZES)]
-        positive, negative = (
-            codes[np.linspace(0, len(codes), min(size, len(codes)) + 2, dtype=int)[1:-1]]
-            for codes in update.score_codes
-        )
-        update.score_codes = positive, negative
-        update.batch_sizes = len(positive), len(negative)
+        _keep_score_quantiles(update, size)
+        update.batch_sizes = len(update.score_codes[0]), len(update.score_codes[1])
+
+
+class FewScores(Attack):
+    """Send only `strength` scores per class, too few for an audit, and keep the batch sizes."""
+
+    default_strength = 2.0
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        _keep_score_quantiles(update, max(round(self.strength), 1))
+
+
+def _keep_score_quantiles(update: Update, max_count: int) -> None:
+    positive, negative = (
+        codes[np.linspace(0, len(codes), min(max_count, len(codes)) + 2, dtype=int)[1:-1]]
+        for codes in update.score_codes
+    )
+    update.score_codes = positive, negative
