@@ -12,7 +12,7 @@ from fedauc.screening.norm import NormScreen
 from fedauc.screening.scores import ScoreScreen
 
 SCREENS: list[Screen] = [ScoreScreen(), NormScreen(), DiscrepancyScreen()]
-MAX_FINDING_MULTIPLIER = 1 / 8  # A smaller reduction of a member's weight is routine.
+MAX_FINDING_MULTIPLIER = 1 / 16  # A smaller reduction of a weight is routine.
 
 
 def screen_products(encoded_request: bytes, products: NDArray[np.floating]) -> bytes:

@@ -1,0 +1,64 @@
+"""The stated margin, on whole jobs with 5% hostile members."""
+
+import numpy as np
+import pytest
+
+from fedauc.screening.margin import describe_margin
+from fedauc.screening.settings import ScreeningSettings
+from tests.screening.support import count_findings
+
+MARGIN = 0.005
+OFF = ScreeningSettings(enabled=False)
+
+
+@pytest.fixture(scope="module")
+def honest_results(consortium):
+    return consortium.run_job()
+
+
+@pytest.mark.parametrize(
+    "attacks",
+    [
+        ["label_flip"],
+        ["ipm"],
+        ["fixed_direction"],
+        ["separate_patterns@0.15", "count_inflation"],
+        ["spread_injection@2", "count_inflation"],
+    ],
+    ids="+".join,
+)
+def test_attack_stays_within_margin(consortium, honest_results, attacks):
+    results = consortium.run_job(attacks)
+    assert results[-1].metrics.auc >= honest_results[-1].metrics.auc - MARGIN
+    named = count_findings(results, "excluded") + count_findings(results, "clipped")
+    assert named.most_common(1)[0][0] in consortium.hostile
+
+
+@pytest.mark.parametrize("attack", ["ipm", "fixed_direction"])
+def test_attack_exceeds_margin_without_screening(consortium, honest_results, attack):
+    results = consortium.run_job([attack], screening=OFF)
+    assert results[-1].metrics.auc < honest_results[-1].metrics.auc - 2 * MARGIN
+
+
+def test_pool_poisoning_needs_the_score_limits(consortium):
+    honest, screened, unprotected = (
+        consortium.run_job(attacks, objective="partial-auc", screening=screening)[-1].metrics.auc
+        for attacks, screening in [
+            ([], ScreeningSettings()),
+            (["score_extreme"], ScreeningSettings()),
+            (["score_extreme"], ScreeningSettings(scores=False)),
+        ]
+    )
+    assert screened >= honest - MARGIN > unprotected
+
+
+def test_honest_members_keep_their_weight(honest_results):
+    multipliers = [list(result.snapshot.multipliers) for result in honest_results]
+    assert np.mean(multipliers) / 16 > 0.97
+    assert not count_findings(honest_results, "excluded")
+
+
+def test_margin_depends_on_the_reference_size():
+    assert "is 0.005 AUC" in describe_margin(5000, True)
+    assert "no margin" in describe_margin(20, True)
+    assert "screening is disabled" in describe_margin(5000, False)
