@@ -25,10 +25,11 @@ class Rounds:
         self.class_weights = np.full((MEMBER_COUNT, 2), 100.0)
         self.class_weights[:3] = 600
         self.group_indexes = np.arange(2 * MEMBER_COUNT).reshape(-1, 2)
+        self.is_uncovered = np.zeros(PARAMETER_COUNT, bool)
         self.restore_state(b"")
 
     def restore_state(self, state):
-        self.leader = LeaderScreening(self.settings, MEMBER_COUNT, PARAMETER_COUNT, state)
+        self.leader = LeaderScreening(self.settings, MEMBER_COUNT, self.is_uncovered, state)
 
     def draw_gradients(self, count):
         shape = count, 2, PARAMETER_COUNT
@@ -54,7 +55,9 @@ class Rounds:
         decision = self.leader.create_decision(screen_products(request, gradients @ vectors.T))
         weights = self.class_weights * decision.multipliers[:, None]
         aggregate = np.einsum("uc,ucp->cp", weights / weights.sum(axis=0), gradients)
-        self.reference_share = self.leader.record_aggregate(aggregate.astype(np.float32))
+        limited = self.leader.limit_aggregate(aggregate.astype(np.float32))
+        distances = np.linalg.norm([limited, shards.mean(axis=0)] - aggregate, axis=(1, 2))
+        self.reference_share = round(distances[0] / distances[1], 4)
         return decision
 
     def compute_mean_multipliers(self, round_count, **arguments):
@@ -86,6 +89,23 @@ def test_offset_within_the_norm_limit_loses_its_weight(reversal_interval):
     assert multipliers[:3].max() < 0.25
     assert multipliers[3:].mean() > 0.9
     assert decisions[1].findings[0].reason == REASONS["reference"]
+
+
+def test_new_offset_in_every_round_loses_its_weight():
+    rounds = Rounds()
+    signs = rounds.generator.choice([-1, 1], (20, 3, PARAMETER_COUNT))
+    multipliers = np.mean([rounds.run_round(row * OFFSET).multipliers for row in signs], axis=0)
+    assert multipliers[:3].max() < 0.5
+    assert multipliers[3:].mean() > 0.9
+
+
+def test_inputs_that_the_reference_lacks_are_no_evidence():
+    rounds = Rounds()
+    rounds.is_uncovered[:50] = True
+    rounds.restore_state(b"")
+    offset = rounds.is_uncovered * OFFSET
+    assert rounds.compute_mean_multipliers(10, offset=offset)[:3].min() > 0.9
+    assert Rounds().compute_mean_multipliers(10, offset=offset)[:3].max() < 0.5
 
 
 def test_repaired_member_regains_its_weight():

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from fedauc.screening.cohort import Cohort, Vector, estimate_norms
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT
+from fedauc.screening.messages import ReferenceSummary
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.5  # Each unit of penalty multiplies the weight by this.
@@ -28,6 +29,8 @@ OUTLIER_INTERQUARTILE_RANGES = 2.5
 # member's weight also removes the evidence against it, so the second is lower.
 Z_THRESHOLDS = 4.5, 0.5
 MAX_MASS_RATIO = 16.0
+BASIS = slice(RANDOM_VECTOR_COUNT, -1)
+MAX_INTERQUARTILE_RANGE = 2.5  # Wider z-scores are rescaled. About 2 with an unbiased reference.
 
 
 class DiscrepancyScreen:
@@ -38,14 +41,18 @@ class DiscrepancyScreen:
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
         if cohort.reference and cohort.shares.any(axis=0).all():
-            reference = np.array(cohort.reference.products)
-            z_scores, norms = _compute_z_scores(cohort, reference, earlier * PENALTY_FACTOR**penalties)
+            contributions, discrepancy = compute_contributions(
+                cohort, np.array(cohort.reference.products), earlier * PENALTY_FACTOR**penalties
+            )
+            norms = estimate_norms(contributions) + TINY
+            z_scores = contributions[:, BASIS] @ discrepancy[BASIS] / norms
             has_rows = cohort.shares.any(axis=1)
             low, median, high = np.quantile(z_scores[has_rows], (0.25, 0.5, 0.75))
             z_scores -= max(median, 0)  # A biased reference must not lower every weight.
             is_outlier = z_scores > OUTLIER_INTERQUARTILE_RANGES * (high - low)
             is_outlier &= norms >= np.quantile(norms[has_rows], 0.75)
             limits = np.maximum(np.take(PENALTY_LIMITS, is_outlier), penalties)
+            z_scores /= max((high - low) / MAX_INTERQUARTILE_RANGE, 1)
             excess = z_scores - np.interp(penalties, (0, PENALTY_LIMITS[0]), Z_THRESHOLDS)
             # A weight that rose quickly would follow an alternating attack, and so rectify it.
             changes = np.rint(PENALTY_PER_Z_SCORE * excess).clip(-1)
@@ -63,12 +70,10 @@ def _subtract_scaled(products: Vector, base: Vector) -> Vector:
     return np.asarray(products - compute_mass_ratios(products[..., -1:], base[..., -1:]) * base)
 
 
-def _compute_z_scores(cohort: Cohort, reference: Vector, multipliers: Vector) -> tuple[Vector, Vector]:
-    """Return each z_i, and the norm of each b_i, which is its standard error."""
+def compute_contributions(cohort: Cohort, reference: Vector, multipliers: Vector) -> tuple[Vector, Vector]:
+    """Return the products of each b_i, and those of D."""
     weights = cohort.shares * multipliers[:, None]
     means = np.einsum("uc,uck->ck", weights / (weights.sum(axis=0) + TINY), cohort.products)
     discrepancy = -_subtract_scaled(reference, means).sum(axis=0)
     contributions = np.einsum("uc,uck->uk", cohort.shares, _subtract_scaled(cohort.products, means))
-    products = (contributions * discrepancy)[:, RANDOM_VECTOR_COUNT:-1].sum(axis=1)
-    norms = estimate_norms(contributions) + TINY
-    return products / norms, norms
+    return contributions, discrepancy

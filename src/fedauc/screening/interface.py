@@ -5,7 +5,7 @@
     LeaderScreening.create_request     leader     counts and scores -> request
     screen_products                    screener   request, products -> reply
     LeaderScreening.create_decision    leader     reply -> multipliers and findings
-    LeaderScreening.record_aggregate   leader     the weighted sum -> the next round's direction
+    LeaderScreening.limit_aggregate    leader     the weighted sum -> the members' part of the step
 
 Products with known vectors add up to a member's rows. So the screener never sees the vectors, and
 the leader sees only coarse results. Wherever a value is given per class, fraud comes first.

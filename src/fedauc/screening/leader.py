@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from ml_dtypes import bfloat16
+from numpy.typing import NDArray
 
 from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
 from fedauc.algorithms.model import FloatArray
@@ -25,10 +26,14 @@ from fedauc.screening.settings import ScreeningSettings
 from fedauc.screening.vectors import TINY, SamplingError, create_vectors
 
 WHITENING_DAMPING = 0.02  # Relative to the curvature's mean eigenvalue.
+# The reference is no evidence about a category that it lacks, and its rows' scores do not use it.
+UNCOVERED_SCALE = 0.03
 DISCREPANCY_DECAY = 0.7
+MISS = 1e9
 # The squared discrepancy that enters the step is at most this multiple of the previous round's, or
 # of the reference's sampling variance. That gives the screens time to react to a sudden attack.
 MAX_DISCREPANCY_GROWTH = 2.5
+MASS_TOLERANCE = 1.25  # A class's sum is rescaled to within this ratio of the reference's mass.
 
 
 class ScreeningState(msgspec.Struct):
@@ -54,12 +59,16 @@ class LeaderScreening:
         self,
         settings: ScreeningSettings,
         member_count: int,
-        parameter_count: int,
+        is_uncovered: NDArray[np.bool_],
         state: bytes = b"",
     ) -> None:
-        """Start a job, or resume from the result of `encode_state`."""
+        """Start a job, or resume from the result of `encode_state`.
+
+        `is_uncovered` marks the weights of the inputs that are constant in the reference rows.
+        """
+        self._scales = np.where(is_uncovered, UNCOVERED_SCALE, 1).astype(np.float32)
         decoded = msgspec.msgpack.decode(state, type=ScreeningState) if state else ScreeningState()
-        data = decoded.discrepancy or bytes(2 * parameter_count)
+        data = decoded.discrepancy or bytes(2 * len(is_uncovered))
         self._discrepancy = np.frombuffer(data, bfloat16)
         self._penalties = {
             name: np.frombuffer(bytearray(decoded.penalties.get(name, member_count)), np.uint8)
@@ -84,13 +93,15 @@ class LeaderScreening:
         whiten, self._reference = curvature.create_whitening(WHITENING_DAMPING), None
         if reference is None:
             shape = VECTOR_COUNT, len(shift_direction)
-            return whiten(generator.standard_normal(shape, np.float32))
+            return self._scales * whiten(generator.standard_normal(shape, np.float32))
         shards, discrepancy = reference.shard_gradients, self._discrepancy.astype(np.float32)
-        vectors, error = create_vectors(shards, discrepancy, shift_direction, whiten, generator)
+        vectors, error = create_vectors(
+            self._scales * shards, discrepancy, shift_direction, whiten, generator
+        )
         self._reference = _Comparison(
             shards.mean(axis=0), reference.class_scores, error, whiten, shift_direction
         )
-        return vectors
+        return self._scales * vectors
 
     def create_request(self, vectors: FloatArray, updates: RoundUpdates) -> bytes:
         """`vectors` are those with which the products are computed, after any quantization."""
@@ -104,6 +115,8 @@ class LeaderScreening:
             summary = ReferenceSummary(
                 (reference.gradients @ vectors.T).tolist(),
                 (reference.error.unit_deviation * np.sqrt(variances)).tolist(),
+                float(reference.error.class_variances.sum()),
+                reference.error.unit_deviation,
             )
         penalties = {
             name: values[updates.member_indexes].tobytes()
@@ -128,19 +141,29 @@ class LeaderScreening:
         excluded = [finding.member_index for finding in findings if finding.action == "excluded"]
         return Decision(multipliers, findings, np.array(excluded, np.int64))
 
-    def record_aggregate(self, aggregate: FloatArray) -> float:
-        """Take the members' class gradients. Return the reference's least share of the step."""
+    def limit_aggregate(self, aggregate: FloatArray) -> FloatArray:
+        """Record the members' mean class gradients, and return them as the step may use them."""
         reference = self._reference
         if reference is None or "reference" not in self._penalties:
-            return 0.0
+            return aggregate
         masses = (values @ reference.shift_direction for values in (reference.gradients, aggregate))
-        newest = (compute_mass_ratios(*masses) @ aggregate).astype(np.float32)
-        newest -= reference.gradients.sum(axis=0)
+        ratios = compute_mass_ratios(*masses).astype(np.float32)
+        if not ratios.all():
+            return reference.gradients
+        newest = self._scales * (ratios @ aggregate - reference.gradients.sum(axis=0))
+        directions = np.vstack([self._scales * reference.gradients, self._discrepancy.astype(np.float32)])
+        whitened = reference.whiten(np.vstack([directions, newest]))
+        coefficients = np.linalg.lstsq(whitened[:-1].T, whitened[-1], 1e-5)[0]
+        missed = float(np.square(whitened[-1] - coefficients @ whitened[:-1]).sum() / reference.error.class_variances.sum())
+        removed = (1 - min(MISS / missed, 1)) * (newest - coefficients @ directions)
+        removed *= 1 - reference.shift_direction
         self._discrepancy = (DISCREPANCY_DECAY * self._discrepancy + newest).astype(bfloat16)
         variance = reference.error.class_variances.sum() + TINY
         ratio = max(float(np.square(reference.whiten(newest), dtype=float).sum() / variance), 1)
         self._discrepancy_ratio = min(ratio, MAX_DISCREPANCY_GROWTH * self._discrepancy_ratio)
-        return 1 - self._discrepancy_ratio / ratio
+        factors = ratios / ratios.clip(1 / MASS_TOLERANCE, MASS_TOLERANCE)
+        difference = factors[:, None] * aggregate - reference.gradients - removed / 2
+        return np.asarray(reference.gradients + self._discrepancy_ratio / ratio * difference)
 
     def limit_histograms(
         self, histograms: Vector, scale: float = 1.0, shift: float = 0.0

@@ -16,6 +16,8 @@ UPDATE_DTYPE = np.dtype(
 class ReferenceSummary(msgspec.Struct):
     products: list[list[float]]  # [2, VECTOR_COUNT]: those of the reference class gradients.
     row_deviations: list[float]  # Per class: the norm of the residual of one row's gradient.
+    error_variance: float  # See `SamplingError`; the sum over the classes.
+    unit_deviation: float
 
 
 class Request(msgspec.Struct):

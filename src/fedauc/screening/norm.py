@@ -27,6 +27,8 @@ class NormScreen:
         # The square makes exceeding the limit useless. The least multiplier remains while it meets
         # the limit, so that the model learns an unusual honest member's rows and its norm falls.
         least = 1 / MULTIPLIER_DENOMINATOR
+        if cohort.reference:  # No batch has a negative mean coefficient.
+            factors[(cohort.products[..., -1] * (-1, 1) < 0).any(axis=1)] = 0
         return np.where(factors < least, 0, np.maximum(factors**2, least))
 
 

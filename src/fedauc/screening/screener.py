@@ -8,10 +8,11 @@ from fedauc.screening.cohort import Cohort, Screen
 from fedauc.screening.discrepancy import DiscrepancyScreen
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
 from fedauc.screening.messages import Reply, Request
+from fedauc.screening.noise import NoiseScreen
 from fedauc.screening.norm import NormScreen
 from fedauc.screening.scores import ScoreScreen
 
-SCREENS: list[Screen] = [ScoreScreen(), NormScreen(), DiscrepancyScreen()]
+SCREENS: list[Screen] = [ScoreScreen(), NormScreen(), DiscrepancyScreen(), NoiseScreen()]
 MAX_FINDING_MULTIPLIER = 1 / 16  # A smaller reduction of a weight is routine.
 
 

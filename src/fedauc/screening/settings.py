@@ -10,3 +10,4 @@ class ScreeningSettings(msgspec.Struct, frozen=True, kw_only=True):
     scores: bool = True
     gradients: bool = True
     reference: bool = True
+    noise: bool = True

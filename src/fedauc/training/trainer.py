@@ -75,8 +75,9 @@ class RoundTrainer:
         self._state = OptimizerState(iterate, average, state.optimizer_memory)
         self._participation = Participation(plan.row_ceilings, state.participation)
         self._tables = ScoreTables(self._settings, state.score_tables, pool)
+        constant_inputs = np.flatnonzero(np.ptp(rows.unlabelled, axis=0) == 0)
         self._screening = LeaderScreening(
-            self._settings.screening, len(plan.row_ceilings), model.parameter_count, state.screen
+            self._settings.screening, len(plan.row_ceilings), np.isin(model.input_indexes, constant_inputs), state.screen
         )
         self._validator = rows.validation and Validator(
             model, rows.validation, average, state.validator
@@ -214,9 +215,8 @@ class RoundTrainer:
         if reference := current.reference:
             row_count = reference.row_counts[0]
             member_rows = float(self._participation.count_accepted_rows(is_present_only=True)[0])
-            share = max(
-                row_count / (row_count + member_rows), self._screening.record_aggregate(aggregate)
-            )
+            share = row_count / (row_count + member_rows)
+            aggregate = self._screening.limit_aggregate(aggregate)
             aggregate = aggregate + share * (reference.shard_gradients.mean(axis=0) - aggregate)
         mean_coefficients = aggregate @ current.shift_direction * np.array([-1.0, 1.0])
         class_scales = compute_class_scales(

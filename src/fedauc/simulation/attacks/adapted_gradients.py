@@ -72,6 +72,19 @@ class InputNoise(ConstrainedPerturbation):
         layers[0][self._index] = self.generator.standard_normal(layers[0].shape[1])
 
 
+class BatchNoise(ConstrainedPerturbation):
+    """Add new noise in every version, with the covariance of honest gradients."""
+
+    default_strength = 2.0
+
+    def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
+        gradients = view.honest_gradients[:, 0]
+        weights = self.generator.standard_normal(len(gradients), np.float32)
+        noise = split_matrices((weights - weights.mean()) @ gradients, view.model.matrix_shapes)
+        for layer, values in zip(layers, noise, strict=True):
+            layer += values
+
+
 class InputErasure(ConstrainedPerturbation):
     """Shrink the weights of one important input."""
 
