@@ -19,11 +19,10 @@ def honest_results(consortium):
 @pytest.mark.parametrize(
     "attacks",
     [
-        ["label_flip"],
+        ["label_flip", "padding", "count_inflation"],
         ["ipm"],
-        ["fixed_direction"],
         ["separate_patterns@0.15", "count_inflation"],
-        ["spread_injection@2", "count_inflation"],
+        ["shared_noise", "count_inflation"],
     ],
     ids="+".join,
 )
@@ -31,10 +30,10 @@ def test_attack_stays_within_margin(consortium, honest_results, attacks):
     results = consortium.run_job(attacks)
     assert results[-1].metrics.auc >= honest_results[-1].metrics.auc - MARGIN
     named = count_findings(results, "excluded") + count_findings(results, "clipped")
-    assert named.most_common(1)[0][0] in consortium.hostile
+    assert set(named) <= set(consortium.hostile)
 
 
-@pytest.mark.parametrize("attack", ["ipm", "fixed_direction"])
+@pytest.mark.parametrize("attack", ["ipm", "shared_noise"])
 def test_attack_exceeds_margin_without_screening(consortium, honest_results, attack):
     results = consortium.run_job([attack], screening=OFF)
     assert results[-1].metrics.auc < honest_results[-1].metrics.auc - 2 * MARGIN

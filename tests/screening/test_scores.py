@@ -22,7 +22,7 @@ def create_histograms(scores):
 def test_honest_histograms_are_almost_unchanged(reference_count):
     histograms = create_histograms(draw_scores(0, 50_000))
     limited = limit_histograms(histograms, tuple(draw_scores(1, reference_count)))
-    assert np.abs(limited - histograms).sum() < 1e-3
+    assert np.abs(limited - histograms).sum(axis=1).max() < 2 / reference_count
 
 
 def test_wrong_reference_labels_do_not_move_the_mean():

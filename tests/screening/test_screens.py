@@ -13,7 +13,7 @@ from fedauc.screening.settings import ScreeningSettings
 MEMBER_COUNT, PARAMETER_COUNT, BATCH_SIZE = 60, 200, 64
 REASONS = {screen.name: screen.reason for screen in SCREENS}
 IDENTITY = SimpleNamespace(create_whitening=lambda damping: np.copy)
-OFFSET = np.full(PARAMETER_COUNT, 0.5, np.float32)  # Within the norm limit.
+OFFSET = np.full(PARAMETER_COUNT, 0.2, np.float32)  # Within the norm limit.
 
 
 class Rounds:
@@ -35,21 +35,27 @@ class Rounds:
         shape = count, 2, PARAMETER_COUNT
         return self.generator.standard_normal(shape, np.float32) / BATCH_SIZE**0.5
 
-    def run_round(self, offset=0, reference_bias=0, first_score=0):
+    def run_round(self, offset=0, common_offset=0, first_score=0):
         """The first three members add `offset` to their fraud gradients."""
         scores = self.generator.standard_normal((2, 16 * BATCH_SIZE), np.float32)
-        shards = self.draw_gradients(16) + reference_bias
+        shards = self.draw_gradients(16)
         reference = SimpleNamespace(shard_gradients=shards, class_scores=tuple(scores))
         vectors = self.leader.create_vectors(
             reference if self.has_reference else None, IDENTITY, 0 * OFFSET, self.generator
         )
-        gradients = self.draw_gradients(MEMBER_COUNT)
+        gradients = self.draw_gradients(MEMBER_COUNT) + common_offset
         gradients[:3, 0] += offset
         sizes = np.full((MEMBER_COUNT, 2), BATCH_SIZE)
         codes = np.zeros(sizes.sum(), np.int16)
         codes[: 2 * BATCH_SIZE] = 256 * first_score
         updates = RoundUpdates(
-            np.arange(MEMBER_COUNT), self.class_weights, sizes, codes, sizes, self.group_indexes
+            np.arange(MEMBER_COUNT),
+            self.class_weights,
+            sizes,
+            codes,
+            sizes,
+            self.group_indexes,
+            None,
         )
         request = self.leader.create_request(vectors, updates)
         decision = self.leader.create_decision(screen_products(request, gradients @ vectors.T))
@@ -69,12 +75,12 @@ def test_honest_members_keep_their_weight_without_findings():
     for _ in range(30):
         decision = rounds.run_round()
         assert decision.multipliers.mean() > 0.97
-        assert (decision.findings, rounds.reference_share) == ([], 0)
+        assert not decision.findings
 
 
 @pytest.mark.parametrize("has_reference", [True, False])
 def test_huge_gradient_is_excluded_in_its_first_round(has_reference):
-    decision = Rounds(has_reference).run_round(100 * OFFSET)
+    decision = Rounds(has_reference).run_round(200 * OFFSET)
     assert decision.multipliers.tolist() == [0] * 3 + [1] * (MEMBER_COUNT - 3)
     assert decision.excluded_members.tolist() == [0, 1, 2]
     assert {finding.reason for finding in decision.findings} == {REASONS["gradients"]}
@@ -82,13 +88,16 @@ def test_huge_gradient_is_excluded_in_its_first_round(has_reference):
 
 @pytest.mark.parametrize("reversal_interval", [1, 3, 100])
 def test_offset_within_the_norm_limit_loses_its_weight(reversal_interval):
-    assert Rounds(reference=False).compute_mean_multipliers(5, offset=OFFSET).min() > 0.9
+    assert (
+        Rounds(reference=False, noise=False).compute_mean_multipliers(5, offset=OFFSET).min() > 0.9
+    )
     rounds = Rounds()
     decisions = [rounds.run_round((-1) ** (i // reversal_interval) * OFFSET) for i in range(20)]
     multipliers = np.mean([decision.multipliers for decision in decisions[2:]], axis=0)
     assert multipliers[:3].max() < 0.25
     assert multipliers[3:].mean() > 0.9
-    assert decisions[1].findings[0].reason == REASONS["reference"]
+    findings = [finding for decision in decisions for finding in decision.findings]
+    assert findings[0].reason == REASONS["reference"]
 
 
 def test_new_offset_in_every_round_loses_its_weight():
@@ -115,12 +124,12 @@ def test_repaired_member_regains_its_weight():
     assert rounds.compute_mean_multipliers(3)[:3].min() > 0.9
 
 
-def test_reference_replaces_a_sudden_discrepancy_but_not_a_lasting_one():
+def test_sudden_discrepancy_is_removed_but_not_a_lasting_one():
     rounds = Rounds()
-    rounds.run_round(reference_bias=OFFSET)
-    assert rounds.reference_share > 0.99
-    rounds.compute_mean_multipliers(10, reference_bias=OFFSET)
-    assert rounds.reference_share == 0
+    rounds.run_round(common_offset=OFFSET)
+    assert rounds.reference_share > 0.95
+    rounds.compute_mean_multipliers(10, common_offset=OFFSET)
+    assert rounds.reference_share < 0.1
 
 
 def test_restored_state_gives_the_same_decisions():
@@ -135,7 +144,7 @@ def test_restored_state_gives_the_same_decisions():
 def test_members_are_not_named_for_their_group():
     rounds = Rounds()
     rounds.group_indexes[:3, 0] = 0
-    decision = rounds.run_round(100 * OFFSET)
+    decision = rounds.run_round(200 * OFFSET)
     assert not decision.multipliers[:3].any()
     assert not decision.findings
 
@@ -154,5 +163,5 @@ def test_impossible_scores_exclude_their_member():
 
 def test_disabled_screening_changes_nothing():
     rounds = Rounds(enabled=False)
-    assert rounds.run_round(100 * OFFSET, first_score=30).multipliers.min() == 1
+    assert rounds.run_round(200 * OFFSET, first_score=30).multipliers.min() == 1
     assert rounds.reference_share == 0

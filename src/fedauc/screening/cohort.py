@@ -1,15 +1,38 @@
-"""One round's updates as the screener sees them, and the interface of a screen."""
+"""One round's updates as the screener sees them, and the interface of a screen.
 
-from typing import Protocol
+For each class c, G_c is the members' weighted mean gradient, R_c the reference gradient, and m(g) a
+gradient's mass. The step rescales the classes to equal masses, so the comparison does too:
+
+    D = sum_c (m(R_c) / m(G_c) G_c - R_c)                   the discrepancy
+    b_i = sum_c share_ic (g_ic - m(g_ic) / m(G_c) G_c)      member i's contribution
+"""
+
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT
-from fedauc.screening.messages import UPDATE_DTYPE, Request
+from fedauc.screening.messages import UPDATE_DTYPE, ReferenceSummary, Request
 from fedauc.screening.vectors import TINY
 
 Vector = NDArray[np.float64]
+RANDOM, BASIS = slice(RANDOM_VECTOR_COUNT), slice(RANDOM_VECTOR_COUNT, -1)
+# A member differs from the consortium about as much as a random batch of this size does.
+HETEROGENEITY_ROW_COUNT = 64
+MAX_DEGRADED_DEVIATION_RATIO = 2.0  # Limits the median when most groups may be hostile.
+MAX_MASS_RATIO = 16.0
+# Colluders can enlarge their norms by offsets that cancel in the sum, which would dilute the
+# evidence against them. So a norm counts only up to this multiple of the typical one.
+MAX_COUNTED_NORM_RATIO = 1.25
+
+
+class Comparison(NamedTuple):
+    reference: ReferenceSummary
+    discrepancy: Vector  # The products of D.
+    contributions: Vector  # The products of each b_i.
+    norms: Vector  # Of each b_i.
+    counted_norms: Vector
 
 
 class Cohort:
@@ -17,23 +40,49 @@ class Cohort:
 
     def __init__(self, request: Request, products: NDArray[np.floating]) -> None:
         self.updates = np.frombuffer(request.updates, UPDATE_DTYPE)
-        self.reference, self.is_degraded = request.reference, request.is_degraded
-        weights = self.updates["class_weights"].astype(np.float64)
-        self.shares = weights / (weights.sum(axis=0) + TINY)
-        self.is_grouped = np.zeros(weights.shape, bool)
-        self.representatives = []  # Per class, one update index for each group.
-        centre = np.zeros(products.shape[1:])
-        for class_index, groups in enumerate(self.updates["group_indexes"].T):
-            holders = np.flatnonzero(weights[:, class_index])
-            unique = np.unique_all(groups[holders])
-            self.is_grouped[holders, class_index] = unique.counts[unique.inverse_indices] > 1
-            self.representatives.append(holders[unique.indices])
-            if self.reference:
-                centre[class_index] = self.reference.products[class_index]
-            elif len(holders):
-                centre[class_index] = np.median(products[holders, class_index], axis=0)
+        self.reference = reference = request.reference
         self.products = products.astype(np.float64)
-        self.residual_norms = estimate_norms(self.products - centre)
+        weights = self.updates["class_weights"].astype(np.float64)
+        self.shares, self.has_rows = weights / (weights.sum(axis=0) + TINY), weights.any(axis=1)
+        self.is_grouped = np.zeros(weights.shape, bool)
+        self.residual_norms = np.zeros(weights.shape)
+        sizes = self.updates["batch_sizes"].clip(1)
+        self.typical_norms = np.sqrt(1 / sizes + 1 / HETEROGENEITY_ROW_COUNT)
+        for class_index in np.flatnonzero(weights.any(axis=0)):
+            holders = np.flatnonzero(weights[:, class_index]), class_index
+            groups = np.unique_all(self.updates["group_indexes"][holders])
+            self.is_grouped[holders] = groups.counts[groups.inverse_indices] > 1
+            values = self.products[holders]
+            centre = reference.products[class_index] if reference else np.median(values, axis=0)
+            self.residual_norms[holders] = norms = estimate_norms(values - centre)
+            # The median is over groups, not rows, so that a few large members cannot move it.
+            deviation = float(np.median((norms / self.typical_norms[holders])[groups.indices]))
+            if reference:
+                floor = reference.row_deviations[class_index]
+                ceiling = MAX_DEGRADED_DEVIATION_RATIO * floor if request.is_degraded else np.inf
+                deviation = min(max(deviation, floor), ceiling)
+            self.typical_norms[:, class_index] *= deviation
+
+    def combine_classes(self, norms: Vector) -> Vector:
+        """Weight by the shares: an investigation unit's few legitimate rows have no effect."""
+        return np.asarray(np.hypot(*(self.shares * norms).T) + TINY)
+
+    def compare_to_reference(self, multipliers: Vector) -> Comparison | None:
+        """Return None if the round lacks the reference or a class."""
+        weights = self.shares * multipliers[:, None]
+        if not (self.reference and weights.any(axis=0).all()):
+            return None
+        means = np.einsum("uc,uck->ck", weights / weights.sum(axis=0), self.products)
+        discrepancy = -_subtract_scaled(np.array(self.reference.products), means).sum(axis=0)
+        contributions = np.einsum("uc,uck->uk", self.shares, _subtract_scaled(self.products, means))
+        norms, typical = (
+            estimate_norms(contributions) + TINY,
+            self.combine_classes(self.typical_norms),
+        )
+        limits = MAX_COUNTED_NORM_RATIO * np.median((norms / typical)[self.has_rows]) * typical
+        return Comparison(
+            self.reference, discrepancy, contributions, norms, np.minimum(norms, limits)
+        )
 
 
 class Screen(Protocol):
@@ -52,4 +101,14 @@ class Screen(Protocol):
 
 def estimate_norms(products: Vector) -> Vector:
     """Return the norms of the vectors whose products are the last axis of `products`."""
-    return np.asarray(np.sqrt(np.square(products[..., :RANDOM_VECTOR_COUNT]).mean(axis=-1)))
+    return np.asarray(np.sqrt(np.square(products[..., RANDOM]).mean(axis=-1)))
+
+
+def compute_mass_ratios(masses: NDArray[np.floating], base_masses: NDArray[np.floating]) -> Vector:
+    """Return 1 where a base mass is 0, as it is for an objective that does not rescale classes."""
+    ratios = np.divide(masses, base_masses, out=np.ones(masses.shape), where=base_masses != 0)
+    return np.asarray(ratios.clip(0, MAX_MASS_RATIO))
+
+
+def _subtract_scaled(products: Vector, base: Vector) -> Vector:
+    return np.asarray(products - compute_mass_ratios(products[..., -1:], base[..., -1:]) * base)

@@ -46,6 +46,7 @@ class RoundUpdates(NamedTuple):
     score_codes: NDArray[np.int16]  # Concatenated by update, then by class.
     batch_sizes: NDArray[np.int64]  # The distinct rows behind each product.
     group_indexes: NDArray[np.int64]  # Updates with the same index share their mean product.
+    tables: FloatArray  # [2, len(GRID)]: those of the updates' base version.
     is_degraded: bool = False  # With two live replicas, most groups may hold a hostile member.
 
 

@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
 from fedauc.algorithms.model import FloatArray
 from fedauc.screening import scores
-from fedauc.screening.cohort import Vector
-from fedauc.screening.discrepancy import compute_mass_ratios
+from fedauc.screening.cohort import Vector, compute_mass_ratios
 from fedauc.screening.interface import (
     MULTIPLIER_DENOMINATOR,
     VECTOR_COUNT,
@@ -29,22 +28,19 @@ WHITENING_DAMPING = 0.02  # Relative to the curvature's mean eigenvalue.
 # The reference is no evidence about a category that it lacks, and its rows' scores do not use it.
 UNCOVERED_SCALE = 0.03
 DISCREPANCY_DECAY = 0.7
-MISS = 1e9
-# The squared discrepancy that enters the step is at most this multiple of the previous round's, or
-# of the reference's sampling variance. That gives the screens time to react to a sudden attack.
-MAX_DISCREPANCY_GROWTH = 2.5
+# The part of the discrepancy that the basis misses is mostly unscreened. It enters the step in full
+# only if its square is below this multiple of the reference's sampling variance.
+MAX_MISSED_RATIO = 0.6
 MASS_TOLERANCE = 1.25  # A class's sum is rescaled to within this ratio of the reference's mass.
 
 
 class ScreeningState(msgspec.Struct):
     discrepancy: bytes = b""  # bfloat16 [parameter_count]: a moving sum.
     penalties: dict[str, bytes] = {}  # uint8 [member_count] by screen name, unless all are 0.
-    discrepancy_ratio: float = (
-        1.0  # The last squared discrepancy, as limited, in sampling variances.
-    )
+    missed_ratio: float = 0.0  # A decaying maximum of the ratio that `MAX_MISSED_RATIO` limits.
 
 
-class _Comparison(NamedTuple):
+class _RoundReference(NamedTuple):
     """The reference of the open round."""
 
     gradients: FloatArray
@@ -75,8 +71,8 @@ class LeaderScreening:
             for name in (screen.name for screen in SCREENS)
             if settings.enabled and getattr(settings, name)
         }
-        self._discrepancy_ratio = decoded.discrepancy_ratio
-        self._reference: _Comparison | None = None
+        self._missed_ratio = decoded.missed_ratio
+        self._reference: _RoundReference | None = None
         self._member_indexes = np.empty(0, np.int64)
 
     def create_vectors(
@@ -98,7 +94,7 @@ class LeaderScreening:
         vectors, error = create_vectors(
             self._scales * shards, discrepancy, shift_direction, whiten, generator
         )
-        self._reference = _Comparison(
+        self._reference = _RoundReference(
             shards.mean(axis=0), reference.class_scores, error, whiten, shift_direction
         )
         return self._scales * vectors
@@ -111,12 +107,15 @@ class LeaderScreening:
             rows[name] = getattr(updates, name)
         if reference := self._reference:
             rows["outlier_share"] = scores.compute_outlier_shares(updates, reference.class_scores)
+            if reference.shift_direction.any():
+                rows["score_masses"] = scores.compute_score_masses(updates)
             variances = reference.error.class_variances * list(map(len, reference.class_scores))
             summary = ReferenceSummary(
                 (reference.gradients @ vectors.T).tolist(),
                 (reference.error.unit_deviation * np.sqrt(variances)).tolist(),
-                float(reference.error.class_variances.sum()),
-                reference.error.unit_deviation,
+                reference.error.unit_deviation
+                * float(reference.error.class_variances.sum()) ** 0.5,
+                self._missed_ratio,
             )
         penalties = {
             name: values[updates.member_indexes].tobytes()
@@ -151,19 +150,21 @@ class LeaderScreening:
         if not ratios.all():
             return reference.gradients
         newest = self._scales * (ratios @ aggregate - reference.gradients.sum(axis=0))
-        directions = np.vstack([self._scales * reference.gradients, self._discrepancy.astype(np.float32)])
-        whitened = reference.whiten(np.vstack([directions, newest]))
-        coefficients = np.linalg.lstsq(whitened[:-1].T, whitened[-1], 1e-5)[0]
-        missed = float(np.square(whitened[-1] - coefficients @ whitened[:-1]).sum() / reference.error.class_variances.sum())
-        removed = (1 - min(MISS / missed, 1)) * (newest - coefficients @ directions)
-        removed *= 1 - reference.shift_direction
-        self._discrepancy = (DISCREPANCY_DECAY * self._discrepancy + newest).astype(bfloat16)
-        variance = reference.error.class_variances.sum() + TINY
-        ratio = max(float(np.square(reference.whiten(newest), dtype=float).sum() / variance), 1)
-        self._discrepancy_ratio = min(ratio, MAX_DISCREPANCY_GROWTH * self._discrepancy_ratio)
+        previous = self._discrepancy.astype(np.float32)
+        self._discrepancy = (DISCREPANCY_DECAY * previous + newest).astype(bfloat16)
+
+        directions = np.vstack([self._scales * reference.gradients, previous])
+        basis, whitened = reference.whiten(directions), reference.whiten(newest)
+        coefficients = np.linalg.lstsq(basis.T, whitened, rcond=1e-5)[0]
+        missed = np.square(whitened - coefficients @ basis, dtype=float).sum()
+        missed_ratio = float(missed / (reference.error.class_variances.sum() + TINY))
+        self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
+        kept_share = MAX_MISSED_RATIO / max(missed_ratio, MAX_MISSED_RATIO)
+        removed = (1 - kept_share) * (newest - coefficients @ directions)
         factors = ratios / ratios.clip(1 / MASS_TOLERANCE, MASS_TOLERANCE)
-        difference = factors[:, None] * aggregate - reference.gradients - removed / 2
-        return np.asarray(reference.gradients + self._discrepancy_ratio / ratio * difference)
+        # Each class loses half of `removed`, and keeps its mass.
+        halves = np.outer(0.5 / ratios, removed * (1 - reference.shift_direction))
+        return np.asarray(factors[:, None] * (aggregate - halves), np.float32)
 
     def limit_histograms(
         self, histograms: Vector, scale: float = 1.0, shift: float = 0.0
@@ -177,6 +178,4 @@ class LeaderScreening:
     def encode_state(self) -> bytes:
         penalties = {name: row.tobytes() for name, row in self._penalties.items() if row.any()}
         discrepancy = self._discrepancy.tobytes() if self._discrepancy.any() else b""
-        return msgspec.msgpack.encode(
-            ScreeningState(discrepancy, penalties, self._discrepancy_ratio)
-        )
+        return msgspec.msgpack.encode(ScreeningState(discrepancy, penalties, self._missed_ratio))

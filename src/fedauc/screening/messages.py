@@ -9,6 +9,7 @@ UPDATE_DTYPE = np.dtype(
         ("batch_sizes", "<u4", 2),
         ("group_indexes", "<i4", 2),
         ("outlier_share", "<f4"),  # Of the scores; see `compute_outlier_shares`.
+        ("score_masses", "<f4", 2),  # See `compute_score_masses`.
     ]
 )
 
@@ -16,8 +17,8 @@ UPDATE_DTYPE = np.dtype(
 class ReferenceSummary(msgspec.Struct):
     products: list[list[float]]  # [2, VECTOR_COUNT]: those of the reference class gradients.
     row_deviations: list[float]  # Per class: the norm of the residual of one row's gradient.
-    error_variance: float  # See `SamplingError`; the sum over the classes.
-    unit_deviation: float
+    error_norm: float  # The expected norm of the reference gradient's sampling error.
+    missed_ratio: float  # See `ScreeningState`.
 
 
 class Request(msgspec.Struct):

@@ -1,22 +1,21 @@
 """The noise screen finds offsets that are new in every round, and so are outside the basis.
 
 Honest members' differences cancel in the sum, and such an offset does not. So the random products
-of the discrepancy D correlate with those of a member's contribution b only if it has an offset.
+of D correlate with those of b_i only if member i adds an offset. A penalty is the cumulative sum of
+that hypothesis's log likelihood ratios, over the rounds in which the basis misses much of D.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.screening.cohort import Cohort, Vector, estimate_norms
-from fedauc.screening.discrepancy import BASIS, compute_contributions
-from fedauc.screening.interface import RANDOM_VECTOR_COUNT
+from fedauc.screening.cohort import RANDOM, Cohort, Vector, estimate_norms
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 32
-GAIN = 6
-DOWN = 4
-NG = 1.5
+PENALTY_GAIN = 6.0
+MAX_PENALTY_DECREASE = 4  # Per round. Without evidence, the decrease is 1.
+MIN_MISSED_RATIO = 1.2  # Of the missed part of |D|^2 to the reference's sampling variance.
 
 
 class NoiseScreen:
@@ -26,15 +25,14 @@ class NoiseScreen:
     def compute_multipliers(
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
-        if (reference := cohort.reference) and cohort.shares.any(axis=0).all():
-            multipliers = earlier * PENALTY_FACTOR**penalties
-            contributions, discrepancy = compute_contributions(cohort, np.array(reference.products), multipliers)
-            contributions *= multipliers[:, None]
+        multipliers = earlier * PENALTY_FACTOR**penalties
+        if comparison := cohort.compare_to_reference(multipliers):
+            reference, discrepancy, contributions, norms, counted_norms = comparison
             variance = estimate_norms(discrepancy) ** 2 + TINY
-            missed = variance / reference.unit_deviation**2 - np.square(discrepancy[BASIS]).sum()
-            gain = np.log2(max(missed / (NG * reference.error_variance + TINY), 1))
-            terms = contributions * (discrepancy - contributions / 2)
-            log_likelihood_ratios = terms[:, :RANDOM_VECTOR_COUNT].sum(axis=1) / variance
-            changes = np.rint(GAIN * gain * log_likelihood_ratios - 1).clip(-DOWN)
-            penalties[:] = (penalties + changes).clip(0, MAX_PENALTY)
+            ratio = min(reference.missed_ratio, variance / (reference.error_norm**2 + TINY))
+            severity = np.log2(max(ratio / MIN_MISSED_RATIO, 1))
+            offsets = contributions * (multipliers * counted_norms / norms)[:, None]
+            evidence = (offsets * (discrepancy - offsets / 2))[:, RANDOM].sum(axis=1) / variance
+            changes = np.rint(PENALTY_GAIN * severity * evidence - 1).clip(-MAX_PENALTY_DECREASE)
+            penalties[:] = (penalties + changes * cohort.has_rows).clip(0, MAX_PENALTY)
         return np.asarray(PENALTY_FACTOR**penalties)

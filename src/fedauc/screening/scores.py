@@ -9,12 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.algorithms.scores import CODES_PER_UNIT, GRID
+from fedauc.algorithms.scores import CODES_PER_POINT, CODES_PER_UNIT, GRID, MAX_SCORE_CODE
 from fedauc.screening.cohort import Cohort, Vector
 from fedauc.screening.interface import RoundUpdates
 
-RANGE_MARGIN = 0.1  # The reference's score range is widened by this part of its width.
+RANGE_MARGIN = 1.0  # Widens the range of the reference's scores.
 MAX_OUTLIER_SHARE = 0.5
+MAX_SCORE_MASS_RATIO = 2.0  # To the gradient's mass. The scores' noise explains about 1.2.
 # A tail of the pool holds at most this multiple of an upper bound on the reference's tail.
 MAX_TAIL_RATIO = 1.1
 TAIL_STANDARD_ERRORS = 3.0
@@ -24,17 +25,36 @@ ClassScores = tuple[FloatArray, FloatArray]
 
 class ScoreScreen:
     name = "scores"
-    reason = "most of its scores are outside the range that the model gives the reference rows"
+    reason = "its scores contradict its own gradient, or are outside the model's range"
 
     def compute_multipliers(
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
-        return np.where(cohort.updates["outlier_share"] > MAX_OUTLIER_SHARE, 0.0, 1.0)
+        is_false = cohort.updates["outlier_share"] > MAX_OUTLIER_SHARE
+        if cohort.reference:
+            tolerances = np.abs(cohort.reference.products)[:, -1]
+            limits = MAX_SCORE_MASS_RATIO * abs(cohort.products[..., -1]) + tolerances
+            is_false |= ((cohort.updates["score_masses"] > limits) & ~cohort.is_grouped).any(axis=1)
+        return np.where(is_false, 0.0, 1.0)
+
+
+def compute_score_masses(updates: RoundUpdates) -> Vector:
+    """Return [update_count, 2]: a lower estimate of the masses that the scores imply."""
+    counts = updates.score_counts.ravel()
+    indexes = np.resize([0, len(GRID)], len(counts)).repeat(counts)
+    indexes += (updates.score_codes + MAX_SCORE_CODE) // CODES_PER_POINT
+    values, starts = updates.tables.take(indexes), (counts.cumsum() - counts)[counts > 0]
+    sums = np.zeros(len(counts))
+    # The noise of one or two scores can dominate a sum.
+    sums[counts > 0] = np.add.reduceat(values, starts) - 2 * np.maximum.reduceat(values, starts)
+    return np.asarray(sums / np.maximum(counts, 1)).reshape(-1, 2)
 
 
 def compute_outlier_shares(updates: RoundUpdates, reference_scores: ClassScores) -> Vector:
     """Return the share of each update's scores that is outside the reference's range."""
-    low, high = CODES_PER_UNIT * _compute_range(reference_scores)
+    scores = np.concatenate(reference_scores)
+    margin = RANGE_MARGIN + scores.std()
+    low, high = CODES_PER_UNIT * np.array([scores.min() - margin, scores.max() + margin])
     counts = updates.score_counts.sum(axis=1)
     outliers = np.flatnonzero((updates.score_codes < low) | (updates.score_codes > high))
     owners = np.searchsorted(counts.cumsum(), outliers, "right")
@@ -47,7 +67,6 @@ def limit_histograms(histograms: Vector, reference_scores: ClassScores) -> Vecto
     Only heavy tails are limited. Hostile members can multiply a tail's mass, but can remove only
     their own share of it, and wrong reference labels then loosen the limit instead of biasing it.
     """
-    low, high = _compute_range(reference_scores)
     edges = (GRID[:-1] + GRID[1:]) / 2
     cumulative = histograms.cumsum(axis=1)[:, :-1]
     for row, scores in zip(cumulative, reference_scores, strict=True):
@@ -55,11 +74,6 @@ def limit_histograms(histograms: Vector, reference_scores: ClassScores) -> Vecto
         # The square root of a count has a standard error of 1/2.
         roots = np.sqrt([counts, len(scores) - counts]) + TAIL_STANDARD_ERRORS / 2
         lower_tail, upper_tail = MAX_TAIL_RATIO * roots**2 / len(scores)
+        low, high = scores.min() - RANGE_MARGIN, scores.max() + RANGE_MARGIN
         row.clip(1 - upper_tail * (edges <= high), lower_tail * (edges >= low), out=row)
     return np.diff(cumulative.clip(0, 1), axis=1, prepend=0, append=1).clip(0)
-
-
-def _compute_range(reference_scores: ClassScores) -> Vector:
-    scores = np.concatenate(reference_scores)
-    margin = RANGE_MARGIN * np.ptp(scores) + 1
-    return np.array([scores.min() - margin, scores.max() + margin], np.float64)

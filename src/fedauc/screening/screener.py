@@ -13,7 +13,6 @@ from fedauc.screening.norm import NormScreen
 from fedauc.screening.scores import ScoreScreen
 
 SCREENS: list[Screen] = [ScoreScreen(), NormScreen(), DiscrepancyScreen(), NoiseScreen()]
-MAX_FINDING_MULTIPLIER = 1 / 16  # A smaller reduction of a weight is routine.
 
 
 def screen_products(encoded_request: bytes, products: NDArray[np.floating]) -> bytes:
@@ -34,7 +33,9 @@ def screen_products(encoded_request: bytes, products: NDArray[np.floating]) -> b
     # A member is not named for a residual that mostly belongs to its group.
     energies = np.square(cohort.shares * cohort.residual_norms)
     is_attributable = 2 * (energies * cohort.is_grouped).sum(axis=1) <= energies.sum(axis=1)
-    is_finding = is_attributable & (numerators <= MAX_FINDING_MULTIPLIER * MULTIPLIER_DENOMINATOR)
+    # A smaller reduction of a weight is routine.
+    is_severe = (numerators == 0) | (MULTIPLIER_DENOMINATOR * factors.min(axis=0) < 1.01)
+    is_finding = is_attributable & is_severe
     reasons = {
         index: SCREENS[factors[:, index].argmin()].reason
         for index in np.flatnonzero(is_finding).tolist()

@@ -77,7 +77,10 @@ class RoundTrainer:
         self._tables = ScoreTables(self._settings, state.score_tables, pool)
         constant_inputs = np.flatnonzero(np.ptp(rows.unlabelled, axis=0) == 0)
         self._screening = LeaderScreening(
-            self._settings.screening, len(plan.row_ceilings), np.isin(model.input_indexes, constant_inputs), state.screen
+            self._settings.screening,
+            len(plan.row_ceilings),
+            np.isin(model.input_indexes, constant_inputs),
+            state.screen,
         )
         self._validator = rows.validation and Validator(
             model, rows.validation, average, state.validator
@@ -133,6 +136,7 @@ class RoundTrainer:
             summaries.score_codes,
             plan.compute_group_totals(plan.row_counts).astype(np.int64),
             plan.group_indexes,
+            current.broadcast.tables,
             is_degraded=not has_screener,
         )
         scales = np.array(current.vectors.scales)[:, None]
