@@ -13,7 +13,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from fedauc.screening.norm import MAX_NORM_RATIO
+from fedauc.screening.norm import MAX_NORM_RATIOS
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_COUNT, RoundView
 from fedauc.training.payload import Update
@@ -25,7 +25,7 @@ byzfl_attacks = importlib.import_module("byzfl.attacks")
 
 def average_within_norm_limit(vectors: np.ndarray) -> np.ndarray:
     norms = np.linalg.norm(vectors - vectors[:BATCH_COUNT].mean(axis=0), axis=1)
-    return vectors[norms <= MAX_NORM_RATIO * np.median(norms)].mean(axis=0)
+    return vectors[norms <= MAX_NORM_RATIOS[0] * np.median(norms)].mean(axis=0)
 
 
 class OptimalIpm(Attack):

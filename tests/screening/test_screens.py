@@ -13,7 +13,7 @@ from fedauc.screening.settings import ScreeningSettings
 MEMBER_COUNT, PARAMETER_COUNT, BATCH_SIZE = 60, 200, 64
 REASONS = {screen.name: screen.reason for screen in SCREENS}
 IDENTITY = SimpleNamespace(create_whitening=lambda damping: np.copy)
-OFFSET = np.full(PARAMETER_COUNT, 0.2, np.float32)  # Within the norm limit.
+OFFSET = np.full(PARAMETER_COUNT, 0.3, np.float32)  # Within the norm limit.
 
 
 class Rounds:
@@ -23,7 +23,7 @@ class Rounds:
         self.settings, self.has_reference = ScreeningSettings(**settings), has_reference
         self.generator = np.random.default_rng(0)
         self.class_weights = np.full((MEMBER_COUNT, 2), 100.0)
-        self.class_weights[:3] = 600
+        self.class_weights[:3] = 1000
         self.group_indexes = np.arange(2 * MEMBER_COUNT).reshape(-1, 2)
         self.is_uncovered = np.zeros(PARAMETER_COUNT, bool)
         self.restore_state(b"")

@@ -24,7 +24,7 @@ MAX_DEGRADED_DEVIATION_RATIO = 2.0  # Limits the median when most groups may be 
 MAX_MASS_RATIO = 16.0
 # Colluders can enlarge their norms by offsets that cancel in the sum, which would dilute the
 # evidence against them. So a norm counts only up to this multiple of the typical one.
-MAX_COUNTED_NORM_RATIO = 1.25
+MAX_COUNTED_NORM_RATIO = 1.0
 
 
 class Comparison(NamedTuple):

@@ -15,7 +15,7 @@ PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 32
 PENALTY_GAIN = 6.0
 MAX_PENALTY_DECREASE = 4  # Per round. Without evidence, the decrease is 1.
-MIN_MISSED_RATIO = 1.2  # Of the missed part of |D|^2 to the reference's sampling variance.
+MIN_MISSED_RATIO = 0.8  # Of the missed part of |D|^2 to the reference's sampling variance.
 
 
 class NoiseScreen:
@@ -28,8 +28,8 @@ class NoiseScreen:
         multipliers = earlier * PENALTY_FACTOR**penalties
         if comparison := cohort.compare_to_reference(multipliers):
             reference, discrepancy, contributions, norms, counted_norms = comparison
-            variance = estimate_norms(discrepancy) ** 2 + TINY
-            ratio = min(reference.missed_ratio, variance / (reference.error_norm**2 + TINY))
+            variance = float(estimate_norms(discrepancy) ** 2 + TINY)
+            ratio = min(reference.missed_ratio, variance / float(reference.error_norm**2 + TINY))
             severity = np.log2(max(ratio / MIN_MISSED_RATIO, 1))
             offsets = contributions * (multipliers * counted_norms / norms)[:, None]
             evidence = (offsets * (discrepancy - offsets / 2))[:, RANDOM].sum(axis=1) / variance
