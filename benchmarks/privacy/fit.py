@@ -10,7 +10,6 @@ import numpy as np
 import torch
 
 from fedauc.algorithms import network
-from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
 from fedauc.training.broadcast import decode_broadcast
 
@@ -51,8 +50,10 @@ class Evaluation:
         gates = torch.sigmoid(sums)
         inputs = torch.cat([sums * gates, embedding], 1)
         logits = inputs @ output
-        heads = logits[:, 1:].reshape(len(rows), ModelSettings().head_count, -1)
-        scores = logits[:, 0] + (heads.logsumexp(2) - np.log(heads.shape[2])).sum(1)
+        heads = [(logits[:, outputs], sign) for outputs, sign in model.heads]
+        scores = logits[:, 0] + sum(
+            sign * (head.logsumexp(1) - np.log(head.shape[1])) for head, sign in heads
+        )
 
         # A row's loss coefficient follows from the observed score of the same rank in its set.
         matched, indexes = scores.clone(), []
@@ -66,7 +67,9 @@ class Evaluation:
         table, lower = torch.tensor(broadcast.tables[0]), positions.long()
         self.coefficients = -torch.lerp(table[lower], table[lower + 1], positions - lower)
 
-        deltas = torch.cat([torch.ones(len(rows), 1), heads.softmax(2).flatten(1)], 1)
+        deltas = torch.cat(
+            [torch.ones(len(rows), 1), *(sign * head.softmax(1) for head, sign in heads)], 1
+        )
         deltas = deltas * self.coefficients[:, None]
         hidden_deltas = deltas @ output[: sums.shape[1]].T * gates * (1 + sums * (1 - gates))
         self.layers = [(embedding, hidden_deltas), (inputs, deltas)]

@@ -16,7 +16,9 @@ class DenseProblem:
     """A small problem, with G and K built element by element from each row's gradient."""
 
     def __init__(self, hidden_sizes=None):
-        settings = ModelSettings(unit_count=4, head_size=2, hidden_sizes=hidden_sizes)
+        settings = ModelSettings(
+            unit_count=4, head_size=2, negative_head_size=2, hidden_sizes=hidden_sizes
+        )
         self.model = model = create_model(settings, 3, (0, 1))
         generator = np.random.default_rng(0)
         rows = generator.standard_normal((ROW_COUNT, 3), np.float32)

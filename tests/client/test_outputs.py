@@ -175,7 +175,8 @@ def test_table_of_one_class_can_be_evaluated_but_not_compared(tmp_path, model, t
     legitimate = table.filter(pc.invert(table["label"]))
     pyarrow.csv.write_csv(legitimate, tmp_path / "branch.csv")
     output = run_command("evaluate", paths[0], tmp_path / "branch.csv")
-    assert "AUC is not defined" in output and "0.99" in output
+    percent = 100 * (len(legitimate) // 100) / len(legitimate)  # Above the 1% threshold.
+    assert "AUC is not defined" in output and str(percent)[:4] in output
     with pytest.raises(FedaucError, match="0 fraud"):
         compare_models(model, model, legitimate)
 

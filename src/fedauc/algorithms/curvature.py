@@ -19,7 +19,7 @@ from fedauc.algorithms.model import FloatArray, Jacobian, split_matrices
 from fedauc.algorithms.parallel import map_in_parallel
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT, SCORE_LIMIT
 
-CURVATURE_ROW_COUNT = 3072
+CURVATURE_ROW_COUNT = 4096
 BINS_PER_UNIT = 4
 BIN_PRIOR_COUNT = 2  # Keeps the only row of a bin from taking all of its curvature.
 SAMPLING_EXPONENT = 0.7

@@ -25,16 +25,16 @@ from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
 
 DEFAULT_LEARNING_RATE = 0.15
 ITERATION_COUNT = 10
-RAMP_STEP_COUNT = 11  # The damping falls and the L1 penalty rises over these first steps.
+RAMP_STEP_COUNT = 9  # The damping falls and the L1 penalty rises over these first steps.
 WARM_START_STEP_COUNT = 11
 WARM_START_PERTURBATION = 0.0
-INITIAL_DAMPING, FINAL_DAMPING = 3e-3, 3e-4
-DAMPING_EXPONENT = -0.75  # Of the rarer class's row count.
+INITIAL_DAMPING, FINAL_DAMPING = 1.6e-3, 1.6e-4
+DAMPING_EXPONENT = -1.0  # Of the rarer class's row count.
 KRONECKER_DAMPING = 0.35
-TARGET_CURVATURE_RATIO = 0.8  # Measured over predicted.
+TARGET_CURVATURE_RATIO = 0.7  # Measured over predicted.
 MIN_GAIN_FACTOR, MAX_GAIN_FACTOR, MAX_GAIN = 0.7, 4.0, 1000.0
-UNCOVERED_DAMPING = 20.0
-MOMENTUM = 0.8
+UNCOVERED_DAMPING = 12.0
+MOMENTUM = 0.88
 MAX_SCORE_CHANGE = 1.2  # The trust region: a step's weighted root mean square change.
 TRUST_REGION_ROW_COUNT = 1024
 AVERAGE_DECAY = 0.5

@@ -32,6 +32,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     unit_count: _LayerSize = 40
     head_count: Annotated[int, Meta(ge=1, le=16)] = 2
     head_size: Annotated[int, Meta(ge=1, le=64)] = 20
+    negative_head_size: Annotated[int, Meta(ge=1, le=64)] = 4
     # Selects a ReLU network with these layers.
     hidden_sizes: Annotated[tuple[_LayerSize, ...], Meta(max_length=8)] | None = None
     # "package.module:factory", where factory(input_width) returns a torch.nn.Module.

@@ -2,10 +2,11 @@
 
     e = [x * input_scales, basis functions of the continuous inputs]
     z = silu(e @ hidden.weight + hidden.bias) @ output.weight + e @ skip.weight + output.bias
-    score = z[0] + the sum over heads of log(mean(exp(z[head])))
+    score = z[0] + the sum over heads of sign * log(mean(exp(z[head])))
 
-A head scores a row by the best matching of several patterns. The score is nearly linear in most
-weights, so a Gauss-Newton step predicts it well. See journal/gauss-newton.md.
+A head scores a row by the best matching of several patterns: of fraud, or with the sign -1, of
+legitimate rows. The score is nearly linear in most weights, so a Gauss-Newton step predicts it
+well. See journal/gauss-newton.md.
 """
 
 import math
@@ -60,10 +61,12 @@ class BasisNetwork(Model):
         self.basis_count = min(1 + len(COSINE_TERMS), max(max_basis_count, 0))
         cosine_terms = np.array(COSINE_TERMS, np.float32)[: max(self.basis_count - 1, 0)]
         self._amplitudes, self._frequencies = cosine_terms.T[..., None]
-        self._head_shape = settings.head_count, settings.head_size
+        size, end = settings.head_size, 1 + settings.head_count * settings.head_size
+        output_count = end + settings.negative_head_size
+        self.heads = [(slice(start, start + size), 1) for start in range(1, end, size)]
+        self.heads.append((slice(end, output_count), -1))
         self._unit_count = unit_count = settings.unit_count
         width = input_width + self.basis_count * len(continuous_inputs)
-        output_count = 1 + math.prod(self._head_shape)
         self.parameter_shapes = {
             "hidden.weight": (width, unit_count),
             "hidden.bias": (unit_count,),
@@ -149,12 +152,14 @@ class BasisNetwork(Model):
         if dropout_factors is not None:
             units *= dropout_factors
         logits = output.T @ inputs
-        heads = logits[1:].reshape(*self._head_shape, len(rows))
-        maxima = heads.max(axis=1, keepdims=True)
-        heads -= maxima
-        np.exp(np.maximum(heads, _MIN_EXPONENT, out=heads), out=heads)
-        totals = heads.sum(axis=1, keepdims=True)
-        scores = logits[0] + (maxima + np.log(totals / self._head_shape[1])).sum(axis=(0, 1))
-        heads /= totals
+        scores = logits[0].copy()
+        for outputs, sign in self.heads:
+            head = logits[outputs]
+            maxima = head.max(axis=0)
+            head -= maxima
+            np.exp(np.maximum(head, _MIN_EXPONENT, out=head), out=head)
+            totals = head.sum(axis=0)
+            scores += sign * (maxima + np.log(totals / len(head)))
+            head *= sign / totals
         logits[0] = 1
         return scores, inputs, gates, logits

@@ -13,15 +13,15 @@ from fedauc.algorithms.lookup import LookupModel, compute_lookup_ridge
 from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
-L2_PENALTY = 0.5  # Divided by the row count.
-INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 3e-4, 3.3e-5, -0.3
+L2_PENALTY, L2_EXPONENT = 5e-6, -1.5
+INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 3.5e-4, 3.3e-5, -0.3
 L1_SMOOTHING = 0.025  # The penalty is quadratic for smaller weights.
-L1_SATURATION = 0.2  # It is logarithmic for larger weights.
-COLUMN_OFFSET = 0.3
+L1_SATURATION = 0.3  # It is logarithmic for larger weights.
+COLUMN_OFFSET = 0.4
 MIN_INPUT_MOMENT, MAX_INPUT_MOMENT = 0.01, 4.0
-DROPOUT, DROPOUT_EXPONENT, MAX_DROPOUT = 0.19, -0.55, 1.5
+DROPOUT, DROPOUT_EXPONENT, MAX_DROPOUT = 0.24, -0.3, 1.5
 CONTINUOUS_NOISE, MAX_CONTINUOUS_NOISE = 0.032, 0.4
-INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.033, 0.1
+INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.025, 0.2
 NOISE_EXPONENT = -0.55
 NOMINAL_PAIR_ERROR = 0.08
 NARROW_INPUT_WIDTH = 40
@@ -80,10 +80,13 @@ class Penalty:
         )
         input_penalties *= np.sqrt(moments + MIN_INPUT_MOMENT)
         penalties = np.append(HIDDEN_L1_PENALTY, input_penalties).astype(np.float32)
-        penalties *= l1_scale * math.pow(rare_row_count / NOMINAL_ROW_COUNT, L1_EXPONENT)
+        size = rare_row_count / NOMINAL_ROW_COUNT
+        penalties *= l1_scale * math.pow(size, L1_EXPONENT)
         magnitudes = abs(weights)
         divisors = (magnitudes + L1_SMOOTHING) * (1 + magnitudes / L1_SATURATION)
-        ridge: FloatArray = penalties[self._groups] / divisors + L2_PENALTY / rare_row_count
+        ridge: FloatArray = penalties[self._groups] / divisors + L2_PENALTY * math.pow(
+            size, L2_EXPONENT
+        )
         ridge[self._lookup] = compute_lookup_ridge(weights[self._lookup]) / rare_row_count
         ridge *= self._scales
         return ridge

@@ -10,7 +10,7 @@ import onnx
 from onnx import TensorProto, helper
 
 from fedauc.algorithms.lookup import LOOKUP_SCALE, LookupModel
-from fedauc.algorithms.model import FloatArray, Model, ModelSettings
+from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.network import COSINE_OFFSET, COSINE_TERMS, SQUARE_SCALE, BasisNetwork
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.client.onnx_graph import OPSET_VERSION, GraphBuilder
@@ -49,7 +49,7 @@ def _add_dense_network(
     inputs: str,
 ) -> str:
     if isinstance(network, BasisNetwork):
-        return _add_basis_network(builder, network, model.model_settings, parameters, inputs)
+        return _add_basis_network(builder, network, parameters, inputs)
     if model.model_settings.module is None:
         return _add_perceptron(builder, list(parameters.values()), inputs)
     return _add_torch_module(builder, network, parameters, model.feature_spec, inputs)
@@ -58,7 +58,6 @@ def _add_dense_network(
 def _add_basis_network(
     builder: GraphBuilder,
     network: BasisNetwork,
-    settings: ModelSettings,
     parameters: dict[str, FloatArray],
     inputs: str,
 ) -> str:
@@ -85,13 +84,16 @@ def _add_basis_network(
     logits = apply_constant("Add", logits, parameters["output.bias"])
     logits = add_node("Add", logits, apply_constant("MatMul", units, parameters["output.weight"]))
 
-    head_indexes = np.arange(1, len(parameters["output.bias"])).reshape(settings.head_count, -1)
-    head_axis = builder.add_constant([1], np.int64)
-    heads = add_node("Gather", logits, builder.add_constant(head_indexes, np.int64), axis=1)
-    heads = add_node("ReduceLogSumExp", heads, builder.add_constant([2], np.int64), keepdims=0)
-    heads = apply_constant("Sub", heads, np.log(settings.head_size))
-    linear = add_node("Gather", logits, builder.add_constant([0], np.int64), axis=1)
-    return add_node("Add", linear, add_node("ReduceSum", heads, head_axis))
+    def gather_logits(outputs: slice) -> str:
+        indexes = builder.add_constant(np.arange(outputs.start, outputs.stop), np.int64)
+        return add_node("Gather", logits, indexes, axis=1)
+
+    score, axis = gather_logits(slice(0, 1)), builder.add_constant([1], np.int64)
+    for outputs, sign in network.heads:
+        head = add_node("ReduceLogSumExp", gather_logits(outputs), axis)
+        head = apply_constant("Sub", head, np.log(outputs.stop - outputs.start))
+        score = add_node("Add" if sign > 0 else "Sub", score, head)
+    return score
 
 
 def _add_perceptron(builder: GraphBuilder, parameters: list[FloatArray], inputs: str) -> str:

@@ -46,8 +46,8 @@ class Schedule:
     def record_round(self, round_index: int, validation_auc: float | None) -> bool:
         """Return whether the round is the last. A rejected step has no `validation_auc`."""
         state = self.state
-        state.waiting_round_count += self.is_waiting_round(round_index)
         if validation_auc is not None:
+            state.waiting_round_count += self.is_waiting_round(round_index)
             if state.warmup_round_count:
                 state.warmup_round_count -= 1
             else:
