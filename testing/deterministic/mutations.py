@@ -104,9 +104,9 @@ def _open_sum_again(original: Any, helper: Any, message: object) -> None:
     original(helper, message)
 
 
-def _tag_scores_with_next_version(original: Any, *arguments: object) -> object:
+def _tag_scores_with_previous_version(original: Any, *arguments: object) -> object:
     segment = original(*arguments)
-    segment.groups["scoring_version"] += 1
+    segment.groups["scoring_version"] -= 1
     return segment
 
 
@@ -152,6 +152,6 @@ MUTATIONS = {
         "system", Epochs, "_break_epoch", lambda original, epochs, reason: None
     ),
     "wrong-pool-tag": Mutation(
-        "training", trainer, "_create_segment", _tag_scores_with_next_version
+        "training", trainer, "_create_segment", _tag_scores_with_previous_version
     ),
 }
