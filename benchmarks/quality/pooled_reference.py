@@ -109,8 +109,8 @@ def compute_rate_factor(progress: float, schedule: str) -> float:
     return float(min(progress / 0.02, decay))
 
 
-def run_trial(trial: Trial) -> tuple[float, float]:
-    """Return the held-out AUC, and the recall at 0.1% false positives, of the final weights."""
+def train_network(trial: Trial) -> np.ndarray:
+    """Return the held-out scores of the final weights."""
     torch.manual_seed(trial.seed)
     torch.set_flush_denormal(True)
     network = build_network(pooled_data.holdout_features.shape[1], trial.hidden_widths)
@@ -129,7 +129,12 @@ def run_trial(trial: Trial) -> tuple[float, float]:
                 group["lr"] = trial.learning_rate * factor
             optimizer.step()
     with torch.no_grad():
-        scores = network(pooled_data.holdout_features).ravel().numpy()
+        return network(pooled_data.holdout_features).ravel().numpy()
+
+
+def run_trial(trial: Trial) -> tuple[float, float]:
+    """Return the held-out AUC, and the recall at 0.1% false positives."""
+    scores = train_network(trial)
     false_positive_rates, recalls, _ = roc_curve(pooled_data.holdout_labels, scores)
     recall = recalls[false_positive_rates <= 0.001].max()
     return float(roc_auc_score(pooled_data.holdout_labels, scores)), float(recall)
