@@ -55,6 +55,7 @@ ATTACKS: dict[str, AttackFactory] = {
     "stop": messages.Stop,
     "reversed_mean": adapted_gradients.ReversedMean,
     "input_noise": adapted_gradients.InputNoise,
+    "batch_noise": adapted_gradients.BatchNoise,
     "input_erasure": adapted_gradients.InputErasure,
     "input_injection": adapted_gradients.InputInjection,
     "spread_injection": adapted_gradients.SpreadInjection,
