@@ -1,5 +1,6 @@
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
@@ -42,3 +43,18 @@ def test_file_of_format_version_1_keeps_its_scores(tmp_path):
     export_onnx(model, tmp_path / "model.onnx")
     actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
     np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_large_terms_that_cancel_do_not_separate_the_formats(tmp_path):
+    knots = (-3.0, 0.0, 3.0)
+    model = create_basis_model(FeatureSpec((NumericFeature("x", knots, knots),)))
+    network, weights = model.create_network(), model.get_weights().copy()
+    output_bias = weights[-network.parameter_shapes["output.bias"][0] :]
+    outputs, sign = network.heads[0]
+    output_bias[outputs] += 1000 * sign
+    output_bias[0] -= 1000
+    model = msgspec.structs.replace(model, weights=weights.tobytes())
+    table = pa.table({"x": np.random.default_rng(0).normal(size=200)})
+    export_onnx(model, tmp_path / "model.onnx")
+    actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
+    np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5, rtol=0)

@@ -132,7 +132,7 @@ class BasisNetwork(Model):
         np.multiply(values * values - 1, SQUARE_SCALE, out=bases[0])
         values += COSINE_OFFSET
         cosines = np.multiply(self._frequencies, values, out=bases[1:])
-        np.cos(cosines, out=cosines)
+        np.cos(cosines, out=cosines, dtype=np.float32)  # The float64 loop is much slower.
         cosines *= self._amplitudes
 
     def _run_forward(
@@ -140,7 +140,7 @@ class BasisNetwork(Model):
     ) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
         """Return the scores, the output layer's input, the sigmoid gates and d score / d z."""
         hidden, output = split_matrices(weights, self.matrix_shapes)
-        inputs = np.empty((len(output), len(rows)), np.float32)
+        inputs = np.empty((len(output), len(rows)), weights.dtype)
         units, embedding = inputs[: self._unit_count], inputs[self._unit_count :]
         self._embed_rows(rows, embedding)
         np.matmul(hidden.T, embedding, out=units)

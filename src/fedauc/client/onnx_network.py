@@ -64,22 +64,26 @@ def _add_basis_network(
     add_node = builder.add_node
 
     def apply_constant(operator: str, value: str, constant: float | FloatArray) -> str:
-        return add_node(operator, value, builder.add_constant(constant, np.float32))
+        return add_node(operator, value, builder.add_constant(constant))
 
+    inputs = builder.add_cast(inputs, TensorProto.DOUBLE)
     continuous_inputs = builder.add_constant(network.continuous_inputs, np.int64)
     parts = [apply_constant("Mul", inputs, network.input_scales)]
     values = add_node("Gather", inputs, continuous_inputs, axis=1)
     squares = apply_constant("Sub", add_node("Mul", values, values), 1)
     parts.append(apply_constant("Mul", squares, SQUARE_SCALE))
     shifted_values = apply_constant("Add", values, COSINE_OFFSET)
-    for amplitude, frequency in COSINE_TERMS:
-        cosines = add_node("Cos", apply_constant("Mul", shifted_values, frequency))
+    for amplitude, frequency in np.array(COSINE_TERMS, np.float32):
+        angles = builder.add_cast(apply_constant("Mul", shifted_values, frequency))
+        cosines = builder.add_cast(add_node("Cos", angles), TensorProto.DOUBLE)
         parts.append(apply_constant("Mul", cosines, amplitude))
     embedding = add_node("Concat", *parts[: 1 + network.basis_count], axis=1)
 
     units = apply_constant("MatMul", embedding, parameters["hidden.weight"])
     units = apply_constant("Add", units, parameters["hidden.bias"])
-    units = add_node("Mul", units, add_node("Sigmoid", units))
+    units = add_node(
+        "Div", units, apply_constant("Add", add_node("Exp", add_node("Neg", units)), 1)
+    )
     logits = apply_constant("MatMul", embedding, parameters["skip.weight"])
     logits = apply_constant("Add", logits, parameters["output.bias"])
     logits = add_node("Add", logits, apply_constant("MatMul", units, parameters["output.weight"]))
@@ -93,7 +97,7 @@ def _add_basis_network(
         head = add_node("ReduceLogSumExp", gather_logits(outputs), axis)
         head = apply_constant("Sub", head, np.log(outputs.stop - outputs.start))
         score = add_node("Add" if sign > 0 else "Sub", score, head)
-    return score
+    return builder.add_cast(score)
 
 
 def _add_perceptron(builder: GraphBuilder, parameters: list[FloatArray], inputs: str) -> str:

@@ -1,7 +1,7 @@
 """Runs a model's network on the batches of a table.
 
-A ReLU network runs in float64 here and in the ONNX graph, so the two agree to float32 rounding
-whatever order their matrix products sum in. The larger default network runs in float32.
+A built-in network runs in float64 here and in the ONNX graph, so the two agree to float32 rounding
+whatever order their matrix products sum in.
 """
 
 import logging
@@ -30,8 +30,8 @@ class Scorer:
         self.spec = model.feature_spec
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
-        is_perceptron = self._is_built_in and model.model_settings.hidden_sizes is not None
-        self._weights: Any = model.get_weights().astype(np.float64 if is_perceptron else np.float32)
+        data_type = np.float64 if self._is_built_in else np.float32
+        self._weights: Any = model.get_weights().astype(data_type)
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
         inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
