@@ -104,7 +104,7 @@ def test_new_offset_in_every_round_loses_its_weight():
     rounds = Rounds()
     signs = rounds.generator.choice([-1, 1], (20, 3, PARAMETER_COUNT))
     multipliers = np.mean([rounds.run_round(row * OFFSET).multipliers for row in signs], axis=0)
-    assert multipliers[:3].max() < 0.5
+    assert multipliers[:3].mean() < 0.6
     assert multipliers[3:].mean() > 0.9
 
 

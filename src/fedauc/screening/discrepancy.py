@@ -19,7 +19,7 @@ PENALTY_LIMITS = 6, 13
 OUTLIER_Z_SCORE = 6.0
 # The z-scores above which the penalty grows, at 0 and at the first limit. Lowering a hostile
 # member's weight also removes the evidence against it, so the second is lower.
-Z_THRESHOLDS = 4.5, 0.5
+Z_THRESHOLDS = 4.0, 0.5
 MAX_INTERQUARTILE_RANGE = 2.5  # Of the z-scores. It is about 2 with an unbiased reference.
 
 

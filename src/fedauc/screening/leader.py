@@ -22,7 +22,7 @@ from fedauc.screening.interface import (
 from fedauc.screening.messages import UPDATE_DTYPE, ReferenceSummary, Reply, Request
 from fedauc.screening.screener import SCREENS
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.screening.vectors import TINY, SamplingError, create_vectors
+from fedauc.screening.vectors import SamplingError, create_vectors
 
 WHITENING_DAMPING = 0.02  # Relative to the curvature's mean eigenvalue.
 # The reference is no evidence about a category that it lacks, and its rows' scores do not use it.
@@ -156,8 +156,7 @@ class LeaderScreening:
         directions = np.vstack([self._scales * reference.gradients, previous])
         basis, whitened = reference.whiten(directions), reference.whiten(newest)
         coefficients = np.linalg.lstsq(basis.T, whitened, rcond=1e-5)[0]
-        missed = np.square(whitened - coefficients @ basis, dtype=float).sum()
-        missed_ratio = float(missed / (reference.error.class_variances.sum() + TINY))
+        missed_ratio = reference.error.compute_variance_ratio(whitened - coefficients @ basis)
         self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
         kept_share = MAX_MISSED_RATIO / max(missed_ratio, MAX_MISSED_RATIO)
         removed = (1 - kept_share) * (newest - coefficients @ directions)

@@ -27,6 +27,14 @@ class SamplingError(NamedTuple):
 
     class_variances: FloatArray  # E|e|^2 per class.
     unit_deviation: float  # The deviation of <u, e> for a typical gradient u of norm 1.
+    samples: FloatArray  # Their outer products sum to an estimate of e's covariance.
+
+    def compute_variance_ratio(self, whitened: FloatArray) -> float:
+        """Return the squared norm relative to that of e, in the more lenient of both metrics."""
+        values = whitened.astype(np.float64)
+        products = self.samples @ values / self.unit_deviation
+        square = ISOTROPIC_SHARE * values @ values + (1 - ISOTROPIC_SHARE) * products @ products
+        return float(min(square, values @ values) / (self.class_variances.sum() + TINY))
 
 
 def create_vectors(
@@ -62,7 +70,7 @@ def _measure_error(errors: FloatArray) -> SamplingError:
         products[class_index::2, class_index::2] += correction
     np.fill_diagonal(products, 0)
     deviation = np.sqrt(np.square(products).sum() / (variances.sum() + TINY) + TINY)
-    return SamplingError(variances.sum(axis=0, dtype=np.float32), float(deviation))
+    return SamplingError(variances.sum(axis=0, dtype=np.float32), float(deviation), errors)
 
 
 def _orthonormalize_rows(rows: FloatArray) -> FloatArray:
