@@ -1,80 +1,42 @@
-"""Runs a job on separate machines, under faults, and checks the recorded history.
+"""Runs a job on separate machines, and records what its clients send and receive.
 
     provision   once; then copy DEPLOYMENT to every machine
     replica     on each replica machine
     members     on each member machine, until SIGTERM
-    faults      on each replica machine, while a job runs
     job         on the operator's machine
-    check       after every machine's --output directory has been copied into one
 
-The machines' clocks must agree within `check --clock-error-seconds`. `faults` needs no
-coordination: the wall clock selects each fault, and every machine draws the same targets.
-Partitions and power loss are injected from outside, and may be recorded in any `.jsonl` file as
-`FaultInjected` and `MajorityLost` events.
+`distributed_faults.py` injects faults meanwhile. `distributed_check.py` and `disk_audit.py` judge
+the run.
 """
 
 import asyncio
 import itertools
 import json
-import math
-import os
-import random
-import signal
 import subprocess
 import sys
 import time
-from collections import defaultdict
-from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import numpy as np
-import psutil
-import pyarrow.parquet as pq
 import typer
-from scipy.stats import mannwhitneyu
 
 from benchmarks.target import find_target_index
 from fedauc.client.async_cluster import AsyncCluster
-from fedauc.client.cluster import Cluster
-from fedauc.client.prediction import predict_table
 from fedauc.data.loading import find_holdout, list_member_files
 from fedauc.deployment.config import ReplicaAddress, load_operator_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol.job import JobSpec, load_job_spec
-from fedauc.protocol.operator_messages import ReplicaStatus
-from fedauc.simulation.checker import events
-from fedauc.simulation.checker.history import check_history
-from fedauc.simulation.checker.payloads import PayloadFiles
 from fedauc.simulation.job_observer import JobObserver
 from fedauc.simulation.load_balancing import balance_members, estimate_batch_rows
-from fedauc.simulation.local_cluster import find_leader
 from fedauc.simulation.local_members import enroll_consortium
 from fedauc.simulation.member_host import host_members
 from fedauc.simulation.recording import open_recorder
-from fedauc.simulation.replica_disk import ReplicaDisk
 from fedauc.simulation.scenario import assign_behaviors, load_scenario
 
-FAULT_CYCLE = [
-    "kill:leader",
-    "pause:leader",
-    "kill:worker",
-    "wipe:leader",
-    "pause:majority",
-    "pause:worker",
-    "rollback:leader",
-    "kill:majority",
-    "kill:follower",
-    "wipe:follower",
-    "pause:follower",
-    "kill:all",
-    "rollback:follower",
-]
 REQUEST_TIMEOUT_SECONDS = 120.0
-GAP_WINDOW_SECONDS = 3.0  # A commit gap is attributed to a fault if it overlaps this window.
-AUC_TOLERANCE = 1e-5  # The workers score in float32, and `predict_table` in float64.
 
 DataDirectory = Annotated[Path, typer.Option("--data")]
 OutputDirectory = Annotated[Path, typer.Option("--output")]
@@ -128,77 +90,6 @@ def run_members(
     )
 
 
-@app.command("faults")
-def inject_faults(
-    deployment: Path,
-    replica_id: int,
-    output_directory: OutputDirectory,
-    kinds: Annotated[list[str] | None, typer.Option("--kind", help="As ACTION:TARGET.")] = None,
-    fault_count: int = len(FAULT_CYCLE),
-    period_seconds: float = 10.0,
-    duration_seconds: float = 3.0,
-) -> None:
-    """Apply each period's fault to this machine's replica, if it is a target."""
-    directory = deployment / "replicas" / str(replica_id)
-    disk = ReplicaDisk(directory, deployment / "backups" / str(replica_id))
-    disk.back_up()
-    cycle = kinds or FAULT_CYCLE
-    first_period = math.ceil(time.time() / period_seconds)
-    with (
-        Cluster(deployment / "operator") as cluster,
-        open_recorder(output_directory / f"faults-{replica_id}-{first_period}.jsonl") as recorder,
-    ):
-        for period in range(first_period, first_period + fault_count):
-            action, target = cycle[period % len(cycle)].split(":")
-            start_time = period * period_seconds
-            time.sleep(max(0, start_time - 1 - time.time()))
-            statuses = cluster.get_replica_statuses()
-            if replica_id not in select_targets(action, target, statuses, random.Random(period)):
-                continue
-            status = statuses[replica_id]
-            assert isinstance(status, ReplicaStatus)
-            time.sleep(max(0, start_time - time.time()))
-            recorder.emit(events.FaultInjected(time.time(), f"{action} {target}", [replica_id]))
-            signal_number = signal.SIGSTOP if action == "pause" else signal.SIGKILL
-            if target == "worker":
-                os.kill(random.choice(status.worker_pids), signal_number)
-                continue  # The replica replaces a dead or silent worker.
-            process = psutil.Process(int((output_directory / "replica.pid").read_text()))
-            os.killpg(process.pid, signal_number)
-            outage_time = time.time()
-            time.sleep(duration_seconds)
-            if action == "wipe":
-                disk.wipe()
-            elif action == "rollback":
-                disk.roll_back()
-            recorder.emit(events.MajorityLost(outage_time, time.time(), [replica_id]))
-            if action == "pause":
-                os.killpg(process.pid, signal.SIGCONT)
-            else:
-                start_replica(directory, output_directory)
-
-
-def select_targets(
-    action: str, target: str, statuses: list[ReplicaStatus | str], generator: random.Random
-) -> list[int]:
-    """Return no target without a leader, or if a disk fault could exceed the fault budget."""
-    ready = {
-        status.replica_id: status
-        for status in statuses
-        if isinstance(status, ReplicaStatus) and status.log.role != "recovering"
-    }
-    leader = find_leader(ready)
-    if leader is None or (action in ("wipe", "rollback") and len(ready) < len(statuses)):
-        return []
-    order = generator.sample(range(len(statuses)), len(statuses))
-    replica_ids = [index for index in order if index in ready]
-    return {
-        "follower": [index for index in replica_ids if index != leader.replica_id][:1],
-        "majority": replica_ids[: len(statuses) // 2 + 1],
-        "all": [index for index in order if isinstance(statuses[index], ReplicaStatus)],
-    }.get(target, [leader.replica_id])
-
-
 @app.command("job")
 def run_job(
     deployment: Path,
@@ -247,96 +138,6 @@ def run_job(
         },
     }
     print(json.dumps(summary))
-
-
-@app.command("check")
-def check_run(
-    deployment: Path,
-    data_directory: DataDirectory,
-    output_directory: OutputDirectory,
-    recompute_payloads: bool = False,
-    clock_error_seconds: float = 0.1,
-) -> None:
-    """Print the violations, and the longest commit gap that members saw after each fault.
-
-    The held-out AUC is recomputed for the newest version, and for the one that ended each gap.
-    """
-    version_times: dict[int, float] = defaultdict(lambda: math.inf)
-    final_versions: set[int] = set()
-    faults: list[events.FaultInjected] = []
-    outages: list[events.MajorityLost] = []
-
-    def read_all_events() -> Iterator[events.Event]:
-        for path in sorted(output_directory.glob("*.jsonl")):
-            for event in events.read_events(path):
-                if isinstance(event, events.ModelReceived):
-                    version_times[event.version] = min(event.time, version_times[event.version])
-                    if event.broadcast_crc32 is None:
-                        final_versions.add(event.version)
-                elif isinstance(event, events.FaultInjected):
-                    faults.append(event)
-                elif isinstance(event, events.MajorityLost):
-                    outages.append(event)
-                yield event
-        yield from find_cluster_outages(outages, len(list((deployment / "replicas").iterdir())))
-
-    def read_entries() -> Iterator[bytes]:
-        with asyncio.Runner() as runner, closing(AsyncCluster(deployment / "operator")) as client:
-            entries = client.iterate_records()
-            while (entry := runner.get_loop().run_until_complete(anext(entries, None))) is not None:
-                yield entry
-
-    read_payload = PayloadFiles(output_directory).read_payload if recompute_payloads else None
-    violations = check_history(read_all_events(), read_entries(), read_payload, clock_error_seconds)
-    versions = sorted(version_times, key=version_times.__getitem__)
-    times = np.array([version_times[version] for version in versions])
-    rescored_versions = {max(versions)}
-    gaps: dict[str, list[float]] = defaultdict(list)
-    previous = events.FaultInjected(0.0, "", [])
-    for fault in sorted(faults, key=lambda fault: fault.time):
-        if fault.action != previous.action or fault.time > previous.time + GAP_WINDOW_SECONDS:
-            is_near = (times[1:] > fault.time) & (times[:-1] < fault.time + GAP_WINDOW_SECONDS)
-            if is_near.any():
-                index = np.where(is_near, np.diff(times), 0).argmax()
-                suffix = " between jobs" if versions[index] in final_versions else ""
-                gaps[fault.action + suffix].append(round(times[index + 1] - times[index], 2))
-                rescored_versions.add(versions[index + 1])
-        previous = fault
-    with Cluster(deployment / "operator") as cluster:
-        violations += check_recorded_aucs(cluster, find_holdout(data_directory), rescored_versions)
-    summary = {
-        "commit_gap_seconds_by_fault": gaps,
-        "fault_count": sum(map(len, gaps.values())),
-        "version_count": max(version_times),
-        "rescored_version_count": len(rescored_versions),
-        "violations": violations,
-    }
-    print(json.dumps(summary))
-    raise typer.Exit(bool(violations))
-
-
-def check_recorded_aucs(cluster: Cluster, holdout_path: Path, versions: set[int]) -> Iterator[str]:
-    """Yield a violation for each version whose stored weights do not give its recorded AUC."""
-    holdout = pq.read_table(holdout_path)
-    for version in sorted(versions):
-        model = cluster.get_model(version)
-        scores = predict_table(model, holdout)
-        is_positive = holdout[model.label].to_numpy().astype(bool)
-        positive, negative = scores[is_positive].astype(float), scores[~is_positive].astype(float)
-        auc = mannwhitneyu(positive, negative).statistic / (len(positive) * len(negative))
-        if not abs(auc - model.metrics.auc) <= AUC_TOLERANCE:
-            yield f"metrics: version {version} records AUC {model.metrics.auc}, but scores {auc}"
-
-
-def find_cluster_outages(
-    outages: list[events.MajorityLost], replica_count: int
-) -> Iterator[events.MajorityLost]:
-    """Yield the intervals in which a majority of the replicas was down, each for its own reason."""
-    times = sorted({instant for outage in outages for instant in (outage.time, outage.end_time)})
-    for start_time, end_time in itertools.pairwise(times):
-        covering = (item for item in outages if item.time <= start_time < item.end_time)
-        if 2 * len({index for item in covering for index in item.replicas}) > replica_count:
-            yield events.MajorityLost(start_time, end_time, list(range(replica_count)))
 
 
 if __name__ == "__main__":

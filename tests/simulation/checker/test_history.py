@@ -8,6 +8,7 @@ import pytest
 from fedauc.rounds.records import JobStarted, encode_record
 from fedauc.simulation.checker.events import (
     HistoryError,
+    LeadershipReceived,
     MajorityLost,
     MemberStarted,
     ModelReceived,
@@ -275,6 +276,20 @@ def test_pool_entry_differs_from_what_was_sent(history, offset):
     entries[offset] ^= 1
     history.replace_snapshot(record, pool_entries=bytes(entries))
     assert history.find_violated_rules() == {"score-pool"}
+
+
+@pytest.mark.parametrize("role", ["helper", "screener"])
+def test_leader_has_a_second_role(history, role):
+    history.events.append(LeadershipReceived(0, "bank_0", 1, 0))
+    assert history.find_violated_rules() == set()
+    record = history.find_record(version=4)
+    history.replace_record(record, masking=replace(record.masking, **{role: record.leader}))
+    assert history.find_violated_rules() == {"role-separation"}
+
+
+def test_payload_is_sent_to_a_second_replica(history):
+    history.events.append(replace(history.find_event(UpdateSent), replica=1))
+    assert history.find_violated_rules() == {"role-separation"}
 
 
 def test_damaged_payload_log_is_an_error_and_not_a_pass(history):

@@ -1,5 +1,6 @@
 """Indexes the clients' events, and checks the rules that need no committed record."""
 
+import hashlib
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -27,6 +28,7 @@ from fedauc.simulation.checker.events import (
 from fedauc.simulation.checker.violations import Violations
 
 BEFORE_ALL_MODELS: Position = (0, 0, False)
+EMPTY_PAYLOAD_DIGEST = hashlib.sha256().hexdigest()[:32]
 
 UpdateKey = tuple[int, int, str]  # (job_id, base_version, payload digest)
 ModelKey = tuple[int, int, str, int | None]  # (job_id, version, digest, broadcast_crc32)
@@ -36,6 +38,7 @@ class SentUpdate(msgspec.Struct, gc=False):
     """One payload under one update ID, however often it was sent."""
 
     first_send_time: float
+    replica: int  # That it was first sent to.
     payload: PayloadLocation | None
     mask_key: str
     statuses: tuple[str, ...] = ()
@@ -68,6 +71,7 @@ class ClientHistory:
         self.observations: list[VersionObserved] = []
         self.outages: list[MajorityLost] = []
         self.first_reads: list[tuple[float, ModelReceived]] = []  # With the member's start time.
+        self.replica_ids: set[int] = set()  # Those that a member has heard from.
         self._violations = violations
         for event in events:
             self._add_event(event)
@@ -82,15 +86,13 @@ class ClientHistory:
 
     def _add_event(self, event: Event) -> None:
         if isinstance(event, UpdateSent):
-            member = self.members[event.member]
-            key = event.job_id, event.base_version, event.digest
-            if key not in member.updates:
-                member.updates[key] = SentUpdate(event.time, event.payload, event.mask_key)
+            self._add_update(event)
         elif isinstance(event, ReceiptReceived):
             self._add_receipt(event)
         elif isinstance(event, ModelReceived):
             self._add_model(event)
         elif isinstance(event, SubscribeSent | LeadershipReceived | Disconnected):
+            self.replica_ids.add(event.replica)
             self._update_subscription(event)
         elif isinstance(event, MemberStarted):
             self.members[event.member].subscriptions.clear()
@@ -101,6 +103,16 @@ class ClientHistory:
             self.outages.append(event)
         elif isinstance(event, RecordingStarted) and event.format_version != HISTORY_FORMAT_VERSION:
             raise HistoryError(f"history format_version={event.format_version} is not supported")
+
+    def _add_update(self, event: UpdateSent) -> None:
+        sent = self.members[event.member].updates.setdefault(
+            (event.job_id, event.base_version, event.digest),
+            SentUpdate(event.time, event.replica, event.payload, event.mask_key),
+        )
+        # The second replica may be the helper, which holds the payload's mask.
+        if event.replica != sent.replica and event.digest != EMPTY_PAYLOAD_DIGEST:
+            detail = f"{event} repeats a payload that replica {sent.replica} received"
+            self._violations.add_violation("role-separation", detail)
 
     def _update_subscription(
         self, event: SubscribeSent | LeadershipReceived | Disconnected

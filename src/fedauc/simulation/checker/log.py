@@ -146,6 +146,7 @@ class LogChecker:
         sent_updates = self._match_updates(job, record.updates)
         self._check_update_ids(job, record)
         self._check_numbers(record)
+        self._check_roles(record, sent_updates)
         if len(sent_updates) == len(record.updates):
             job.class_weights.declare_row_counts(record.updates)
             self._check_quorum(job, record)
@@ -183,6 +184,13 @@ class LogChecker:
                 "member-quorum", f"version {record.version} has {shortfalls[-1]}"
             )
         del job.memberships[:-1]
+
+    def _check_roles(self, record: VersionCommitted, sent_updates: list[SentUpdate]) -> None:
+        receiver_ids = {record.leader, *(sent.replica for sent in sent_updates)}
+        shared_ids = receiver_ids & {record.masking.helper, record.masking.screener}
+        if shared_ids and len(self._clients.replica_ids) > 1:
+            detail = f"its helper or screener {min(shared_ids)} also received payloads"
+            self._violations.add_violation("role-separation", f"version {record.version}: {detail}")
 
     def _check_numbers(self, record: VersionCommitted) -> None:
         if not all(0 <= value <= 1 + 1e-9 for value in msgspec.structs.astuple(record.metrics)):

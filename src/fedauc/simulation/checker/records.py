@@ -49,6 +49,8 @@ class JobSpec(msgspec.Struct):
 
 
 class Masking(msgspec.Struct):
+    helper: int
+    screener: int
     levels: bytes
     has_wrapped: bool
 

@@ -21,6 +21,7 @@ Rule = Literal[
     "coefficients",
     "aggregate",
     "score-pool",
+    "role-separation",
 ]
 
 
