@@ -161,11 +161,11 @@ def run_rounds(
         trace = sum_updates(
             trainer, snapshot, updates, generator, settings.min_sum_rows, has_screener
         )
-        weights = trainer.apply_step(trace.opened)
+        trainer.apply_step(trace.opened)
         snapshot = trainer.create_snapshot()
         metrics = None
         if snapshot.is_final or (version + 1) % evaluation_interval == 0:
-            metrics = engine.compute_metrics([evaluator.score_holdout(weights)])
+            metrics = engine.compute_metrics([evaluator.score_holdout(snapshot.weights)])
         yield RoundResult(version + 1, snapshot, metrics, list(updates), trace)
         if snapshot.is_final:
             return

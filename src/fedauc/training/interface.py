@@ -118,10 +118,10 @@ class Trainer(Protocol):
         """Return the plan, and the request for `Engine.screen_products`."""
 
     def apply_step(self, opened: OpenedSum) -> bytes:
-        """Apply the optimizer and return the new weights, which are finite."""
+        """Apply the optimizer and return finite weights. `Snapshot.weights` may still differ."""
 
     def create_snapshot(self) -> Snapshot:
-        """Update the pool, the dual variables and the tables while the weights are evaluated."""
+        """Validate the step, and update the pool and the tables, while the weights are evaluated."""
 
 
 class Evaluator(Protocol):

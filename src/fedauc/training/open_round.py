@@ -52,6 +52,7 @@ class OpenRound:
     apply_gradient: Callable[[Gradient], OptimizerState]
     has_same_members: bool = False  # As the previous round.
     updates: WeightedUpdates | None = None  # From `Trainer.apply_step` on.
+    candidate: OptimizerState | None = None  # After the step, and before its validation.
     is_step_rejected: bool = False
     is_final: bool = False
 

@@ -161,20 +161,13 @@ class RoundTrainer:
             )
             if not np.isfinite(state.average).all():
                 raise TrainingError(f"the weights after version {self._version} are not finite")
-            if self._validator and not self._validator.validate_step(
-                self._version + 1, state.average
-            ):
-                state, current.is_step_rejected = self._optimizer.reject_step(self._state), True
-            self._state = state
-        auc = (
-            self._validator.get_auc() if self._validator and not current.is_step_rejected else None
-        )
-        current.is_final = self._schedule.record_round(self._round_index, auc)
-        return self._get_published_weights()
+            current.candidate = state
+        return (current.candidate or self._state).average.tobytes()
 
     def create_snapshot(self) -> Snapshot:
         current = self._round
         assert current and current.updates
+        self._validate_step(current)
         self._version += 1
         self._round_index += 1
         decision, segment = current.updates.decision, current.updates.segment
@@ -201,6 +194,18 @@ class RoundTrainer:
         )
         self._round = None
         return snapshot
+
+    def _validate_step(self, current: OpenRound) -> None:
+        if state := current.candidate:
+            if self._validator and not self._validator.validate_step(
+                self._version + 1, state.average
+            ):
+                state, current.is_step_rejected = self._optimizer.reject_step(self._state), True
+            self._state = state
+        auc = (
+            self._validator.get_auc() if self._validator and not current.is_step_rejected else None
+        )
+        current.is_final = self._schedule.record_round(self._round_index, auc)
 
     def _estimate_gradient_norms(self) -> tuple[float, float]:
         """Return the scale of the first round. Later rounds use the previous aggregate's."""
