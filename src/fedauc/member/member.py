@@ -220,22 +220,27 @@ class Member:
         return checked, None if checked.faults else self.create_trainer(assignment, checked.rows)
 
     def answer_model(self) -> None:
+        if submit_update := self.compute_update():
+            submit_update()
+
+    def compute_update(self) -> Callable[[], None] | None:
+        """If an update is due, return the function that masks and sends it."""
         model = self.session.get_task()
         if model is None or model.broadcast is None or self._trainer is None:
-            return
+            return None
         if model.is_new_data_expected:
             self._intake.mark_new_data_job(model.job_id)
             if self._has_stale_rows and self._assignment:
                 self._trainer = None
                 self._load_task = asyncio.create_task(self._join_job(self._assignment))
-                return
+                return None
         try:
             payload = self._trainer.compute_update(model.broadcast, model.version)
         except Exception as error:
             self._trainer = None
             self._decline_job(model.job_id, error)
-        else:
-            self.session.submit_update(model, payload)
+            return None
+        return partial(self.session.submit_update, model, payload)
 
     def _decline_job(self, job_id: int, error: Exception) -> None:
         is_expected = isinstance(error, FedaucError | OSError)

@@ -202,7 +202,9 @@ class JobLeader:
             self._prepare_round(trainer, self._state.version + 1, snapshot)
         self._record_phase("snapshot")
         shard_scores = yield from self._gather_results(environment.worker_count)
-        if snapshot.weights != weights:  # Validation rejected the step, or selected another version.
+        if (
+            snapshot.weights != weights
+        ):  # Validation rejected the step, or selected another version.
             environment.broadcast_message(Evaluate(current.round_id, snapshot.weights))
             shard_scores = yield from self._gather_results(environment.worker_count)
         self._record_phase("evaluate")

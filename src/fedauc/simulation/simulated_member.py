@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Executor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -31,6 +31,7 @@ from fedauc.simulation.attacks.coalition import Coalition
 from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
+from fedauc.simulation.update_queue import Stage, UpdateQueue
 from fedauc.simulation.version_gate import VersionGate
 from fedauc.training.interface import LocalTrainer
 from fedauc.training.payload import HEADER
@@ -62,6 +63,7 @@ class HostContext:
     coalition: Coalition
     gate: VersionGate | None
     summary: HostSummary
+    update_queue: UpdateQueue = field(default_factory=UpdateQueue)
 
 
 class MemberSupervisor:
@@ -175,11 +177,11 @@ class SimulatedMember(Member):
     def answer_model(self) -> None:
         if self._is_answer_scheduled or self.session.get_task() is None:
             return
+        self._is_answer_scheduled = True
         if self._behavior.delay_seconds:
-            self._is_answer_scheduled = True
-            self._loop.call_later(self._behavior.delay_seconds, self._answer_when_gate_opens)
+            self._loop.call_later(self._behavior.delay_seconds, self._enqueue_answer)
         else:
-            self._answer_when_gate_opens()
+            self._enqueue_answer()
 
     def send_message(self, replica_id: int, message: MemberMessage) -> None:
         connection = self.connections.get(replica_id)
@@ -203,16 +205,19 @@ class SimulatedMember(Member):
         else:
             deliver(data)
 
-    def _answer_when_gate_opens(self) -> None:
+    def _enqueue_answer(self) -> None:
+        self._context.update_queue.add_stage(self._compute_when_gate_opens)
+
+    def _compute_when_gate_opens(self) -> Stage | None:
         self._is_answer_scheduled = False
         model, gate = self.session.get_task(), self._supervisor.gate
         if model is None or self.is_terminated:
-            return
+            return None
         if gate and not gate.is_open(model.version):
             self._is_answer_scheduled = True
-            gate.call_when_open(model.version, self._answer_when_gate_opens)
-        else:
-            super().answer_model()
+            gate.call_when_open(model.version, self._enqueue_answer)
+            return None
+        return self.compute_update()
 
     def _apply_faults(self, message: MemberMessage) -> list[MemberMessage]:
         now, deadlines = time.monotonic(), self._supervisor.fault_deadlines
