@@ -11,11 +11,9 @@ The alternatives and their measurements are in journal/feature-encoding.md.
 
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from statistics import NormalDist
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -42,6 +40,7 @@ from fedauc.data.spec import (
     normalize_column_name,
 )
 from fedauc.data.spellings import compute_canonical_key, merge_spellings
+from fedauc.data.threads import create_array_executor
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS = 512  # Over all columns.
@@ -74,7 +73,7 @@ def fit_spec(
         values = infer_column(column)
         return values if isinstance(values, Counter) else _fit_numeric(name, values)
 
-    with ThreadPoolExecutor(pa.cpu_count()) as executor:
+    with create_array_executor() as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
     numeric: list[NumericFeature] = []
     counts_by_column: dict[str, Counter[str]] = {}

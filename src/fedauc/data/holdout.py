@@ -2,12 +2,10 @@
 
 import logging
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
@@ -23,11 +21,12 @@ from fedauc.data.selection import Selection, select_features
 from fedauc.data.sources import describe_skipped_files
 from fedauc.data.spec import FeatureSettings, FeatureSpec, LabelValues, normalize_column_name
 from fedauc.data.tables import Dataset
+from fedauc.data.threads import create_array_executor
 
 logger = logging.getLogger(__name__)
 
 MAX_ROW_COUNT = 1 << 24
-_TASK_ROW_COUNT = 22_000  # Ten threads can share the encoding of a typical table.
+_TASK_ROW_COUNT = 1 << 15
 
 
 def open_holdout(source: str | Path, label: str) -> Dataset:
@@ -96,7 +95,7 @@ def read_holdout(
         features[end - len(batch) : end] = encoder.encode_batch(batch)
         return hash_rows(batch, hashed_columns, split_column)
 
-    with ThreadPoolExecutor(pa.cpu_count()) as executor:
+    with create_array_executor() as executor:
         hashes = list(executor.map(convert_batch, batches, np.cumsum(list(map(len, batches)))))
     return Holdout(spec, features, labels, np.concatenate(hashes))
 
