@@ -5,7 +5,7 @@ twice or not at all shows exactly.
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -58,7 +58,20 @@ class _Trainer:
         self._weights = weights
         self._aggregate = self._coefficients = b""
 
-    def prepare_round(self, generator: np.random.Generator) -> Vectors:
+    def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
+        return [self._weights] * max_task_count
+
+    def prepare_curvature(self) -> None:
+        pass
+
+    def prepare_step(self) -> None:
+        pass
+
+    def prepare_round(
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
+    ) -> Vectors:
+        if set(reference_results) != {self._weights}:
+            raise ViolationError(f"version {self._version} got another version's reference")
         values = generator.standard_normal((_VECTOR_COUNT, _PARAMETER_COUNT), np.float32)
         return quantize_vectors(values, _VECTOR_COUNT, generator)
 
@@ -133,6 +146,9 @@ class TracingEngine:
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> _Evaluator:
         return _Evaluator()
+
+    def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
+        return bytes
 
     def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics:
         if len(set(shard_scores)) != 1:

@@ -4,7 +4,7 @@ A `JobLeader` serves one epoch. It is built from committed state alone, and is d
 leadership changes, a worker, the helper or the screener fails, or the job ends. A round takes the
 first update of each member, and only the version that lists an update accepts it.
 
-The rounds are one generator, which yields its next deadline whenever it must wait. The trainer's
+The rounds and their preparation are generators, which yield a deadline to wait. The trainer's
 long computations run as tasks, so that they do not delay the log's heartbeats. The next round is
 prepared while its base version is evaluated and replicated. If that version does not commit, the
 epoch ends.
@@ -13,14 +13,12 @@ epoch ends.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
-from fedauc.masking.quantization import Vectors
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.protocol.member_messages import HelperKey
 from fedauc.protocol.operator_messages import Job, JobStatus
@@ -35,9 +33,11 @@ from fedauc.rounds.role_messages import RoleResult
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import (
     Arrivals,
+    ComputeReference,
     Evaluate,
     OpenRound,
     PartialSum,
+    ReferenceResult,
     Refusal,
     RefuseUpdate,
     RoundMessage,
@@ -88,7 +88,8 @@ class JobLeader:
         self._propose_record = propose_record
         self._job = archive.read_job(state.jobs[-1])
         self._keys = MemberKeys()
-        self._preparation: tuple[int, Snapshot, Future[Vectors]] | None = None
+        self._preparation: Iterator[float] = iter(())
+        self._reference_results: dict[int, list[bytes]] = {}  # By the preparation's round ID.
         self._masked_sum: MaskedSum | None = None  # Of the newest round that is prepared.
         self._failed_check_counts: Counter[int] = Counter()
         self._commit_seconds = 0.0
@@ -104,6 +105,8 @@ class JobLeader:
             self.attendance.record_answers([message.member_index])
             if message.reason is None:
                 self.attendance.record_model_request(message.member_index)
+        if isinstance(message, ReferenceResult) and message.round_id in self._reference_results:
+            self._reference_results[message.round_id].append(message.data)
         if message.round_id != current.round_id:
             return
         match message:
@@ -120,7 +123,7 @@ class JobLeader:
 
     def advance_state(self) -> None:
         """Do what is due. Raises `TrainingError` if the job cannot continue."""
-        self._start_prepared_sum()
+        next(self._preparation, None)
         self.deadline = next(self._steps, math.inf)
 
     def get_status(self, job: Job) -> JobStatus:
@@ -160,23 +163,33 @@ class JobLeader:
         return np.random.default_rng(int.from_bytes(self._environment.draw_secret(KEY_BYTES)))
 
     def _prepare_round(self, trainer: Trainer, base_version: int, snapshot: Snapshot) -> None:
-        task = partial(trainer.prepare_round, self._create_secret_generator())
-        self._preparation = base_version, snapshot, self._environment.start_task(task)
         self._masked_sum = None
+        self._preparation = self._run_preparation(trainer, base_version, snapshot)
+        next(self._preparation, None)
 
-    def _start_prepared_sum(self) -> MaskedSum | None:
-        """Give the helper the round's vectors as soon as they exist."""
-        if self._preparation and self._preparation[-1].done():
-            (version, snapshot, future), self._preparation = self._preparation, None
-            self._masked_sum = MaskedSum(
-                self._epochs, self._keys, self._job.plan, version, snapshot, future.result()
-            )
-        return self._masked_sum
+    def _run_preparation(
+        self, trainer: Trainer, base_version: int, snapshot: Snapshot
+    ) -> Steps[None]:
+        environment, round_id = self._environment, next(self._round_ids)
+        results: list[bytes] = []
+        self._reference_results = {round_id: results}
+        tasks = trainer.create_reference_tasks(environment.worker_count)
+        for worker_index, task in enumerate(tasks):
+            environment.send([worker_index], ComputeReference(round_id, task))
+        yield from self._run_task(trainer.prepare_curvature)
+        while len(results) < len(tasks):
+            yield math.inf
+        generator = self._create_secret_generator()
+        vectors = yield from self._run_task(partial(trainer.prepare_round, generator, results))
+        self._masked_sum = MaskedSum(
+            self._epochs, self._keys, self._job.plan, base_version, snapshot, vectors
+        )
+        yield from self._run_task(trainer.prepare_step)
 
     def _run_round(self, trainer: Trainer) -> Steps[VersionCommitted]:
         current, environment = self._round, self._environment
         generator = self._create_secret_generator()
-        while (masked_sum := self._start_prepared_sum()) is None:
+        while (masked_sum := self._masked_sum) is None:
             yield math.inf
         environment.broadcast_message(OpenRound(current.round_id, masked_sum.vectors))
         self._record_phase("prepare")

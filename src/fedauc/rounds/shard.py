@@ -12,11 +12,13 @@ from fedauc.masking.streams import Ring
 from fedauc.rounds.records import UpdateRecord
 from fedauc.rounds.worker_messages import (
     Arrivals,
+    ComputeReference,
     CoordinatorMessage,
     Evaluate,
     LoadJob,
     OpenRound,
     PartialSum,
+    ReferenceResult,
     Refusal,
     ShardScores,
     SumUpdates,
@@ -41,6 +43,7 @@ class Shard:
         self.is_open = False
         self._send = send
         self._evaluator = engine.create_evaluator(job.plan, job.chunks)
+        self._run_reference_task = engine.create_reference_runner(job.plan)
         self._round_id = 0
         self._reducer = ShareReducer(self)
         self._updates: dict[int, MaskedUpdate] = {}
@@ -54,6 +57,8 @@ class Shard:
                 self._round_id, self.is_open = message.round_id, True
             case SumUpdates():
                 self._sum_updates(message)
+            case ComputeReference(round_id, task):
+                self._send(ReferenceResult(round_id, self._run_reference_task(task)))
             case Evaluate():
                 self.end_round()
                 self._send(

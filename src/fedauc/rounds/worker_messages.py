@@ -103,6 +103,11 @@ class Evaluate(Message, frozen=True):
     weights: bytes
 
 
+class ComputeReference(Message, frozen=True):
+    round_id: int
+    task: bytes
+
+
 class Presence(Message, frozen=True):
     name: str
     is_subscribed: bool
@@ -148,6 +153,10 @@ class ShardScores(RoundMessage, frozen=True):
     data: bytes
 
 
+class ReferenceResult(RoundMessage, frozen=True):
+    data: bytes
+
+
 CoordinatorMessage = (
     SetRoster
     | AnnounceJob
@@ -164,6 +173,7 @@ CoordinatorMessage = (
     | RefuseUpdate
     | SumUpdates
     | Evaluate
+    | ComputeReference
 )
 WorkerMessage = (
     Presence
@@ -175,4 +185,5 @@ WorkerMessage = (
     | HelperResult
     | PartialSum
     | ShardScores
+    | ReferenceResult
 )

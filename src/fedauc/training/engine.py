@@ -1,7 +1,8 @@
 """The implementation of `Engine`: it creates each role of a round from a job's plan."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -25,7 +26,7 @@ from fedauc.training.interface import (
     TrainingPlan,
 )
 from fedauc.training.payload import MAX_BATCH_ROWS
-from fedauc.training.reference import decode_coordinator_rows
+from fedauc.training.reference import decode_coordinator_rows, run_reference_task
 from fedauc.training.schedule import ScheduleState
 from fedauc.training.trainer import FORMAT_VERSION, RoundTrainer, TrainerState
 
@@ -91,6 +92,9 @@ class TrainingEngine:
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> Evaluator:
         return HoldoutEvaluator(_create_plan_model(plan), plan.input_width, chunks)
+
+    def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
+        return partial(run_reference_task, _create_plan_model(plan))
 
     def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics:
         return compute_holdout_metrics(shard_scores)

@@ -12,7 +12,7 @@ Only the `Evaluator` and `Engine.compute_metrics` see report labels. A member is
 its roster index. Wherever a value is given per class, fraud (positive) comes first.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -105,8 +105,19 @@ class OpenedSum(NamedTuple):
 class Trainer(Protocol):
     """Computes one version per sequence of the methods below. `generator` must be secret."""
 
-    def prepare_round(self, generator: np.random.Generator) -> Vectors:
-        """Do the work that needs no update."""
+    def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
+        """Optional. Return the inputs of the function from `Engine.create_reference_runner`."""
+
+    def prepare_curvature(self) -> object:
+        """Optional. Do the part of `prepare_round` that needs no reference gradient."""
+
+    def prepare_round(
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
+    ) -> Vectors:
+        """Do the work that needs no update, and the reference tasks unless they have results."""
+
+    def prepare_step(self) -> object:
+        """Optional. Do the part of `apply_step` that needs no sum. It may run beside `plan_sum`."""
 
     def plan_sum(
         self,
@@ -121,7 +132,7 @@ class Trainer(Protocol):
         """Apply the optimizer and return finite weights. `Snapshot.weights` may still differ."""
 
     def create_snapshot(self) -> Snapshot:
-        """Validate the step, and update the pool and the tables, while the weights are evaluated."""
+        """Validate the step and update the pool and the tables while the weights are evaluated."""
 
 
 class Evaluator(Protocol):
@@ -157,6 +168,9 @@ class Engine(Protocol):
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> Evaluator:
         """Load one shard of the held-out table. `chunks` may be empty."""
+
+    def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
+        """Return the function from one of `Trainer.create_reference_tasks` to its result."""
 
     def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics: ...
 

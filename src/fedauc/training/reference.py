@@ -4,13 +4,15 @@ from collections.abc import Iterable
 from itertools import takewhile
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray, Model
-from fedauc.training.broadcast import Broadcast
+from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.holdout import ClassRows, Part, decode_part, get_chunk_part
 from fedauc.training.interface import TrainingPlan
 from fedauc.training.local import compute_class_gradient
+from fedauc.training.settings import TrainingSettings
 
 SHARD_COUNT = 16
 SHARD_BATCH_ROWS = 256, 512  # Per class and round.
@@ -55,27 +57,45 @@ def decode_coordinator_rows(plan: TrainingPlan, chunks: Iterable[bytes]) -> Coor
     )
 
 
-def compute_reference_gradients(
-    model: Model,
-    broadcast: Broadcast,
-    class_rows: ClassRows,
-    sampling_rates: list[float],
-    generator: np.random.Generator,
-) -> ReferenceGradients:
-    gradients = np.empty((SHARD_COUNT, 2, model.parameter_count), np.float32)
-    class_scores: tuple[list[FloatArray], list[FloatArray]] = [], []
-    orders = [generator.permutation(len(rows)) for rows in class_rows]
-    for shard_index, class_index in np.ndindex(SHARD_COUNT, 2):
-        indexes = orders[class_index][shard_index::SHARD_COUNT][: SHARD_BATCH_ROWS[class_index]]
-        batch = class_rows[class_index][indexes]
-        scores, gradients[shard_index, class_index] = compute_class_gradient(
-            model,
-            broadcast,
-            class_index,
-            batch,
-            min(sampling_rates[class_index], SHARD_BATCH_ROWS[class_index] / len(batch)),
-            generator,
+def create_reference_tasks(
+    broadcast: bytes, class_rows: ClassRows, settings: TrainingSettings, max_task_count: int
+) -> list[bytes]:
+    """Divide the round's batches among tasks. The results do not depend on the task count."""
+    decoded, batches = decode_broadcast(broadcast), []
+    generator = np.random.default_rng([decoded.round_index, settings.seed, 1])
+    round_rows = settings.positive_batch_rows, settings.negative_batch_rows
+    for class_index, (rows, limit) in enumerate(zip(class_rows, SHARD_BATCH_ROWS, strict=True)):
+        order = generator.permutation(len(rows))
+        rate = round_rows[class_index] / max(decoded.class_totals[class_index], 1)
+        for shard_index, seed in enumerate(generator.integers(2**63, size=SHARD_COUNT).tolist()):
+            batch = rows.take(order[shard_index::SHARD_COUNT][:limit], axis=0)
+            batch_rate = min(rate, limit / len(batch))
+            batches.append((class_index, shard_index, batch.data, batch_rate, seed))
+    task_count = min(max_task_count, len(batches))
+    return [
+        msgspec.msgpack.encode((broadcast, batches[index::task_count]))
+        for index in range(task_count)
+    ]
+
+
+def run_reference_task(model: Model, task: bytes) -> bytes:
+    encoded, batches = msgspec.msgpack.decode(task)
+    broadcast, results = decode_broadcast(encoded), []
+    for class_index, shard_index, data, rate, seed in batches:
+        batch = np.frombuffer(data, np.float32).reshape(-1, len(broadcast.noise.input_deviations))
+        scores, gradient = compute_class_gradient(
+            model, broadcast, class_index, batch, rate, np.random.default_rng(seed)
         )
-        class_scores[class_index].append(scores)
-    positive, negative = map(np.concatenate, class_scores)
+        results.append((class_index, shard_index, scores.tobytes(), gradient.tobytes()))
+    return msgspec.msgpack.encode(results)
+
+
+def combine_reference_results(results: Iterable[bytes]) -> ReferenceGradients:
+    terms = sorted(term for result in results for term in msgspec.msgpack.decode(result))
+    gradients = np.empty((SHARD_COUNT, 2, len(terms[0][-1]) // 4), np.float32)
+    class_scores = [b"", b""]
+    for class_index, shard_index, scores, gradient in terms:
+        gradients[shard_index, class_index] = np.frombuffer(gradient, np.float32)
+        class_scores[class_index] += scores
+    positive, negative = (np.frombuffer(scores, np.float32) for scores in class_scores)
     return ReferenceGradients(gradients, (positive, negative), (len(positive), len(negative)))

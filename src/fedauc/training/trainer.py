@@ -4,7 +4,7 @@ Everything that a later round depends on is in the snapshot, except the secret r
 Nothing here sees a report row.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -12,22 +12,27 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
-from fedauc.algorithms.objectives import compute_class_scales
-from fedauc.algorithms.optimizer import Gradient, Optimizer, OptimizerState
+from fedauc.algorithms.objectives import PAIR_OBJECTIVES, compute_class_scales
+from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, OptimizerState
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
 from fedauc.algorithms.score_shift import remove_shift
 from fedauc.masking.opening import MIN_GRADIENT_NORM
 from fedauc.masking.plan import SumPlan, create_plan
-from fedauc.masking.quantization import Vectors
-from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RoundUpdates
+from fedauc.masking.quantization import Vectors, quantize_vectors
+from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RANDOM_VECTOR_COUNT, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
 from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan, Validation
 from fedauc.training.local import compute_class_gradient
-from fedauc.training.open_round import OpenRound, WeightedUpdates, create_open_round
+from fedauc.training.open_round import OpenRound, WeightedUpdates, create_local_problem
 from fedauc.training.participation import Participation
-from fedauc.training.reference import CoordinatorRows
+from fedauc.training.reference import (
+    CoordinatorRows,
+    combine_reference_results,
+    create_reference_tasks,
+    run_reference_task,
+)
 from fedauc.training.schedule import Schedule, ScheduleState
 from fedauc.training.score_tables import ScoreTables
 from fedauc.training.summaries import Summaries
@@ -86,26 +91,57 @@ class RoundTrainer:
             model, rows.validation, average, state.validator
         )
         self._schedule = Schedule(self._settings, bool(self._validator), state.schedule)
+        self._problem: tuple[LocalProblem, FloatArray] | None = None
         self._round: OpenRound | None = None
 
     def create_initial_snapshot(self) -> Snapshot:
         self._advance_tables(np.empty(0, np.int64))
         return self._encode_snapshot(self._estimate_gradient_norms())
 
-    def prepare_round(self, generator: np.random.Generator) -> Vectors:
-        self._round = create_open_round(
-            self._screening,
+    def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
+        if self._rows.step is None:
+            return []
+        return create_reference_tasks(
+            self._encode_broadcast(), self._rows.step, self._settings, max_task_count
+        )
+
+    def prepare_curvature(self) -> tuple[LocalProblem, FloatArray]:
+        self._problem = self._problem or create_local_problem(
             self._settings,
             self._model,
-            self._optimizer,
-            self._state,
+            self._state.iterate,
             self._rows,
             decode_broadcast(self._encode_broadcast()),
             self._tables.histograms,
             self._count_rare_rows(),
+        )
+        return self._problem
+
+    def prepare_round(
+        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
+    ) -> Vectors:
+        results = reference_results or [
+            run_reference_task(self._model, task) for task in self.create_reference_tasks(1)
+        ]
+        reference = combine_reference_results(results) if results else None
+        (problem, shift_direction), self._problem = self.prepare_curvature(), None
+        values = self._screening.create_vectors(
+            reference,
+            problem.curvature.kronecker,
+            shift_direction * (self._settings.objective in PAIR_OBJECTIVES),
             generator,
         )
-        return self._round.vectors
+        vectors = quantize_vectors(values, RANDOM_VECTOR_COUNT, generator)
+        broadcast = decode_broadcast(self._encode_broadcast())
+        self._round = OpenRound(broadcast, problem, shift_direction, reference, vectors)
+        return vectors
+
+    def prepare_step(self) -> Callable[[Gradient], OptimizerState]:
+        current = self._round
+        assert current
+        if current.apply_gradient is None:
+            current.apply_gradient = self._optimizer.prepare_step(self._state, current.problem)
+        return current.apply_gradient
 
     def plan_sum(
         self,
@@ -156,9 +192,7 @@ class RoundTrainer:
             discrepancy = current.reference and (
                 aggregate.gradients - current.reference.shard_gradients.mean(axis=0)
             )
-            state = current.apply_gradient(
-                Gradient(gradient, current.has_same_members, discrepancy)
-            )
+            state = self.prepare_step()(Gradient(gradient, current.has_same_members, discrepancy))
             if not np.isfinite(state.average).all():
                 raise TrainingError(f"the weights after version {self._version} are not finite")
             current.candidate = state
@@ -233,7 +267,7 @@ class RoundTrainer:
         )
         gradient: FloatArray = class_scales @ aggregate
         if self._settings.objective == "min-max":
-            return remove_shift(gradient, current.shift_direction, current.curvature)
+            return remove_shift(gradient, current.shift_direction, current.problem.curvature)
         return gradient
 
     def _require_enough_rows(self, plan: SumPlan) -> None:
