@@ -1,5 +1,6 @@
 """Train the pooled 64-64 network and LightGBM on the members' rows and a job's reference rows.
 
+    pip install lightgbm
     python -m benchmarks.quality.equal_data_references DATA_DIR... --scores SCORE_DIR
 
 A job learns from the reference half of the held-out table, so these references get it too, and are
@@ -24,7 +25,6 @@ from sklearn.metrics import roc_auc_score
 from benchmarks.quality import pooled_reference
 from benchmarks.quality.pooled_reference import REPORT_SEEDS, SEARCH_SEED, PooledData, Trial
 from benchmarks.target import REFERENCE_PATH
-from fedauc.data.loading import find_holdout, read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.training.holdout import LabelledRows, compute_report_mask
 
@@ -41,7 +41,7 @@ TREE_GRID = [
 
 def load_equal_data(data_directory: Path) -> PooledData:
     data = pooled_reference.load_pooled_data(data_directory, "label", FeatureSettings())
-    holdout = read_holdout(find_holdout(data_directory), "label", FeatureSettings())
+    holdout = pooled_reference.read_dense_holdout(data_directory, "label", FeatureSettings())
     rows = LabelledRows(holdout.features, holdout.labels, holdout.row_hashes)
     is_report, is_positive = compute_report_mask(rows, None, False), holdout.labels.astype(bool)
     classes = [

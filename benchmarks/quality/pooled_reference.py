@@ -18,13 +18,21 @@ from multiprocessing.pool import Pool
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 import torch
 from sklearn.metrics import roc_auc_score, roc_curve
 
-from fedauc.data.loading import find_holdout, list_member_files, load_member_rows, read_holdout
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.loading import (
+    Holdout,
+    find_holdout,
+    list_member_files,
+    load_member_rows,
+    read_holdout,
+)
+from fedauc.data.spec import CategoricalFeature, FeatureSettings
 
+INDICATOR_COUNT = 128
 SEARCH_SEED = 0
 REPORT_SEEDS = range(1, 6)
 MIN_IMPROVEMENT = 3e-4  # About the difference between two seeds.
@@ -54,8 +62,21 @@ class PooledData(NamedTuple):
 pooled_data: PooledData  # Set before the workers fork, so that they share its memory.
 
 
+def read_dense_holdout(data_directory: Path, label: str, settings: FeatureSettings) -> Holdout:
+    """Encode a high-cardinality column by indicators, because only fedauc reads a lookup input."""
+    path = find_holdout(data_directory)
+    spec = read_holdout(path, label, settings).spec
+    features = tuple(
+        CategoricalFeature(item.column, (item.categories + item.lookup_values)[:INDICATOR_COUNT])
+        if isinstance(item, CategoricalFeature) and item.lookup_values
+        else item
+        for item in spec.features
+    )
+    return read_holdout(path, label, settings, msgspec.structs.replace(spec, features=features))
+
+
 def load_pooled_data(data_directory: Path, label: str, settings: FeatureSettings) -> PooledData:
-    holdout = read_holdout(find_holdout(data_directory), label, settings)
+    holdout = read_dense_holdout(data_directory, label, settings)
 
     def load_member(path: Path) -> list[torch.Tensor]:
         rows = load_member_rows(path, holdout.spec, label, (2**62, 2**62), seed=0)
