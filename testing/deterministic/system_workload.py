@@ -4,6 +4,7 @@ The independent history checker judges what the clients saw. In addition no job 
 replicas must reach the same state, and after the faults a new job must run to its end.
 """
 
+from contextlib import suppress
 from functools import partial
 
 from fedauc.replication.interface import EntryUnavailableError
@@ -184,7 +185,8 @@ class SystemWorkload:
         elif not state.get_running_job() and job_id <= (self._last_job_id or job_id):
             request, engine = consortium.create_request(job_id), consortium.create_engine()
             now = self._scheduler.now
-            coordinator.propose_record(create_job_record(request, state, archive, engine, now))
+            with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
+                coordinator.propose_record(create_job_record(request, state, archive, engine, now))
 
     def _draw_host(self) -> CoordinatorHost | None:
         leader = self._cluster.find_leader()

@@ -53,6 +53,19 @@ def test_gradients_and_reused_rows_scores_have_secret_noise_without_regularizati
         assert (updates[0].gradients != updates[1].gradients).any(axis=1).all()
 
 
+def test_update_that_is_computed_again_has_new_noise():
+    consortium = create_consortium([(60, 500)])
+    job = Job(consortium, TrainingSettings(model=MODEL, regularization=0))
+    trainer = create_local_trainer(
+        job.engine.create_member_plan(job.plan, 0), consortium.members[0]
+    )
+    first, second = (
+        decode_update(trainer.compute_update(job.snapshots[0].broadcast, 0), PARAMETER_COUNT)
+        for _ in range(2)
+    )
+    assert (first.gradients != second.gradients).mean(axis=1).min() > 0.5
+
+
 def test_min_class_rows_above_the_largest_batch_is_refused():
     with pytest.raises(TrainingError, match="min_class_rows is 4097"):
         Job(create_consortium(), TrainingSettings(), min_class_rows=MAX_BATCH_ROWS + 1)

@@ -1,7 +1,6 @@
 """The member's side of a round: class gradients and scores from its own rows.
 
-An update depends only on the plan, the rows, the broadcast and the member's secret noise seed. No
-gradient is computed from fewer than `min_class_rows` rows.
+Each update has new secret noise. No gradient is computed from fewer than `min_class_rows` rows.
 """
 
 import math
@@ -34,6 +33,7 @@ class MemberTrainer:
     ) -> None:
         settings, rows = plan.settings, remove_copies(rows, min_class_rows)
         self._round_rows = settings.positive_batch_rows, settings.negative_batch_rows
+        self._is_reproducible = noise_seed is not None
         noise_seed = secrets.randbits(128) if noise_seed is None else noise_seed
         self._bit_generator = np.random.PCG64([plan.member_index, noise_seed])
         self._initial_state = self._bit_generator.state
@@ -51,8 +51,11 @@ class MemberTrainer:
     def compute_update(self, broadcast: bytes, base_version: int) -> bytes:
         decoded = decode_broadcast(broadcast)
         generator = self._generator
-        self._bit_generator.state = self._initial_state
-        self._bit_generator.advance(decoded.round_index * ROUND_STRIDE % 2**128)
+        # A real member never repeats its noise. Two sums of one round that differ by one member
+        # would otherwise differ by exactly that member's gradient.
+        if self._is_reproducible:
+            self._bit_generator.state = self._initial_state
+            self._bit_generator.advance(decoded.round_index * ROUND_STRIDE % 2**128)
         gradients, codes = np.zeros((2, len(decoded.weights)), np.float32), [NO_CODES, NO_CODES]
         for class_index, gradient in enumerate(gradients):
             if not self._row_counts[class_index]:
