@@ -2,7 +2,7 @@
 
 **Problem.** The deterministic simulator covers the state machines, but not sockets, processes, real
 disks or timing. Two campaigns cover those: `benchmarks/faults/fault_campaign.py` on one machine, and
-`benchmarks/faults/distributed_job.py` on 26. docs/guarantees.md has the current figures.
+`benchmarks/faults/distributed_job.py` on 26. The docs have the current figures.
 
 ## Found by reading the code
 
@@ -95,6 +95,31 @@ The two wide-area runs are not a comparison of code. In this one the leader's se
 - The schedules produce a `superseded` receipt once in 100,000, so that answer now has a direct test.
 - `no-crash-vectors` is detected in none of the first 1,000 seeds, and in 8 of 100,000. The scripted
   forgotten-vote schedule is what protects it in CI.
+
+Six one-machine runs had 276 faults. The run on separate machines had five replicas of 8 cores and 20 member
+machines, and recomputed 800 versions from 729,800 payloads:
+
+| Fault | Count | Longest commit gap, s |
+|---|---|---|
+| Two replicas cut off for 6 s, once in one direction only | 4 | 0.3 to 2.7 |
+| One site cut off for 6 s, with a third of the members | 1 | 6.5 |
+| Every replica cut off from the others for 6 s | 1 | 10.3 |
+| Power loss on one replica for 3 s | 3 | 1.5, 3.3, * |
+| Power loss on all replicas for 3 s | 2 | 8.9, 9.1 |
+| Leader killed, paused, wiped or rolled back for 3 s | 8 | 1.5 to 3.8 |
+| Follower killed, paused, wiped or rolled back for 3 s | 7 | 0.3 to 4.3, * |
+| Worker killed or paused | 4 | 2.8 to 3.4, * |
+| A majority killed or paused for 3 s | 4 | 3.9 to 7.5 |
+| All replicas killed for 3 s | 2 | 6.5, 7.9 |
+
+A `*` is a fault whose gap (10 to 11 s) spans the start of the next job. A gap includes waits for slow
+members, and the recovery from the previous fault, which can be as little as 8 s earlier. During the
+partitions and power losses the disks were capped at 400 operations per second.
+
+The limit is the network's latency. Of a 0.245 s round without faults, 0.135 s is the members' round trip,
+computation and transfer, 0.075 s is replication, and 0.033 s is the leader's computation. The leader's
+machine was 41% busy, and none of its processes used more than a third of a core. It received 19 MB and sent
+28 MB per round.
 
 ## The repeat at commit 103fb7a
 
