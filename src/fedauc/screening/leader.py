@@ -106,7 +106,6 @@ class LeaderScreening:
         for name in ("class_weights", "batch_sizes", "group_indexes"):
             rows[name] = getattr(updates, name)
         if reference := self._reference:
-            rows["outlier_share"] = scores.compute_outlier_shares(updates, reference.class_scores)
             if reference.shift_direction.any():
                 rows["score_masses"] = scores.compute_score_masses(updates)
             variances = reference.error.class_variances * list(map(len, reference.class_scores))

@@ -8,7 +8,6 @@ UPDATE_DTYPE = np.dtype(
         ("class_weights", "<f4", 2),
         ("batch_sizes", "<u4", 2),
         ("group_indexes", "<i4", 2),
-        ("outlier_share", "<f4"),  # Of the scores; see `compute_outlier_shares`.
         ("score_masses", "<f4", 2),  # See `compute_score_masses`.
     ]
 )

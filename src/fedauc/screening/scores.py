@@ -2,7 +2,7 @@
 
 False scores reach every honest member through the tables, whatever their sender's gradient is.
 `limit_histograms` bounds that effect without deciding who lies, and `ScoreScreen` names the members
-whose scores are impossible.
+whose scores imply a far larger loss than their gradient has. See journal/reference-screen.md.
 """
 
 import numpy as np
@@ -14,7 +14,6 @@ from fedauc.screening.cohort import Cohort, Vector
 from fedauc.screening.interface import RoundUpdates
 
 RANGE_MARGIN = 1.0  # Widens the range of the reference's scores.
-MAX_OUTLIER_SHARE = 0.5
 MAX_SCORE_MASS_RATIO = 2.0  # To the gradient's mass. The scores' noise explains about 1.2.
 # A tail of the pool holds at most this multiple of an upper bound on the reference's tail.
 MAX_TAIL_RATIO = 1.1
@@ -25,16 +24,16 @@ ClassScores = tuple[FloatArray, FloatArray]
 
 class ScoreScreen:
     name = "scores"
-    reason = "its scores contradict its own gradient, or are outside the model's range"
+    reason = "its scores contradict its own gradient"
 
     def compute_multipliers(
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
-        is_false = cohort.updates["outlier_share"] > MAX_OUTLIER_SHARE
-        if cohort.reference:
-            tolerances = np.abs(cohort.reference.products)[:, -1]
-            limits = MAX_SCORE_MASS_RATIO * abs(cohort.products[..., -1]) + tolerances
-            is_false |= ((cohort.updates["score_masses"] > limits) & ~cohort.is_grouped).any(axis=1)
+        if not cohort.reference:
+            return np.ones(len(earlier))
+        tolerances = np.abs(cohort.reference.products)[:, -1]
+        limits = MAX_SCORE_MASS_RATIO * abs(cohort.products[..., -1]) + tolerances
+        is_false = ((cohort.updates["score_masses"] > limits) & ~cohort.is_grouped).any(axis=1)
         return np.where(is_false, 0.0, 1.0)
 
 
@@ -48,17 +47,6 @@ def compute_score_masses(updates: RoundUpdates) -> Vector:
     # The noise of one or two scores can dominate a sum.
     sums[counts > 0] = np.add.reduceat(values, starts) - 2 * np.maximum.reduceat(values, starts)
     return np.asarray(sums / np.maximum(counts, 1)).reshape(-1, 2)
-
-
-def compute_outlier_shares(updates: RoundUpdates, reference_scores: ClassScores) -> Vector:
-    """Return the share of each update's scores that is outside the reference's range."""
-    scores = np.concatenate(reference_scores)
-    margin = RANGE_MARGIN + scores.std()
-    low, high = CODES_PER_UNIT * np.array([scores.min() - margin, scores.max() + margin])
-    counts = updates.score_counts.sum(axis=1)
-    outliers = np.flatnonzero((updates.score_codes < low) | (updates.score_codes > high))
-    owners = np.searchsorted(counts.cumsum(), outliers, "right")
-    return np.asarray(np.bincount(owners, minlength=len(counts)) / np.maximum(counts, 1))
 
 
 def limit_histograms(histograms: Vector, reference_scores: ClassScores) -> Vector:
