@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fedauc.algorithms.scores import GRID
 from fedauc.screening.interface import RoundUpdates
 from fedauc.screening.leader import LeaderScreening
 from fedauc.screening.screener import SCREENS, screen_products
@@ -13,11 +14,13 @@ from fedauc.screening.settings import ScreeningSettings
 MEMBER_COUNT, PARAMETER_COUNT, BATCH_SIZE = 60, 200, 64
 REASONS = {screen.name: screen.reason for screen in SCREENS}
 IDENTITY = SimpleNamespace(create_whitening=lambda damping: np.copy)
-OFFSET = np.full(PARAMETER_COUNT, 0.3, np.float32)  # Within the norm limit.
+SHIFT_DIRECTION = np.eye(PARAMETER_COUNT, dtype=np.float32)[-1]
+TABLES = np.exp([-GRID, GRID])
+OFFSET = 0.3 * (1 - SHIFT_DIRECTION)  # Within the norm limit.
 
 
 class Rounds:
-    """Each row's gradient is standard normal."""
+    """Each row's gradient is standard normal, with a score of 0 and a mass of 1."""
 
     def __init__(self, has_reference=True, **settings):
         self.settings, self.has_reference = ScreeningSettings(**settings), has_reference
@@ -33,7 +36,9 @@ class Rounds:
 
     def draw_gradients(self, count):
         shape = count, 2, PARAMETER_COUNT
-        return self.generator.standard_normal(shape, np.float32) / BATCH_SIZE**0.5
+        gradients = self.generator.standard_normal(shape, np.float32) / BATCH_SIZE**0.5
+        gradients[..., -1] = -1, 1
+        return gradients
 
     def run_round(self, offset=0, common_offset=0, first_score=0):
         """The first three members add `offset` to their fraud gradients."""
@@ -41,7 +46,7 @@ class Rounds:
         shards = self.draw_gradients(16)
         reference = SimpleNamespace(shard_gradients=shards, class_scores=tuple(scores))
         vectors = self.leader.create_vectors(
-            reference if self.has_reference else None, IDENTITY, 0 * OFFSET, self.generator
+            reference if self.has_reference else None, IDENTITY, SHIFT_DIRECTION, self.generator
         )
         gradients = self.draw_gradients(MEMBER_COUNT) + common_offset
         gradients[:3, 0] += offset
@@ -55,7 +60,7 @@ class Rounds:
             codes,
             sizes,
             self.group_indexes,
-            None,
+            TABLES,
         )
         request = self.leader.create_request(vectors, updates)
         decision = self.leader.create_decision(screen_products(request, gradients @ vectors.T))
@@ -152,16 +157,24 @@ def test_members_are_not_named_for_their_group():
 def test_no_decision_empties_a_class():
     rounds = Rounds()
     rounds.class_weights[1:, 0] = 0
-    assert rounds.run_round(first_score=30).multipliers[0] > 0
+    assert rounds.run_round(first_score=3).multipliers[0] > 0
 
 
-def test_impossible_scores_exclude_their_member():
-    (finding,) = Rounds().run_round(first_score=30).findings
+def test_scores_that_contradict_the_gradient_exclude_their_member():
+    (finding,) = Rounds().run_round(first_score=3).findings
     assert (finding.member_index, finding.action) == (0, "excluded")
     assert finding.reason == REASONS["scores"]
 
 
+def test_negative_mass_is_excluded():
+    assert Rounds(scores=False).run_round(1.1 * SHIFT_DIRECTION).excluded_members.tolist() == [
+        0,
+        1,
+        2,
+    ]
+
+
 def test_disabled_screening_changes_nothing():
     rounds = Rounds(enabled=False)
-    assert rounds.run_round(200 * OFFSET, first_score=30).multipliers.min() == 1
+    assert rounds.run_round(200 * OFFSET, first_score=3).multipliers.min() == 1
     assert rounds.reference_share == 0

@@ -24,7 +24,7 @@ from fedauc.screening.screener import SCREENS
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.screening.vectors import SamplingError, create_vectors
 
-WHITENING_DAMPING = 0.02  # Relative to the curvature's mean eigenvalue.
+WHITENING_DAMPING = 0.005  # Relative to the curvature's mean eigenvalue.
 # The reference is no evidence about a category that it lacks, and its rows' scores do not use it.
 UNCOVERED_SCALE = 0.03
 DISCREPANCY_DECAY = 0.7

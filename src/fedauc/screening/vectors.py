@@ -19,7 +19,7 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, VECTOR_COUNT
 
 TINY = np.float32(1e-20)
-ISOTROPIC_SHARE = 0.1  # Of the variance of a typical gradient's product with a random vector.
+ISOTROPIC_SHARE = 0.2  # Of the variance of a typical gradient's product with a random vector.
 
 
 class SamplingError(NamedTuple):
