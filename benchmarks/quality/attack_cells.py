@@ -46,6 +46,7 @@ ADAPTED_ATTACKS = [
         "alternating_injection@2",
         "label_flip@0.2+input_injection",
         "unit_suppression",
+        "batch_noise",
         "reversed_mean",
         "separate_patterns@0.15",
         "separate_patterns@0.15+dilution",

@@ -1,6 +1,7 @@
 """Measure the report AUC of jobs with hostile members, on the in-process runner.
 
     python -m benchmarks.quality.attack_grid RESULTS.jsonl DATA_DIR... --seeds 101 102
+    python -m benchmarks.quality.attack_grid RESULTS.jsonl regional-300 flights --plan quick
     python -m benchmarks.quality.attack_report RESULTS.jsonl
 
 Each cell is one whole job; attack_cells.py describes the cells. A seed selects the initial weights,
@@ -21,6 +22,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.quality.attack_cells import ATTACK_LISTS, HOSTILE_SETS, OBJECTIVES, Cell
 from benchmarks.quality.attack_experiment import Experiment
+from benchmarks.quality.attack_plans import PLANS
 
 EXPERIMENTS: dict[str, Experiment] = {}  # Forked workers inherit the rows without a copy.
 
@@ -48,8 +50,8 @@ def run_cells(
         Cell(*(result[field] for field in Cell._fields))
         for result in map(json.loads, results_path.read_text().splitlines())
     }
-    pending = [cell for cell in dict.fromkeys(cells) if cell not in finished]
     EXPERIMENTS.update({directory.name: Experiment(directory) for directory in data_directories})
+    pending = [c for c in dict.fromkeys(cells) if c not in finished and c.data in EXPERIMENTS]
     with (
         multiprocessing.get_context("fork").Pool(process_count) as pool,
         results_path.open("a") as output,
@@ -70,8 +72,9 @@ def main() -> None:
         "--attacks", nargs="*", default=["standard", "adapted"], help="attacks, or names of lists"
     )
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--plan", choices=PLANS, help="run these cells instead of a product")
     arguments = parser.parse_args()
-    cells = list_cells(arguments)
+    cells = PLANS[arguments.plan]() if arguments.plan else list_cells(arguments)
     run_cells(cells, arguments.data_directories, arguments.results, arguments.processes)
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.algorithms.scores import CODES_PER_POINT, CODES_PER_UNIT, GRID, MAX_SCORE_CODE
+from fedauc.algorithms.scores import CODES_PER_POINT, GRID, MAX_SCORE_CODE
 from fedauc.screening.cohort import Cohort, Vector
 from fedauc.screening.interface import RoundUpdates
 
