@@ -4,6 +4,7 @@ Every check that needs no running cluster is made before one starts. A `fraction
 from the seed and the sorted member names alone, so hosts on separate machines agree.
 """
 
+import math
 import random
 from collections.abc import Sequence
 from pathlib import Path
@@ -95,6 +96,7 @@ class Fault(MemberGroup, frozen=True, kw_only=True):
 class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     round_trip_ms: Milliseconds | MillisecondsRange = 0
     replica_round_trip_ms: Milliseconds = 0
+    member_megabits_per_second: Annotated[float, Meta(ge=0.1)] = math.inf
     hostile: list[HostileGroup] = []
     slow: list[SlowGroup] = []
     faults: Annotated[list[Fault], Meta(max_length=MAX_FAULT_COUNT)] = msgspec.field(
@@ -124,6 +126,7 @@ class MemberBehavior(msgspec.Struct):
     """What a scenario prescribes for one member."""
 
     round_trip_seconds: float
+    seconds_per_byte: float  # In each direction.
     delay_seconds: float
     hostile_group: HostileGroup | None
     faults: list[tuple[int, Fault]]  # By version, each with its index in `Scenario.faults`.
@@ -170,6 +173,7 @@ def assign_behaviors(
     behaviors = {
         name: MemberBehavior(
             _draw_value(scenario.round_trip_ms, generator) / 1000,
+            8e-6 / scenario.member_megabits_per_second,
             _draw_value(slow_groups[name].delay_seconds, generator) if name in slow_groups else 0,
             hostile_groups.get(name),
             [],

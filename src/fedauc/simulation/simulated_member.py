@@ -29,6 +29,7 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.simulation.attacks.coalition import Coalition
 from fedauc.simulation.deferred_recording import DeferredRecorder
+from fedauc.simulation.member_link import DelayedLink
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.update_queue import Stage, UpdateQueue
@@ -132,7 +133,9 @@ class SimulatedMember(Member):
         )
         self.is_terminated = False
         self._supervisor = supervisor
-        self._behavior = supervisor.behavior
+        self._behavior = behavior = supervisor.behavior
+        self._uplink = DelayedLink(behavior.round_trip_seconds / 2, behavior.seconds_per_byte)
+        self._downlink = DelayedLink(behavior.round_trip_seconds / 2, behavior.seconds_per_byte)
         self._loop = asyncio.get_running_loop()
         self._is_answer_scheduled = False
         self._previous_update: Update | None = None
@@ -165,7 +168,7 @@ class SimulatedMember(Member):
             if model := self.session.model:
                 summary.version_times.setdefault(model.version, arrival_time)
 
-        connection.on_message = lambda data: self._deliver_after_delay(deliver_data, data)
+        connection.on_message = lambda data: self._downlink.send_message(deliver_data, data)
 
     def write_record(self, add_event: Callable[..., None], *arguments: object) -> None:
         self._context.recorder.enqueue_call(add_event, *arguments)
@@ -196,14 +199,7 @@ class SimulatedMember(Member):
             )
             data = encode_message(outgoing)
             self._context.summary.sent_bytes += len(data)
-            self._deliver_after_delay(connection.send, data)
-
-    def _deliver_after_delay(self, deliver: Callable[[bytes], None], data: bytes) -> None:
-        # Timers with equal delays fire in the order of their creation, so messages stay in order.
-        if self._behavior.round_trip_seconds:
-            self._loop.call_later(self._behavior.round_trip_seconds / 2, deliver, data)
-        else:
-            deliver(data)
+            self._uplink.send_message(connection.send, data)
 
     def _enqueue_answer(self) -> None:
         self._context.update_queue.add_stage(self._compute_when_gate_opens)
