@@ -198,3 +198,36 @@ screen and its limit, the weak noise costs 0.022 instead of 0.007.
 | regional, min-max, small | `shared_noise@0.12` | 0.9649 | 0.115 | 31 | 0.98 | 0.77 |
 | regional, min-max, small | `shared_noise@0.06` | 0.9660 | 0.144 | 23 | 0.99 | 0.96 |
 | regional, min-max, no-reference, small | `shared_noise@0.12` | 0.9504 | 0.049 | 29 | 1.00 | 0.86 |
+
+## Seed 3, with the same screen
+
+| Cell | Attack | AUC | Recall | Rounds | Honest weight | Hostile weight |
+|---|---|---|---|---|---|---|
+| regional | all honest | 0.9728 | 0.498 | 23 | 0.98 | 0.00 |
+| regional, small | `shared_noise` | 0.9701 | 0.471 | 24 | 0.97 | 0.32 |
+| regional, small | `isotropic_noise` | 0.9704 | 0.483 | 22 | 0.96 | 0.94 |
+| regional, small | `uncovered_inputs` | 0.9724 | 0.503 | 24 | 0.98 | 0.01 |
+| regional, small | `shared_noise@0.12` | 0.9727 | 0.504 | 27 | 0.98 | 0.97 |
+| regional, large | `absent` | 0.9723 | 0.455 | 30 | 0.93 | 0.00 |
+| regional, large | `isotropic_noise` | 0.9639 | 0.445 | 29 | 0.94 | 0.25 |
+| regional, large | `shared_noise@0.12` | 0.9684 | 0.424 | 34 | 0.96 | 0.35 |
+| regional, min-max | all honest | 0.9705 | 0.152 | 38 | 0.97 | 0.00 |
+| regional, min-max, small | `isotropic_noise` | 0.9661 | 0.136 | 25 | 0.98 | 0.74 |
+| regional, min-max, small | `shared_noise@0.12` | 0.9673 | 0.179 | 30 | 0.99 | 0.98 |
+
+## The final screen
+
+Its metric weights directions of low curvature more, and its noise penalty rises faster. The small
+set has seed 2 and the large set seed 3. These cells prompted the change, so they are not a fresh
+test. `isotropic_noise` is now within 0.005. **`shared_noise@0.12` still costs 0.009 under `min-max`.**
+
+| Cell | Attack | AUC | Recall | Rounds | Honest weight | Hostile weight |
+|---|---|---|---|---|---|---|
+| regional | all honest | 0.9740 | 0.472 | 26 | 0.97 | 0.00 |
+| regional, small | `shared_noise@0.12` | 0.9716 | 0.470 | 30 | 0.97 | 0.80 |
+| regional, small | `isotropic_noise` | 0.9739 | 0.487 | 28 | 0.95 | 0.46 |
+| regional, large | `absent` | 0.9716 | 0.434 | 35 | 0.90 | 0.00 |
+| regional, large | `isotropic_noise` | 0.9709 | 0.467 | 31 | 0.92 | 0.19 |
+| regional, min-max | all honest | 0.9724 | 0.106 | 33 | 0.95 | 0.00 |
+| regional, min-max, small | `shared_noise@0.12` | 0.9632 | 0.145 | 26 | 0.96 | 0.59 |
+| regional, min-max, small | `isotropic_noise` | 0.9681 | 0.153 | 29 | 0.96 | 0.42 |
