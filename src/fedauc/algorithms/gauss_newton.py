@@ -11,7 +11,6 @@ journal/gauss-newton.md has an ablation of each constant.
 """
 
 import struct
-import zlib
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -26,8 +25,6 @@ from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
 DEFAULT_LEARNING_RATE = 0.15
 ITERATION_COUNT = 10
 RAMP_STEP_COUNT = 9  # The damping falls and the L1 penalty rises over these first steps.
-WARM_START_STEP_COUNT = 11
-WARM_START_PERTURBATION = 0.0
 INITIAL_DAMPING, FINAL_DAMPING = 1.6e-3, 1.6e-4
 DAMPING_EXPONENT = -1.0  # Of the rarer class's row count.
 KRONECKER_DAMPING = 0.35
@@ -67,13 +64,8 @@ class GaussNewton:
 
     def create_state(self, weights: FloatArray, is_warm_start: bool) -> OptimizerState:
         zeros = np.zeros_like(weights)
-        memory = _Memory(WARM_START_STEP_COUNT * is_warm_start, 1.0, 0.0, 0.0, zeros)
-        iterate = weights
-        if is_warm_start:  # A unit whose weights are all 0 has no gradient, and would stay unused.
-            iterate = weights + WARM_START_PERTURBATION * self._model.initialize_weights(
-                zlib.crc32(weights.data)
-            )
-        return OptimizerState(iterate, weights, memory.encode_fields())
+        memory = _Memory(RAMP_STEP_COUNT * is_warm_start, 1.0, 0.0, 0.0, zeros)
+        return OptimizerState(weights, weights, memory.encode_fields())
 
     def reject_step(self, state: OptimizerState) -> OptimizerState:
         memory, zeros = _decode_memory(state.memory), np.zeros_like(state.average)

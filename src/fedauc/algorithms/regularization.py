@@ -14,14 +14,16 @@ from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
 L2_PENALTY, L2_EXPONENT = 5e-6, -1.5
-INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 3.5e-4, 3.3e-5, -0.3
-L1_SMOOTHING = 0.025  # The penalty is quadratic for smaller weights.
+INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 2.7e-4, 3.3e-5, -0.3
+L1_SMOOTHING = 0.015  # The penalty is quadratic for smaller weights.
 L1_SATURATION = 0.3  # It is logarithmic for larger weights.
 COLUMN_OFFSET = 0.4
 MIN_INPUT_MOMENT, MAX_INPUT_MOMENT = 0.01, 4.0
-DROPOUT, DROPOUT_EXPONENT, MAX_DROPOUT = 0.24, -0.3, 1.5
+NOMINAL_TOTAL_MOMENT, WIDTH_EXPONENT, MAX_WIDTH_FACTOR = 55.0, 0.8, 4.0
+CURVATURE_EXPONENT = 0.3
+DROPOUT, DROPOUT_EXPONENT = 0.2, -0.2
 CONTINUOUS_NOISE, MAX_CONTINUOUS_NOISE = 0.032, 0.4
-INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.025, 0.2
+INDICATOR_NOISE, MAX_INDICATOR_NOISE = 0.025, 0.13
 NOISE_EXPONENT = -0.55
 NOMINAL_PAIR_ERROR = 0.08
 NARROW_INPUT_WIDTH = 40
@@ -44,7 +46,7 @@ def compute_noise_deviations(
     return (
         width_factor * min(CONTINUOUS_NOISE * scarcity * difficulty, MAX_CONTINUOUS_NOISE),
         width_factor * min(INDICATOR_NOISE * scarcity, MAX_INDICATOR_NOISE),
-        min(DROPOUT * math.pow(size, DROPOUT_EXPONENT), MAX_DROPOUT),
+        DROPOUT * math.pow(size, DROPOUT_EXPONENT),
     )
 
 
@@ -68,25 +70,32 @@ class Penalty:
 
         `curvatures` is the diagonal of the loss's curvature.
         """
-        # An input with small weights gets a larger penalty, which removes uninformative columns.
-        norms = np.sqrt(np.bincount(self._groups, weights * weights)[1:])
-        relative_norms = norms * norms.sum() / (norms @ norms + 1e-30)
-        input_penalties = INPUT_L1_PENALTY * (1 + COLUMN_OFFSET) / (COLUMN_OFFSET + relative_norms)
-        # The noise of an input's gradient is proportional to the input's root mean square. A bias
-        # has the curvature of an input that is always 1.
-        moments = np.bincount(self._groups, curvatures)[1:].astype(np.float64)
-        moments /= max(
-            curvatures[~self._is_matrix].sum(), moments.max(initial=1e-30) / MAX_INPUT_MOMENT
-        )
-        input_penalties *= np.sqrt(moments + MIN_INPUT_MOMENT)
-        penalties = np.append(HIDDEN_L1_PENALTY, input_penalties).astype(np.float32)
+        penalties = self._compute_l1_penalties(weights, curvatures)
         size = rare_row_count / NOMINAL_ROW_COUNT
         penalties *= l1_scale * math.pow(size, L1_EXPONENT)
         magnitudes = abs(weights)
         divisors = (magnitudes + L1_SMOOTHING) * (1 + magnitudes / L1_SATURATION)
-        ridge: FloatArray = penalties[self._groups] / divisors + L2_PENALTY * math.pow(
-            size, L2_EXPONENT
-        )
+        ridge: FloatArray = penalties / divisors + L2_PENALTY * math.pow(size, L2_EXPONENT)
         ridge[self._lookup] = compute_lookup_ridge(weights[self._lookup]) / rare_row_count
         ridge *= self._scales
         return ridge
+
+    def _compute_l1_penalties(self, weights: FloatArray, curvatures: FloatArray) -> FloatArray:
+        """A penalty must exceed the sampling noise of the gradient of an uninformative weight."""
+        groups, sums = self._groups, np.bincount(self._groups, curvatures) + 1e-30
+        # That noise is proportional to the input's root mean square. A bias has the curvature of
+        # an input that is always 1.
+        unit = max(curvatures[~self._is_matrix].sum(), sums[1:].max(initial=0) / MAX_INPUT_MOMENT)
+        moments = sums[1:] / unit
+        penalties = INPUT_L1_PENALTY * np.sqrt(moments + MIN_INPUT_MOMENT)
+        # With more inputs, more of them fit the fraud rows by chance.
+        penalties *= min((moments.sum() / NOMINAL_TOTAL_MOMENT) ** WIDTH_EXPONENT, MAX_WIDTH_FACTOR)
+        # An input with small weights gets a larger penalty, which removes uninformative columns.
+        norms = np.sqrt(np.bincount(groups, weights * weights)[1:])
+        relative_norms = norms * norms.sum() / (norms @ norms + 1e-30)
+        penalties *= (1 + COLUMN_OFFSET) / (COLUMN_OFFSET + relative_norms)
+        # Among one input's weights, those that change the score most have the most noise.
+        ratios = curvatures * (np.bincount(groups) / sums).astype(np.float32)[groups]
+        input_penalties = np.append(0, penalties).astype(np.float32)[groups]
+        input_penalties *= (1 + ratios) ** CURVATURE_EXPONENT
+        return np.where(groups > 0, input_penalties, np.float32(HIDDEN_L1_PENALTY))
