@@ -1,12 +1,17 @@
 """fedauc's own training engine as a Flower strategy, so that only the system differs.
 
 The optimizer, schedule, batch sizes and payload format are imported, and follow fedauc's defaults.
-Screening and masking are off, because Flower offers neither.
+Screening and masking are off, because Flower offers neither. As in fedauc, the engine runs beside
+the server's core, with its own threads, and prepares each round while the clients compute.
 """
 
 import math
+import os
+import traceback
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
+from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
 import msgspec
@@ -14,17 +19,19 @@ import numpy as np
 
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.parallel import start_threads
 from fedauc.masking.opening import Aggregate
 from fedauc.protocol.job import convert_settings
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.interface import OpenedSum, TrainingPlan
+from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import admit_payload
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.summaries import Summaries
 
-DEFAULT_OVERRIDES = {"objective": "cross-entropy", "screening": {"enabled": False}}
+CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.
+DEFAULT_OVERRIDES = {"screening": {"enabled": False}}
 
 
 class OneStep:
@@ -40,11 +47,17 @@ class OneStep:
             probe_rows=federation.holdout.probe_rows,
             continuous_inputs=federation.continuous_inputs,
         )
-        snapshot = self._engine.create_initial_snapshot(self._plan, None, federation.holdout.chunks)
-        self._trainer = self._engine.create_trainer(
-            self._plan, 0, snapshot, {}, federation.holdout.chunks
-        )
-        self._generator = np.random.default_rng(self._plan.settings.seed)
+        chunks = federation.holdout.chunks
+        snapshot = self._engine.create_initial_snapshot(self._plan, None, chunks)
+        self._connection, engine_connection = Pipe()
+        if os.fork() == 0:  # A daemonic process may not use `multiprocessing.Process`.
+            try:
+                with suppress(EOFError):
+                    self._run_engine(engine_connection, snapshot, chunks)
+            except Exception:
+                traceback.print_exc()
+            os._exit(0)
+        engine_connection.close()
         self.round_count = self._plan.settings.get_round_limit()
         self.model = create_model(
             self._plan.settings.model, federation.input_width, federation.continuous_inputs
@@ -75,18 +88,30 @@ class OneStep:
             np.array([list(map(len, view.score_codes)) for view in views]),
             np.concatenate([codes for view in views for codes in view.score_codes]),
         )
-        vectors = self._trainer.prepare_round(self._generator)
-        _, request = self._trainer.plan_sum(summaries, indexes, True, self._generator)
-        products = np.zeros((len(views), 2, len(vectors.scales)))
-        _, reply = self._engine.screen_products(request, products)
         weights = summaries.row_counts / self._rates[indexes, None]
         coefficients = (weights / np.maximum(weights.sum(axis=0), 1e-30)).astype(np.float32)
         gradients = np.zeros((2, self.model.parameter_count), np.float32)
         for position, class_index in np.argwhere(coefficients):
             gradient = views[position].get_gradient(class_index)
             gradients[class_index] += coefficients[position, class_index] * gradient
-        aggregate = Aggregate(gradients, coefficients, (1.0, 1.0))
-        self._trainer.apply_step(OpenedSum(aggregate, summaries, reply))
-        snapshot = self._trainer.create_snapshot()
-        self.weights, self.broadcast = snapshot.weights, snapshot.broadcast
-        self.is_final = snapshot.is_final
+        self._connection.send((summaries, Aggregate(gradients, coefficients, (1.0, 1.0))))
+        self.weights, self.broadcast, self.is_final = self._connection.recv()
+
+    def _run_engine(self, connection: Connection, snapshot: Snapshot, chunks: list[bytes]) -> None:
+        self._connection.close()
+        os.sched_setaffinity(0, CORES)
+        start_threads()
+        trainer = self._engine.create_trainer(self._plan, 0, snapshot, {}, chunks)
+        generator = np.random.default_rng(self._plan.settings.seed)
+        while not snapshot.is_final:
+            vector_count = len(trainer.prepare_round(generator).scales)
+            trainer.prepare_step()
+            summaries, aggregate = connection.recv()
+            indexes = summaries.member_indexes
+            _, request = trainer.plan_sum(summaries, indexes, True, generator)
+            _, reply = self._engine.screen_products(
+                request, np.zeros((len(indexes), 2, vector_count))
+            )
+            trainer.apply_step(OpenedSum(aggregate, summaries, reply))
+            snapshot = trainer.create_snapshot()
+            connection.send((snapshot.weights, snapshot.broadcast, snapshot.is_final))
