@@ -9,7 +9,9 @@ Martens and Grosse, 2015).
 """
 
 import math
+import operator
 from collections.abc import Callable, Sequence
+from functools import reduce
 from itertools import chain
 
 import numpy as np
@@ -62,15 +64,12 @@ class Curvature:
         row_weights: FloatArray,
     ) -> None:
         ends = np.cumsum([len(jacobian.scores) for jacobian in jacobians])
-        self._blocks = list(zip(jacobians, np.split(row_weights, ends[:-1]), strict=True))
-        self.kronecker = KroneckerFactors(matrix_shapes, self._blocks)
+        blocks = list(zip(jacobians, np.split(row_weights, ends[:-1]), strict=True))
+        self.kronecker = KroneckerFactors(matrix_shapes, blocks)
+        self._maps = [jacobian.create_curvature_map(weights) for jacobian, weights in blocks]
 
     def multiply_vector(self, vector: FloatArray) -> FloatArray:
-        def multiply_block(block: tuple[Jacobian, FloatArray]) -> FloatArray:
-            jacobian, row_weights = block
-            return jacobian.sum_gradients(row_weights * jacobian.multiply_vector(vector))
-
-        return sum(map_in_parallel(multiply_block, self._blocks), np.zeros_like(vector))
+        return reduce(operator.iadd, map_in_parallel(lambda apply: apply(vector), self._maps))
 
 
 class KroneckerFactors:

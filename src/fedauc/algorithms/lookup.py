@@ -64,7 +64,7 @@ class LookupModel(Model):
         return np.asarray((indexes / LOOKUP_INPUT_UNIT).astype(np.int64) + self.offsets)
 
 
-class _LookupJacobian:
+class _LookupJacobian(Jacobian):
     def __init__(self, jacobian: Jacobian, table: FloatArray, indexes: NDArray[np.int64]) -> None:
         self.scores = jacobian.scores + _sum_weights(table, indexes)
         self._jacobian, self._indexes, self._size = jacobian, indexes, len(table)

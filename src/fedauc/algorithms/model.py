@@ -50,6 +50,10 @@ class Jacobian(Protocol):
     def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
         """Return `coefficients @ J`."""
 
+    def create_curvature_map(self, row_weights: FloatArray) -> Callable[[FloatArray], FloatArray]:
+        """Return the product with `J.T @ diag(row_weights) @ J`."""
+        return lambda vector: self.sum_gradients(row_weights * self.multiply_vector(vector))
+
     def iterate_factor_roots(
         self, row_weights: FloatArray
     ) -> Iterator[tuple[FloatArray, FloatArray]]:
@@ -88,7 +92,7 @@ class Model(Protocol):
         return jacobian.scores, jacobian.sum_gradients(compute_coefficients(jacobian.scores))
 
 
-class LayerJacobian:
+class LayerJacobian(Jacobian):
     """Row i's gradient for layer k is `outer(inputs[k][:, i], deltas[k][:, i])`."""
 
     def __init__(
@@ -108,6 +112,24 @@ class LayerJacobian:
     def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
         matrices = [inputs @ (deltas * coefficients).T for inputs, deltas in self._layers]
         return np.concatenate(matrices, axis=None)
+
+    def create_curvature_map(self, row_weights: FloatArray) -> Callable[[FloatArray], FloatArray]:
+        """Uses few and large array operations, because threads hand over the GIL after each."""
+        inputs, layer_deltas = zip(*self._layers, strict=True)
+        deltas = np.concatenate(layer_deltas) * np.sqrt(row_weights)
+        outputs = np.empty_like(deltas)
+        parts = np.split(outputs, np.cumsum(list(map(len, layer_deltas)))[:-1])
+
+        def multiply_curvature(vector: FloatArray) -> FloatArray:
+            product = np.empty_like(vector)
+            for index, matrix in enumerate(split_matrices(vector, self._shapes)):
+                np.matmul(matrix.T, inputs[index], out=parts[index])
+            np.multiply(deltas, np.einsum("ij,ij->j", outputs, deltas), out=outputs)
+            for index, matrix in enumerate(split_matrices(product, self._shapes)):
+                np.matmul(inputs[index], parts[index].T, out=matrix)
+            return product
+
+        return multiply_curvature
 
     def iterate_factor_roots(
         self, row_weights: FloatArray

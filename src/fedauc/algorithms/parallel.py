@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-THREAD_COUNT = 4  # With the caller.
+THREAD_COUNT = 3  # With the caller.
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -22,7 +22,7 @@ def start_threads() -> None:
     """The process must not fork afterwards."""
     global _executor
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) >= THREAD_COUNT:
+    if len(cores) > THREAD_COUNT:
         # Without disjoint cores, the kernel often wakes the threads on the same one.
         core_sets = [cores[index::THREAD_COUNT] for index in range(1, THREAD_COUNT)]
         _executor = ThreadPoolExecutor(

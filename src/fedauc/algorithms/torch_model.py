@@ -15,7 +15,7 @@ from functools import cache, partial
 import numpy as np
 import torch
 
-from fedauc.algorithms.model import Dropout, FloatArray, Model, ModelError, split_matrices
+from fedauc.algorithms.model import Dropout, FloatArray, Jacobian, Model, ModelError, split_matrices
 
 _BLOCK_ROW_COUNT = 4096
 _FACTOR_SAMPLE_COUNT = 4  # Backward passes per block of rows.
@@ -111,7 +111,7 @@ class TorchModel(Model):
         return module.float().eval()
 
 
-class _ModuleJacobian:
+class _ModuleJacobian(Jacobian):
     """A `Jacobian` that needs only the forward and backward passes, which every module has."""
 
     def __init__(

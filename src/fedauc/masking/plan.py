@@ -180,9 +180,11 @@ def _form_groups(sizes: Integers, min_rows: int) -> Integers:
     is_alone = sizes >= min_rows
     groups: Integers = np.cumsum(is_alone) - 1
     group_index, row_count = int(is_alone.sum()), 0
-    for position in np.flatnonzero(~is_alone).tolist():
-        groups[position] = group_index
-        row_count += sizes[position]
+    shared_groups = []
+    for size in sizes[~is_alone].tolist():
+        shared_groups.append(group_index)
+        row_count += size
         if row_count >= min_rows:
             group_index, row_count = group_index + 1, 0
+    groups[~is_alone] = shared_groups
     return groups.clip(max=max(group_index - 1, 0))  # The remainder joins the previous group.

@@ -6,19 +6,21 @@ first update of each member, and only the version that lists an update accepts i
 
 The rounds and their preparation are generators, which yield a deadline to wait. The trainer's
 long computations run as tasks, so that they do not delay the log's heartbeats. The next round is
-prepared while its base version is evaluated and replicated. If that version does not commit, the
+prepared while its base version is replicated. If that version does not commit, the
 epoch ends.
 """
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
+from fedauc.algorithms.metrics import Metrics
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.protocol.member_messages import HelperKey
 from fedauc.protocol.operator_messages import Job, JobStatus
@@ -149,6 +151,8 @@ class JobLeader:
         while True:
             record = yield from self._run_round(trainer)
             self._propose_record(record)
+            if not record.snapshot.is_final:
+                self._prepare_round(trainer, record.version, record.snapshot)
             while self._state.version < record.version:
                 yield math.inf
             self._commit_seconds = environment.get_monotonic_time() - self._round.phase_start_time
@@ -210,18 +214,19 @@ class JobLeader:
         weights = yield from self._run_task(partial(trainer.apply_step, opened))
         environment.broadcast_message(Evaluate(current.round_id, weights))
         self._record_phase("step")
-        snapshot = yield from self._run_task(trainer.create_snapshot)
-        if not snapshot.is_final:
-            self._prepare_round(trainer, self._state.version + 1, snapshot)
-        self._record_phase("snapshot")
-        shard_scores = yield from self._gather_results(environment.worker_count)
-        if (
-            snapshot.weights != weights
-        ):  # Validation rejected the step, or selected another version.
-            environment.broadcast_message(Evaluate(current.round_id, snapshot.weights))
-            shard_scores = yield from self._gather_results(environment.worker_count)
+        snapshot_task = environment.start_task(trainer.create_snapshot)
+        shard_scores, metrics = yield from self._gather_metrics()
         self._record_phase("evaluate")
-        return self._create_version(snapshot, masking, shard_scores)
+        snapshot = yield from self._wait_for_task(snapshot_task)
+        if snapshot.weights != weights:  # Validation rejected the step or selected other weights.
+            environment.broadcast_message(Evaluate(current.round_id, snapshot.weights))
+            shard_scores, metrics = yield from self._gather_metrics()
+        self._record_phase("snapshot")
+        return self._create_version(snapshot, masking, shard_scores, metrics)
+
+    def _gather_metrics(self) -> Steps[tuple[list[bytes], Metrics]]:
+        shard_scores = yield from self._gather_results(self._environment.worker_count)
+        return shard_scores, self._environment.engine.compute_metrics(shard_scores)
 
     def _collect_updates(self, masked_sum: MaskedSum) -> Steps[int]:
         """Return the screener's replica ID when the round closes."""
@@ -283,11 +288,12 @@ class JobLeader:
         return [results.pop(worker_index) for worker_index in sorted(results)]
 
     def _run_task(self, function: Callable[[], Result]) -> Steps[Result]:
-        future = self._environment.start_task(function)
+        return self._wait_for_task(self._environment.start_task(function))
+
+    def _wait_for_task(self, future: Future[Result]) -> Steps[Result]:
         while not future.done():
             yield math.inf
-        result: Result = future.result()
-        return result
+        return future.result()
 
     def _record_phase(self, name: str) -> None:
         now = self._environment.get_monotonic_time()
@@ -295,16 +301,14 @@ class JobLeader:
         self._round.phase_start_time = now
 
     def _create_version(
-        self, snapshot: Snapshot, masking: Masking, shard_scores: list[bytes]
+        self, snapshot: Snapshot, masking: Masking, shard_scores: list[bytes], metrics: Metrics
     ) -> VersionCommitted:
         current, environment = self._round, self._environment
-        metrics = environment.engine.compute_metrics(shard_scores)
         promotion = None
         if snapshot.is_final:
             promotion = decide_promotion(
                 self._job, self._archive, self._state.promoted_version, shard_scores, metrics.auc
             )
-        self._record_phase("metrics")
         self.attendance.select_deferred_members(snapshot.is_waiting_round)
         return VersionCommitted(
             version=self._state.version + 1,

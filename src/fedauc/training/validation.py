@@ -26,7 +26,8 @@ class Validator:
     def __init__(
         self, model: Model, rows: ClassRows, weights: FloatArray, state: ValidatorState
     ) -> None:
-        self._model, self._rows, self.state = model, rows, state
+        self._model, self.state = model, state
+        self._rows = list(map(np.asfortranarray, rows))  # As the default model reads them.
         self._weights, self._ranks = weights, self._compute_ranks(weights)
         state.peak_ranks = state.peak_ranks or self._ranks.tobytes()
 
