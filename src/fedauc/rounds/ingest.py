@@ -284,6 +284,11 @@ class Ingest:
         self._send(Presence(link.name, True, decline))
 
     def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
+        held = link.update
+        is_older = held and (update.job_id, update.base_version) < (held.job_id, held.base_version)
+        if is_older and (receipt := self._find_receipt(link.name, update)):
+            link.send(Reply(receipt, None, None))  # The held update still needs its own receipt.
+            return
         link.update = update
         link.is_model_requested = True
         self._unoffered[link] = None
