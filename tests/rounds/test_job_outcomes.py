@@ -163,3 +163,17 @@ def test_member_receives_each_promoted_version_unless_it_holds_it():
     system.run_until_idle()
     member.connect()
     assert versions == [2, 1]
+
+
+def test_uncommitted_manual_promotion_overrides_that_of_the_last_version():
+    system = System()
+    system.start_job(rounds=2)
+    system.send_updates()
+    system.log.has_majority = False
+    system.coordinator.propose_record(VersionPromoted(ManualPromotion(1, "admin", 0.0, "request")))
+    system.send_updates()
+    system.log.has_majority = True
+    system.run_until_idle()
+    state = system.coordinator.state
+    assert (state.version, state.promoted_version) == (2, 1)
+    assert not state.jobs[-1].promotion.is_promoted

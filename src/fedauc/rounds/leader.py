@@ -306,9 +306,7 @@ class JobLeader:
         current, environment = self._round, self._environment
         promotion = None
         if snapshot.is_final:
-            promotion = decide_promotion(
-                self._job, self._archive, self._state.promoted_version, shard_scores, metrics.auc
-            )
+            promotion = decide_promotion(self._job, self._archive, shard_scores, metrics.auc)
         self.attendance.select_deferred_members(snapshot.is_waiting_round)
         return VersionCommitted(
             version=self._state.version + 1,

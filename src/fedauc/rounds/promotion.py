@@ -18,12 +18,10 @@ AUC_TOLERANCE = 0.002
 
 
 def decide_promotion(
-    job: JobStarted, archive: Archive, promoted_version: int, shard_scores: list[bytes], auc: float
+    job: JobStarted, archive: Archive, shard_scores: list[bytes], auc: float
 ) -> Promotion:
     """`shard_scores` and `auc` belong to the job's last version."""
     baseline = job.baseline
-    if promoted_version != (baseline.version if baseline else 0):
-        return Promotion(False, f"an operator promoted version {promoted_version} during the job")
     if baseline is None:
         return Promotion(True, "no version was promoted before")
     if baseline.error:

@@ -153,9 +153,13 @@ class ReplicatedState(msgspec.Struct):
             self._finish_job(record)
 
     def _finish_job(self, record: VersionRecord) -> None:
-        promotion = (
-            record.promotion if isinstance(record, VersionCommitted) else _UNCOMPARED_PROMOTION
-        )
+        promotion: Promotion | None = _UNCOMPARED_PROMOTION
+        if isinstance(record, VersionCommitted):
+            promotion = record.promotion
+            # Only the log's order shows whether an operator's promotion precedes this version.
+            if promotion and self.promoted_version != (promotion.baseline_version or 0):
+                reason = f"an operator promoted version {self.promoted_version} during the job"
+                promotion = Promotion(False, reason)
         self._update_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version = record.version
