@@ -84,7 +84,10 @@ def test_whitening_is_the_inverse_root_of_the_damped_kronecker_matrix():
     blocks = [np.kron(*pair) for pair in dense.factors]
     damped = block_diag(*(block + np.diag(block).mean() * np.eye(len(block)) for block in blocks))
     identity = np.eye(len(damped), dtype=np.float32)
-    root = dense.curvature.kronecker.create_whitening(1.0)(identity)
+    whitening = dense.curvature.kronecker.create_whitening(1.0)
+    root, rotated = whitening(identity), whitening.map_to_eigenbasis(identity)
+    for square in (rotated @ rotated.T, whitening.map_from_eigenbasis(rotated)):
+        np.testing.assert_allclose(square, root @ root, atol=1e-4 * abs(root @ root).max())
     np.testing.assert_allclose(root @ root @ damped, identity, atol=1e-3)
 
 

@@ -13,7 +13,13 @@ from fedauc.screening.settings import ScreeningSettings
 
 MEMBER_COUNT, PARAMETER_COUNT, BATCH_SIZE = 60, 200, 64
 REASONS = {screen.name: screen.reason for screen in SCREENS}
-IDENTITY = SimpleNamespace(create_whitening=lambda damping: np.copy)
+
+
+class IdentityMap:
+    __call__ = map_to_eigenbasis = map_from_eigenbasis = staticmethod(np.copy)
+
+
+IDENTITY = SimpleNamespace(create_whitening=lambda damping: IdentityMap())
 SHIFT_DIRECTION = np.eye(PARAMETER_COUNT, dtype=np.float32)[-1]
 TABLES = np.exp([-GRID, GRID])
 OFFSET = 0.3 * (1 - SHIFT_DIRECTION)  # Within the norm limit.

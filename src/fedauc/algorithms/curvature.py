@@ -72,6 +72,35 @@ class Curvature:
         return reduce(operator.iadd, map_in_parallel(lambda apply: apply(vector), self._maps))
 
 
+class SpectralMap:
+    """Q diag(gains) Q^T, where Q is a Kronecker product per matrix. Takes vectors or stacks."""
+
+    def __init__(self, layers: Sequence[tuple[_Blocks, FloatArray, _Blocks]]) -> None:
+        self._shapes = [(gains.shape[0], gains.shape[1]) for _, gains, _ in layers]
+        self._gains: FloatArray = np.concatenate([gains for _, gains, _ in layers], axis=None)
+        self._bases = [[left, right] for left, _, right in layers]
+        self._transposes = [[[block.T for block in side] for side in pair] for pair in self._bases]
+
+    def __call__(self, vectors: FloatArray) -> FloatArray:
+        return self._multiply_layers(self.map_to_eigenbasis(vectors), self._bases)
+
+    def map_to_eigenbasis(self, vectors: FloatArray) -> FloatArray:
+        """Omit the last factor. If Q is orthogonal, inner products equal those of the whole map."""
+        return self._gains * self._multiply_layers(vectors, self._transposes)
+
+    def map_from_eigenbasis(self, vectors: FloatArray) -> FloatArray:
+        """Apply the transpose of `map_to_eigenbasis`."""
+        return self._multiply_layers(self._gains * vectors, self._bases)
+
+    def _multiply_layers(self, vectors: FloatArray, sides: list[list[_Blocks]]) -> FloatArray:
+        products = [
+            _multiply_sides(matrix, *pair)
+            for vector in np.atleast_2d(vectors)
+            for matrix, pair in zip(split_matrices(vector, self._shapes), sides, strict=True)
+        ]
+        return np.concatenate(products, axis=None).reshape(vectors.shape)
+
+
 class KroneckerFactors:
     def __init__(
         self,
@@ -111,7 +140,7 @@ class KroneckerFactors:
             side_scales, lambda values: np.reciprocal(scale * values + 1)
         )
 
-    def create_whitening(self, damping: float = 1.0) -> LinearMap:
+    def create_whitening(self, damping: float = 1.0) -> SpectralMap:
         """Return (K + d I)^-1/2, where d is `damping` times each matrix's mean eigenvalue."""
         side_scales = [[np.ones(size, np.float32) for size in shape] for shape in self._shapes]
         return self._create_spectral_map(
@@ -120,30 +149,16 @@ class KroneckerFactors:
 
     def _create_spectral_map(
         self, side_scales: Sequence[Sequence[FloatArray]], transform_eigenvalues: LinearMap
-    ) -> LinearMap:
-        """Return S f(S K S) S for a vector or a stack of vectors. S is diagonal."""
+    ) -> SpectralMap:
+        """Return S f(S K S) S. S is diagonal."""
         decompositions = list(map(_decompose_factor, chain(*self._factors), chain(*side_scales)))
-        layers = []
-        for (left_values, left), (right_values, right) in zip(
-            decompositions[::2], decompositions[1::2], strict=True
-        ):
-            transposes = [block.T for block in left], [block.T for block in right]
-            gains = transform_eigenvalues(np.outer(left_values, right_values))
-            layers.append((transposes, gains, (left, right)))
-
-        def map_vector(vector: FloatArray) -> FloatArray:
-            products = [
-                _multiply_sides(gains * _multiply_sides(matrix, *transposes), *bases)
-                for matrix, (transposes, gains, bases) in zip(
-                    split_matrices(vector, self._shapes), layers, strict=True
-                )
-            ]
-            return np.concatenate(products, axis=None)
-
-        def apply_map(vectors: FloatArray) -> FloatArray:
-            return np.reshape(list(map(map_vector, np.atleast_2d(vectors))), vectors.shape)
-
-        return apply_map
+        layers = [
+            (left, transform_eigenvalues(np.outer(left_values, right_values)), right)
+            for (left_values, left), (right_values, right) in zip(
+                decompositions[::2], decompositions[1::2], strict=True
+            )
+        ]
+        return SpectralMap(layers)
 
 
 def _split_factor(values: FloatArray) -> list[FloatArray]:

@@ -95,7 +95,11 @@ class LeaderScreening:
             self._scales * shards, discrepancy, shift_direction, whiten, generator
         )
         self._reference = _RoundReference(
-            shards.mean(axis=0), reference.class_scores, error, whiten, shift_direction
+            shards.mean(axis=0),
+            reference.class_scores,
+            error,
+            whiten.map_to_eigenbasis,
+            shift_direction,
         )
         return self._scales * vectors
 

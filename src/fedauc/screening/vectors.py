@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedauc.algorithms.curvature import LinearMap
+from fedauc.algorithms.curvature import SpectralMap
 from fedauc.algorithms.model import FloatArray
 from fedauc.screening.interface import RANDOM_VECTOR_COUNT, VECTOR_COUNT
 
@@ -41,12 +41,12 @@ def create_vectors(
     shard_gradients: FloatArray,
     discrepancy: FloatArray,
     shift_direction: FloatArray,
-    whiten: LinearMap,
+    whitening: SpectralMap,
     generator: np.random.Generator,
 ) -> tuple[FloatArray, SamplingError]:
     shard_count, _, parameter_count = shard_gradients.shape
     gradients = shard_gradients.mean(axis=0)
-    errors = whiten((shard_gradients - gradients).reshape(-1, parameter_count))
+    errors = whitening.map_to_eigenbasis((shard_gradients - gradients).reshape(-1, parameter_count))
     errors /= (shard_count * (shard_count - 1)) ** 0.5
     error = _measure_error(errors)
 
@@ -57,8 +57,8 @@ def create_vectors(
     random += (1 - ISOTROPIC_SHARE) ** 0.5 * mixture @ errors
     # The screener can derive the basis from the log, so secret noise doubles a product's variance.
     basis *= error.unit_deviation / np.sqrt(error.class_variances.sum() + TINY)
-    basis += _orthonormalize_rows(whiten(np.vstack([gradients, discrepancy])))
-    return np.vstack([whiten(vectors), shift_direction]), error
+    basis += _orthonormalize_rows(whitening.map_to_eigenbasis(np.vstack([gradients, discrepancy])))
+    return np.vstack([whitening.map_from_eigenbasis(vectors), shift_direction]), error
 
 
 def _measure_error(errors: FloatArray) -> SamplingError:
