@@ -1,0 +1,91 @@
+# Screening against reference rows
+
+The seven screens of [screening.md](screening.md) (commit 89c556e) compared members with each other.
+They lost up to 0.05 AUC to standard attacks and 0.26 to adapted ones, because a false pattern looks
+like a rare one. They also needed 200 rounds, a ReLU network and whole gradients. The replacement has
+about 30 rounds, and reads 16 linear products per class gradient in one pass.
+
+Design figures are single runs on seeds 1 to 4, `pairwise`, and a large set with inflated counts
+unless stated. A loss is against the absent run. The optimizer changed meanwhile, so compare only
+within a row. Noise is about 0.001 at a fixed 26 rounds, and 0.002 when the job stops by itself.
+
+## Which statistic
+
+These are weighted quantiles of z-scores, computed offline from whole gradients, with the reference
+screen's weights off. Honest z-scores had a deviation of about 1.1 in runs without an attack.
+
+| Statistic, round 10 | Flights, `class_withholding`: hostile 10% / median | Regional, weak injection: hostile median |
+|---|---|---|
+| Plain differences, exact discrepancy | -2.1 / 1.8 | 1.4 |
+| Classes rescaled to equal masses | 4.7 / 6.5 | 3.9 |
+| The same within the one-pass basis | 4.0 / 6.1 | 2.1 |
+| Exact, whitening damped by 0.05 instead of 1 | 3.9 / 6.6 | 10.4 |
+
+- **One pass suffices, for an unexpected reason.** The earlier discrepancies were meant to predict the
+  current one. But near the optimum the aggregate is small, so the discrepancy is mostly minus the
+  reference gradient, which the leader has in advance. The two reference class gradients captured 64
+  to 98% of its square in round 10. The moving average added at most 5% then, and matters for injections.
+  The last round's discrepancy added nothing, and was dropped.
+- **The standard error must come from the reference.** Dividing by the spread over members gave a
+  strong injection a median z-score of 4 instead of 280, because an attack widens that spread. Random
+  combinations of the reference shards' errors are part of each random vector, so one set of 12 products
+  gives both the norm and the standard error.
+- **The screener needs no state.** The evidence is integrated into a coarse penalty, which the log can hold.
+- The secret noise on the basis raises the honest deviation from 1.1 to about 1.6. That is the price
+  of hiding three projections that the screener could derive.
+
+## Each part, and what its absence cost
+
+| Part, and its constants | Cell | Without | With |
+|---|---|---|---|
+| One multiplier for both classes, and a looser limit | Flights, all honest | 0.014 | 0.000 |
+| Masses, lower `ISOTROPIC_SHARE`, no division by the spread | Flights, `class_withholding` | 0.019 | 0.002 |
+| `Z_THRESHOLDS` 3 and 0.5, against 3.5 and 1.5 | Regional, hidden fraud | 0.011 | 0.005 |
+| `WHITENING_DAMPING` 0.02 against 0.1 | Regional, `input_injection@1` | 0.006 | 0.003 |
+| 0.005 against 0.02, mean of four cells | Regional, `input_injection` | 0.0060 | 0.0046 |
+| `DISCREPANCY_DECAY` 0.7 against 0.87 | Regional, `input_injection@1` | 0.007 | 0.006 |
+| `MASS_TOLERANCE`, and excluding negative masses | Regional, `ipm`: AUC in round 12 | 0.950 | 0.962 |
+| `MAX_COUNTED_NORM_RATIO`, with `HETEROGENEITY_ROW_COUNT` 64 for 16 | Flights, `label_flip+padding` (two seeds) | 0.050 | 0.005 |
+| Noise screen | Regional, `batch_noise` | 0.021 | 0.002 |
+| Its own slow penalty, against sharing the reference screen's | The same | 0.018 | 0.004 |
+| `PENALTY_GAIN` 15 against 6, mean of four cells | Regional, weak noise | 0.0070 | 0.0052 |
+| `MAX_MISSED_RATIO` | Regional, `batch_noise` | 0.004 | 0.002 |
+| Its square root instead, mean of four cells | Regional, weak noise | 0.0088 (root) | 0.0070 |
+| `MAX_NORM_RATIOS` by the missed ratio, against always 2 | Regional, all honest: weight removed | 5% | 2% |
+| `MAX_INTERQUARTILE_RANGE` | Flights, earlier reference: weight removed | 27% | 6% |
+| `UNCOVERED_SCALE` | Cards, a column that two members add: weight removed | 24% | 14% |
+| Noise severity also from the leader's exact ratio | The same; regional with 12 members | 22%; 33% | 0%; 2% |
+| Reference screen on the large groups of two replicas | Regional, `separate_patterns` | 0.042 | 0.001 |
+| Class scales from the output bias's gradient, not the scores | Regional, `partial-auc`, `score_tail`: AUC | 0.950 | 0.960 |
+| Removing the shift under `min-max` | Regional, `common_shift`: AUC | 0.9645 | 0.9683 |
+
+The penalty limits, `OUTLIER_Z_SCORE`, `MAX_MASS_RATIO`, `MAX_DEGRADED_DEVIATION_RATIO` and the three
+constants of the tail limit were set once and not varied.
+
+**The score screen gains no AUC.** With the pool's tails limited, four poisoning cells changed by
+-0.0019 to 0.0015 when both per-member score checks were removed. The range check was deleted. The
+comparison with the gradient's mass stays, because without it no member is ever named for false scores.
+
+## What failed
+
+- **More reference in the step when the discrepancy is large.** The model then overfits the reference,
+  honest members oppose that, and they lose weight, which enlarges the discrepancy: up to 47% of the
+  honest weight was removed. A version that limited only the discrepancy's growth gave way to a lasting
+  attack after six rounds. What remains limits only the part that the basis misses.
+- **Thresholds that fall when an attack is evident** removed 25 to 83% of the honest weight.
+- **Telling a biased reference from an attack by the median member's discrepancy.** It was 1.5 sampling
+  errors both on all-honest `regional` and with a reference from the other half of the year.
+- **A cosine test for many small members that share one noise vector.** Under `partial-auc` the
+  discrepancy has few dimensions, so most members correlate with it: 71% of the honest weight was removed.
+- **Lower noise thresholds** (0.35 and 0.55) gained about 0.001 under weak noise, but removed 38% of
+  the weight of 12 honest members. So weak `shared_noise` stays the strongest attack.
+- **The first version had no answer to zero-mean noise,** which had been harmless with the earlier
+  optimizer. `mimic` of a small member exposed that, and [attacks written from the source](colluding-attacks.md)
+  found it independently.
+- **Naming every member below an eighth of its weight** named about ten honest members per round when
+  others were slow. They share a region with an absent member, so lowering them does balance the sum.
+
+Not tried: a second pass with the exact discrepancy, which would attribute noise exactly instead of
+through 12 random products.
+
+## Final measurements
