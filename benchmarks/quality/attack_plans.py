@@ -57,15 +57,6 @@ def list_full_cells() -> Iterator[Cell]:
                 conditions += "slow-rare", "slow-rare+without-rare"
         yield from (Cell(data, "pairwise", seed, name, "none", "") for name in conditions)
 
-    # Every attack runs once per data set and set size, with a rotating objective and seed.
-    for index, attack in enumerate(STANDARD_ATTACKS + ADAPTED_ATTACKS):
-        for rotation, (data, is_large) in enumerate(product(MAIN_DATA, (True, False)), index):
-            key = data, OBJECTIVES[rotation % 3], SEEDS[rotation % 5], "default"
-            large_set = "large-legitimate" if key[2] == SEEDS[-1] else "large-fraud"
-            if is_large:
-                yield Cell(*key, large_set, "absent")
-            yield Cell(*key, large_set if is_large else "small", attack)
-
     for data, name in product(MAIN_DATA, ("two-replicas@0", "rows@500", "rows@250", "rows@0")):
         yield from list_group((data, "pairwise", SEEDS[0], name), PROBE_CELLS)
     for data, seed_count in ("mixed-300", 1), ("mixed-1000", 1), ("regional-12", 3):
@@ -83,6 +74,15 @@ def list_full_cells() -> Iterator[Cell]:
     ]:
         for name in ("default", condition):
             yield Cell(MAIN_DATA[0], objective, SEEDS[0], name, hostile_set, attack)
+
+    # Every attack runs once per data set and set size, with a rotating objective and seed.
+    for offset, (data, is_large) in enumerate(product(MAIN_DATA, (True, False))):
+        for index, attack in enumerate(STANDARD_ATTACKS + ADAPTED_ATTACKS, offset):
+            key = data, OBJECTIVES[index % 3], SEEDS[index % 5], "default"
+            large_set = "large-legitimate" if key[2] == SEEDS[-1] else "large-fraud"
+            if is_large:
+                yield Cell(*key, large_set, "absent")
+            yield Cell(*key, large_set if is_large else "small", attack)
 
 
 PLANS = {"quick": list_quick_cells, "full": list_full_cells}
