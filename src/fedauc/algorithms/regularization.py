@@ -19,7 +19,7 @@ L1_SMOOTHING = 0.015  # The penalty is quadratic for smaller weights.
 L1_SATURATION = 0.3  # It is logarithmic for larger weights.
 COLUMN_OFFSET = 0.4
 MIN_INPUT_MOMENT, MAX_INPUT_MOMENT = 0.01, 4.0
-NOMINAL_TOTAL_MOMENT, WIDTH_EXPONENT, MAX_WIDTH_FACTOR = 55.0, 0.8, 4.0
+NOMINAL_TOTAL_MOMENT, WIDTH_EXPONENT, WIDTH_FACTOR_RANGE = 55.0, 0.8, (0.65, 4.0)
 CURVATURE_EXPONENT = 0.3
 DROPOUT, DROPOUT_EXPONENT = 0.2, -0.2
 CONTINUOUS_NOISE, MAX_CONTINUOUS_NOISE = 0.032, 0.4
@@ -89,7 +89,9 @@ class Penalty:
         moments = sums[1:] / unit
         penalties = INPUT_L1_PENALTY * np.sqrt(moments + MIN_INPUT_MOMENT)
         # With more inputs, more of them fit the fraud rows by chance.
-        penalties *= min((moments.sum() / NOMINAL_TOTAL_MOMENT) ** WIDTH_EXPONENT, MAX_WIDTH_FACTOR)
+        penalties *= np.clip(
+            (moments.sum() / NOMINAL_TOTAL_MOMENT) ** WIDTH_EXPONENT, *WIDTH_FACTOR_RANGE
+        )
         # An input with small weights gets a larger penalty, which removes uninformative columns.
         norms = np.sqrt(np.bincount(groups, weights * weights)[1:])
         relative_norms = norms * norms.sum() / (norms @ norms + 1e-30)
