@@ -19,10 +19,10 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
     try:
         yield temporary_path
         if is_durable:
-            _sync_path(temporary_path)
+            sync_path(temporary_path)
         temporary_path.replace(path)
         if is_durable:
-            _sync_path(path.parent)
+            sync_path(path.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -33,7 +33,7 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = False) -> Non
         temporary_path.write_bytes(data)
 
 
-def _sync_path(path: Path) -> None:
+def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import os
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from fedauc.member import intake
 from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE
 from tests.data.support import write_parquet
+from tests.support import wait_until
 
 
 def convert_to_cents(amounts):
@@ -200,6 +202,16 @@ def test_first_job_pins_the_label_and_the_columns(bank):
     extend_consent(bank.directory, columns=["Day"])
     assert bank.run_day() == {}
     assert len(np.unique(bank.checked.rows.negative, axis=0)) == 2
+
+
+@pytest.mark.parametrize("has_file", [False, True])
+def test_pins_are_synced_to_disk(bank, monkeypatch, has_file):
+    path, synced_inodes = bank.directory / CONSENT_FILE, set()
+    if has_file:
+        path.write_text('label = "label"')
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    bank.run_day()
+    wait_until(lambda: {path.stat().st_ino, bank.directory.stat().st_ino} <= synced_inodes)
 
 
 def test_invalid_consent_is_refused_and_kept(bank):

@@ -4,6 +4,7 @@ The member's first job pins what the file does not state yet. The file is read b
 to join a job, so an edit needs no restart.
 """
 
+import threading
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal
@@ -14,7 +15,7 @@ import tomli_w
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.deployment.config import load_member_config
 from fedauc.errors import FedaucError
-from fedauc.files import replace_file
+from fedauc.files import replace_file, sync_path
 from fedauc.member.data_checks import FAULT_KINDS
 
 CONSENT_FILE = "consent.toml"
@@ -77,12 +78,22 @@ def load_consent(directory: Path) -> Consent:
         raise ConsentError(f"{CONSENT_FILE}: {error}") from error
 
 
-def save_consent(directory: Path, consent: Consent, is_durable: bool = True) -> None:
+def save_consent(directory: Path, consent: Consent) -> None:
+    """A new file replaces nothing, so it is synced while the member computes its first update."""
     fields = {
         key: value for key, value in msgspec.structs.asdict(consent).items() if value is not None
     }
-    with replace_file(directory / CONSENT_FILE, is_durable=is_durable) as path:
-        path.write_text(tomli_w.dumps(fields), encoding="utf-8")
+    path = directory / CONSENT_FILE
+    is_new = not path.exists()
+    with replace_file(path, is_durable=not is_new) as temporary_path:
+        temporary_path.write_text(tomli_w.dumps(fields), encoding="utf-8")
+    if is_new:
+        threading.Thread(target=_sync_new_file, args=[path]).start()
+
+
+def _sync_new_file(path: Path) -> None:
+    sync_path(path)
+    sync_path(path.parent)
 
 
 def extend_consent(

@@ -108,7 +108,7 @@ class DataIntake:
         try:
             if (pinned := consent.pin_job(label, spec)) != consent:
                 self._unsaved_consent = pinned
-                save_consent(self._directory, pinned, is_durable=False)
+                save_consent(self._directory, pinned)
                 self._unsaved_consent = Consent()
             save_history(self._directory, history)
         except OSError as error:
