@@ -4,17 +4,19 @@ import struct
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+import zstandard
 from ml_dtypes import bfloat16
+from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.noise import Correlations, Noise
 from fedauc.algorithms.scores import GRID
 from fedauc.training.interface import TrainingError
 
-FORMAT_VERSION = 2
-# Format, round index, class totals, dropout, input width, count of correlated columns.
-_HEADER = struct.Struct("<II2dfII")
+FORMAT_VERSION = 3
+_HEADER = struct.Struct("<II2df")  # Format, round index, class totals, dropout.
 
 
 class Broadcast(NamedTuple):
@@ -27,36 +29,47 @@ class Broadcast(NamedTuple):
 
 def encode_broadcast(broadcast: Broadcast) -> bytes:
     (columns, factor), input_deviations, dropout = broadcast.noise
-    header = _HEADER.pack(
-        FORMAT_VERSION,
-        broadcast.round_index,
-        *broadcast.class_totals,
-        dropout,
-        len(input_deviations),
-        len(columns),
+    header = _HEADER.pack(FORMAT_VERSION, broadcast.round_index, *broadcast.class_totals, dropout)
+    fields = (
+        _compress_planes(broadcast.tables),
+        _compress_planes(broadcast.weights.astype(bfloat16)),
+        input_deviations.astype(bfloat16).tobytes(),
+        columns.tobytes(),
+        factor[np.tril_indices(len(columns))].astype(bfloat16).tobytes(),
     )
-    triangle = factor[np.tril_indices(len(columns))]
-    values = np.concatenate([input_deviations, triangle, broadcast.weights]).astype(bfloat16)
-    return b"".join([header, broadcast.tables.tobytes(), columns.tobytes(), values.tobytes()])
+    return header + msgspec.msgpack.encode(fields)
 
 
 @lru_cache(maxsize=2)  # Many simulated members share a process.
 def decode_broadcast(data: bytes) -> Broadcast:
-    """Return a `Broadcast` whose arrays are read-only."""
+    """Return a `Broadcast` whose tables and weights are read-only."""
     header = _HEADER.unpack_from(data)
-    format_version, round_index, *_, dropout, input_width, column_count = header
+    format_version, round_index, *_, dropout = header
     if format_version != FORMAT_VERSION:
         raise TrainingError(
             f"the broadcast format is {format_version}, not {FORMAT_VERSION}; "
             "install the coordinators' release of fedauc"
         )
-    tables = np.frombuffer(data, np.float32, 2 * len(GRID), _HEADER.size).reshape(2, -1)
-    offset = _HEADER.size + tables.nbytes
-    columns = np.frombuffer(data, np.uint16, column_count, offset)
-    values = np.frombuffer(data, bfloat16, offset=offset + columns.nbytes).astype(np.float32)
-    values.flags.writeable = False
-    weights_start = input_width + column_count * (column_count + 1) // 2
-    factor = np.zeros((column_count, column_count), np.float32)
-    factor[np.tril_indices(column_count)] = values[input_width:weights_start]
-    noise = Noise(Correlations(columns, factor), values[:input_width], dropout)
-    return Broadcast(round_index, header[2:4], noise, tables, values[weights_start:])
+    table_planes, weight_planes, deviations, column_data, triangle = msgspec.msgpack.decode(
+        data[_HEADER.size :]
+    )
+    tables = np.frombuffer(_decompress_planes(table_planes), np.float32).reshape(2, len(GRID))
+    weights = np.frombuffer(_decompress_planes(weight_planes), bfloat16).astype(np.float32)
+    weights.flags.writeable = False
+    columns = np.frombuffer(column_data, np.uint16)
+    factor = np.zeros((len(columns), len(columns)), np.float32)
+    factor[np.tril_indices(len(columns))] = np.frombuffer(triangle, bfloat16)
+    input_deviations = np.frombuffer(deviations, bfloat16).astype(np.float32)
+    noise = Noise(Correlations(columns, factor), input_deviations, dropout)
+    return Broadcast(round_index, header[2:4], noise, tables, weights)
+
+
+def _compress_planes(values: NDArray[np.number]) -> list[bytes]:
+    """Compress the first bytes of all values, then the second bytes, and so on."""
+    planes = values.ravel().view(np.uint8).reshape(-1, values.itemsize).T
+    return [zstandard.compress(plane.tobytes(), level=1) for plane in planes]
+
+
+def _decompress_planes(planes: list[bytes]) -> bytes:
+    arrays = [np.frombuffer(zstandard.decompress(plane), np.uint8) for plane in planes]
+    return np.stack(arrays, axis=1).tobytes()
