@@ -73,13 +73,18 @@ def run_members(
     scenario_path: Annotated[Path, typer.Option("--scenario")],
     log_payloads: bool = False,
 ) -> None:
-    """Run this machine's share of the members. Hostile members collude on the last machine."""
+    """Run this machine's share of the members.
+
+    Hostile members collude on the last machine, and assume a job with the default features.
+    """
     files = list_member_files(data_directory)
     behaviors = assign_behaviors(load_scenario(scenario_path), list(files), seed=0)
     hostile_names = [name for name in files if behaviors[name].hostile_group]
     batch_rows = estimate_batch_rows(load_operator_config(deployment / "operator").read_roster())
     honest_rows = {name: batch_rows.get(name, 0) for name in files if name not in hostile_names}
     shares = [*balance_members(honest_rows, machine_count - bool(hostile_names)), hostile_names]
+    job_path = output_directory / "job.json"
+    job_path.write_bytes(msgspec.json.encode(JobSpec(holdout=str(find_holdout(data_directory)))))
     host_members(
         [deployment / "members" / name for name in shares[machine_index]],
         data_directory,
@@ -87,6 +92,7 @@ def run_members(
         scenario_path,
         log_payloads=log_payloads,
         operator_directory=deployment / "operator",
+        job_path=job_path,
     )
 
 

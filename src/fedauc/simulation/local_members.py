@@ -5,6 +5,8 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
+
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
 from fedauc.data.spec import LabelValues
@@ -60,6 +62,8 @@ class LocalMembers:
     def start(
         self, settings: SimulationSettings, spec: JobSpec, is_audited: bool, gate_path: Path | None
     ) -> None:
+        job_path = self.history_path.with_name("job.json")
+        job_path.write_bytes(msgspec.json.encode(spec))
         options = {
             "data": settings.data_directory,
             "history": self.history_path,
@@ -69,6 +73,7 @@ class LocalMembers:
             "allow-module": spec.model.module,
             "operator": self._deployment_directory / "operator",
             "gate": gate_path,
+            "job": job_path,
         }
         arguments: list[str | Path] = [
             member_host.__name__,

@@ -26,10 +26,12 @@ import msgspec
 import typer
 from threadpoolctl import threadpool_limits
 
+from fedauc.client.submission import read_job_holdout
 from fedauc.data.loading import list_member_files
 from fedauc.deployment.config import MemberConfig, load_member_config, load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.process import run_service
+from fedauc.protocol.job import JobSpec
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.load_balancing import balance_members, estimate_batch_rows
@@ -54,6 +56,7 @@ class _HostPlan:
     configs: dict[str, MemberConfig]  # Of the members on this machine.
     behaviors: dict[str, MemberBehavior]  # Of the whole consortium.
     coalition: Coalition
+    expected_job: JobSpec | None
     gate_path: Path | None
     log_payloads: bool
 
@@ -79,6 +82,7 @@ def host_members(
         Path | None, typer.Option("--operator", help="Its row ceilings balance the processes.")
     ] = None,
     gate_path: Annotated[Path | None, typer.Option("--gate", hidden=True)] = None,
+    job_path: Annotated[Path | None, typer.Option("--job", hidden=True)] = None,
 ) -> None:
     """Run simulated members until SIGTERM or SIGINT."""
     files = list_member_files(data_directory)
@@ -98,7 +102,8 @@ def host_members(
         if (group := behavior.hostile_group)
     }
     coalition = Coalition(data_directory, hostile_specs, seed)
-    plan = _HostPlan(configs, behaviors, coalition, gate_path, log_payloads)
+    job = msgspec.json.decode(job_path.read_bytes(), type=JobSpec) if job_path else None
+    plan = _HostPlan(configs, behaviors, coalition, job, gate_path, log_payloads)
     replica_count = len(next(iter(configs.values())).replicas)
     roster = load_operator_config(operator_directory).read_roster() if operator_directory else []
     batch_rows = estimate_batch_rows(roster)
@@ -160,10 +165,17 @@ async def _serve_members(plan: _HostPlan, names: list[str], history_path: Path) 
             for name in names
         ]
         with suppress(asyncio.CancelledError):
+            if plan.expected_job and plan.behaviors[names[0]].hostile_group:
+                await asyncio.to_thread(_prepare_coalition, plan.coalition, plan.expected_job)
             await _run_members(supervisors)
         recorder.flush_events()
     get_summary_path(history_path).write_bytes(msgspec.json.encode(summary))
     os._exit(0)  # Does not wait for a file that is being read.
+
+
+def _prepare_coalition(coalition: Coalition, job: JobSpec) -> None:
+    with suppress(FedaucError):  # The submission or the file's member reports the error.
+        coalition.preload_sample(read_job_holdout(job, None).spec, job.label)
 
 
 async def _run_members(supervisors: Sequence[MemberSupervisor]) -> None:

@@ -139,6 +139,18 @@ class Coalition:
         self._rows: dict[str, MemberRows] = {}
         self._trainers: dict[str, _HostileTrainer] = {}
 
+    def preload_sample(self, spec: FeatureSpec, label: str) -> None:
+        """Read the honest members' files before the job, which may take less time than that."""
+        with self.lock:
+            _ = self._get_sample(spec, label).class_rows
+
+    def _get_sample(self, spec: FeatureSpec, label: str) -> HonestSample:
+        if self._sample is None:
+            files = list_member_files(self._data_directory)
+            honest = {name: path for name, path in files.items() if name not in self._specs}
+            self._sample = HonestSample(honest or files, spec, label, self._seed)
+        return self._sample
+
     def create_trainer(
         self,
         member_name: str,
@@ -150,10 +162,7 @@ class Coalition:
     ) -> LocalTrainer:
         hostile_spec = self._specs[member_name]
         with self.lock:
-            if self._sample is None:
-                files = list_member_files(self._data_directory)
-                honest = {name: path for name, path in files.items() if name not in self._specs}
-                self._sample = HonestSample(honest or files, spec, label, self._seed)
+            sample = self._get_sample(spec, label)
             if not self._views:
                 self._plan = plan
                 self._model = create_model(
@@ -166,7 +175,7 @@ class Coalition:
             attacks, changed_rows = [], rows
             for factory, strength in map(_resolve_attack, hostile_spec.attacks):
                 attack = factory(
-                    HostileMember(member_name, plan, self._sample, self._seed, strength, rows)
+                    HostileMember(member_name, plan, sample, self._seed, strength, rows)
                 )
                 changed_rows = attack.change_rows(changed_rows)
                 attacks.append(attack)
