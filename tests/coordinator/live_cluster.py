@@ -86,7 +86,7 @@ def run_members(directory, member_files):
 
 
 @contextmanager
-def run_cluster(root, idle_member_names=()):
+def run_cluster(root, idle_member_names=(), host="127.0.0.1"):
     """The members in `idle_member_names` are enrolled, but no process runs them."""
     data_directory, directory = root / "data", root / "deployment"
     settings = SyntheticSettings(
@@ -96,7 +96,7 @@ def run_cluster(root, idle_member_names=()):
     member_files = list_member_files(data_directory)
     with ExitStack() as stack:
         ports = [[reserve_port(stack) for _ in range(3)] for _ in range(3)]
-        create_deployment(directory, [ReplicaAddress("127.0.0.1", *triple) for triple in ports])
+        create_deployment(directory, [ReplicaAddress(host, *triple) for triple in ports])
         members = [(name, (5000, 50_000)) for name in member_files]
         enroll_members(directory, members + [(name, (10, 10)) for name in idle_member_names])
         processes = []

@@ -23,7 +23,7 @@ from fedauc.coordinator.job_reports import JobReports
 from fedauc.coordinator.operator_api import OperatorApi
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.coordinator.revocations import RevocationFile
-from fedauc.coordinator.worker_pool import WorkerPool, get_default_worker_count
+from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
@@ -71,7 +71,7 @@ class Replica:
             self._schedule_advance,
             config.election_timeout_seconds,
         )
-        worker_count = config.worker_count or get_default_worker_count()
+        worker_count = config.get_worker_count()
         self._workers = WorkerPool(
             fork_server, worker_count, self._handle_worker_messages, self._handle_worker_start
         )

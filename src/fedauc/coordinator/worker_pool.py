@@ -8,7 +8,6 @@ a job whose steps are long cannot cause elections for ever.
 
 import asyncio
 import logging
-import os
 import socket
 import time
 from collections import deque
@@ -28,7 +27,6 @@ from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 
 logger = logging.getLogger(__name__)
 
-MAX_DEFAULT_WORKER_COUNT = 12
 MAX_IDLE_INTERVALS = 3  # In which a silent process neither runs nor waits for a core or a disk.
 TOLERATED_SILENT_INTERVALS = 2
 BUSY_TIMEOUT_SECONDS = 3.0
@@ -40,10 +38,6 @@ CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
 CRASH_LOOP_DELAY_SECONDS = 1.0
 
 _decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | Heartbeat).decode
-
-
-def get_default_worker_count() -> int:
-    return max(1, min(MAX_DEFAULT_WORKER_COUNT, len(os.sched_getaffinity(0)) - 1))
 
 
 @dataclass

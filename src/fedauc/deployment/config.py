@@ -4,6 +4,7 @@ A directory holds one TOML file and the credentials, and names no path of the ma
 so it can be copied to the machine that uses it. Unknown keys are errors.
 """
 
+import os
 import tomllib
 from functools import cached_property
 from pathlib import Path
@@ -23,6 +24,7 @@ from fedauc.pki.identity import Enrollment, Role
 REPLICA_COUNTS = (1, 3, 5)
 DASHBOARD_PASSWORD_FILE = "dashboard-password"
 MIN_PASSWORD_LENGTH = 16
+MAX_DEFAULT_WORKER_COUNT = 12
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}\Z")]
@@ -68,6 +70,10 @@ class ReplicaConfig(Config, kw_only=True):
     @property
     def log_directory(self) -> Path:
         return self.directory / "log"
+
+    def get_worker_count(self) -> int:
+        core_count = len(os.sched_getaffinity(0))
+        return self.worker_count or max(1, min(MAX_DEFAULT_WORKER_COUNT, core_count - 1))
 
     def read_dashboard_password(self) -> bytes:
         path = self.directory / DASHBOARD_PASSWORD_FILE

@@ -4,7 +4,7 @@ import math
 import os
 import resource
 
-from fedauc.coordinator.worker_pool import MAX_DEFAULT_WORKER_COUNT
+from fedauc.deployment.config import MAX_DEFAULT_WORKER_COUNT
 
 # With one worker the order of summation is fixed, so a run without late members is reproducible.
 MAX_SINGLE_WORKER_MEMBER_COUNT = 64

@@ -53,6 +53,7 @@ class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
+    is_local: bool  # Whether both ends have the same address.
 
     def __init__(
         self, limits: Limits, on_connected: Callable[["Connection"], None], uri: str | None = None
@@ -171,6 +172,8 @@ class Connection(asyncio.Protocol):
         if websocket.handshake_exc is None and self._transport:
             certificate = self._transport.get_extra_info("ssl_object").getpeercert(True)
             self.identity = read_identity(x509.load_der_x509_certificate(certificate))
+            peer, own = map(self._transport.get_extra_info, ("peername", "sockname"))
+            self.is_local = bool(peer and own and peer[0] == own[0])
             self.is_open = True
             self._schedule_liveness_check()
             self._on_connected(self)
