@@ -4,15 +4,28 @@ from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.role_messages import Pong
 
 
-def test_helper_role_moves_only_to_a_peer_whose_workers_are_available():
+def create_epochs(replica_count):
     environment = SimpleNamespace(
         replica_id=0,
-        replica_count=3,
+        replica_count=replica_count,
         peer_timeout_seconds=1,
         get_monotonic_time=lambda: 0,
         send_to_peer=lambda peer_id, message: None,
     )
-    epochs = Epochs(environment, job_id=1)
+    return Epochs(environment, job_id=1)
+
+
+def test_screener_is_the_first_peer_that_reports_the_seed():
+    epochs = create_epochs(5)
+    epochs.start_epoch((1, 1))
+    for peer_id, has_seed in [(3, False), (1, False), (3, True), (4, True), (1, True), (4, True)]:
+        epochs.record_reply(peer_id, Pong(epochs.epoch_id, b"", b"", has_seed, True, 0, True))
+        epochs.advance_state()
+    assert (epochs.helper_id, epochs.select_screener()) == (3, 4)
+
+
+def test_helper_role_moves_only_to_a_peer_whose_workers_are_available():
+    epochs = create_epochs(3)
 
     def receive_pong(peer_id, has_workers):
         epochs.record_reply(peer_id, Pong(epochs.epoch_id, b"", b"", True, True, 0, has_workers))

@@ -45,6 +45,7 @@ class Epochs:
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self._helper_key = b""
+        self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
         peer_ids = [peer_id for peer_id in range(environment.replica_count) if peer_id != own_id]
@@ -53,6 +54,7 @@ class Epochs:
     def start_epoch(self, epoch_id: EpochId) -> None:
         self.epoch_id, self.is_broken = epoch_id, False
         self.helper_id = self.awaited_screener_id = None
+        self._seed_holder_ids = {}
         for peer in self._peers.values():
             peer.pong, peer.sent_count, peer.received_count = None, 0, 0
         self._send_pings()
@@ -61,16 +63,13 @@ class Epochs:
         return None if self.helper_id is None else self._peers[self.helper_id].pong
 
     def select_screener(self) -> int | None:
-        """Return the helper if no other peer is live, and None while a live peer is not ready."""
-        candidates = [
-            (peer_id, peer)
-            for peer_id, peer in self._peers.items()
-            if peer.is_live and peer_id != self.helper_id
-        ]
-        for peer_id, peer in candidates:
-            if peer.pong and peer.pong.has_noise_seed:
-                # The screener keeps its averages in memory, so it stays the first candidate.
-                self._peers = {peer_id: peer} | self._peers
+        """Return the helper if no other peer is live, and None while a live peer is not ready.
+
+        The seed travels the path of a screening in reverse, so its first holder is the fastest.
+        """
+        candidates = {id_ for id_, peer in self._peers.items() if peer.is_live} - {self.helper_id}
+        for peer_id in self._seed_holder_ids:
+            if peer_id in candidates:
                 return peer_id
         return None if candidates else self.helper_id
 
@@ -94,6 +93,10 @@ class Epochs:
             peer.missed_count = 0
             return
         peer.pong = message
+        if message.has_noise_seed:
+            self._seed_holder_ids[peer_id] = None
+        else:
+            self._seed_holder_ids.pop(peer_id, None)
         # A peer that the helper's seed does not reach is of no use, and times out.
         if message.has_noise_seed or self.helper_id in (None, peer_id):
             peer.is_live, peer.missed_count = True, 0
