@@ -1,4 +1,4 @@
-"""Other ways to train the same network on the same members, for benchmarks/quality/final_auc.py.
+"""Other ways to train a 64-64 network on the same members, for benchmarks/quality/final_auc.py.
 
 Each federated baseline takes `LOCAL_STEP_COUNT` local SGD steps per round and then averages the
 members' weights. None uses screening or a privacy threshold.
@@ -14,6 +14,7 @@ from scipy.special import expit
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
+from fedauc.training.settings import TrainingSettings
 from testing.in_process import Consortium
 
 LOCAL_STEP_COUNT = 8
@@ -58,8 +59,9 @@ def compute_loss_slopes(sign: int, passive_scores: FloatArray, scores: FloatArra
 
 
 def evaluate_weights(consortium: Consortium, model: Model, weights: FloatArray) -> Metrics:
-    scores = np.nan_to_num(model.compute_scores(weights, consortium.holdout_features))
-    return compute_metrics(scores[consortium.holdout_labels], scores[~consortium.holdout_labels])
+    report, _ = consortium.split_holdout(TrainingSettings())
+    scores = np.nan_to_num(model.compute_scores(weights, report.features))
+    return compute_metrics(scores[report.labels], scores[~report.labels])
 
 
 def train_federated(consortium: Consortium, baseline: Baseline, seed: int) -> Metrics:
