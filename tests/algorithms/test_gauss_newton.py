@@ -15,13 +15,13 @@ ROW_COUNT = 600  # More than one block.
 class DenseProblem:
     """A small problem, with G and K built element by element from each row's gradient."""
 
-    def __init__(self, hidden_sizes=None):
+    def __init__(self, hidden_sizes=None, input_scales=1):
         settings = ModelSettings(
             unit_count=4, head_size=2, negative_head_size=2, hidden_sizes=hidden_sizes
         )
         self.model = model = create_model(settings, 3, (0, 1))
         generator = np.random.default_rng(0)
-        rows = generator.standard_normal((ROW_COUNT, 3), np.float32)
+        rows = generator.standard_normal((ROW_COUNT, 3), np.float32) * np.float32(input_scales)
         row_weights = generator.random(ROW_COUNT, np.float32) / ROW_COUNT
         self.weights = weights = model.initialize_weights(0)
         jacobians = [model.compute_jacobian(weights, block) for block in split_blocks(rows)]
@@ -77,6 +77,25 @@ def test_step_from_a_huge_gradient_stays_in_the_trust_region():
     changes = dense.model.compute_scores(state.iterate, dense.problem.rows) - dense.problem.scores
     change = np.average(changes**2, weights=dense.problem.row_weights) ** 0.5
     assert 0.1 < change <= gauss_newton.MAX_SCORE_CHANGE
+
+
+def test_discrepancy_limits_the_step_on_an_input_that_the_curvature_rows_lack():
+    dense = DenseProblem(input_scales=(1, 1, 0))
+    members = dense.problem.rows + np.float32([0, 0, 1])
+    jacobian = dense.model.compute_jacobian(dense.weights, members)
+    class_gradient = jacobian.sum_gradients(dense.problem.row_weights)
+    discrepancy = np.float32(class_gradient - dense.problem.row_weights @ dense.jacobian)
+    optimizer = gauss_newton.GaussNewton(dense.model, gauss_newton.DEFAULT_LEARNING_RATE, 1)
+    apply_gradient = optimizer.prepare_step(
+        optimizer.create_state(dense.weights, False), dense.problem
+    )
+
+    def measure_change(class_discrepancies):
+        state = apply_gradient(Gradient(0.1 * class_gradient, False, class_discrepancies))
+        return abs(dense.model.compute_scores(state.iterate, members) - jacobian.scores).mean()
+
+    # With the members' own curvature, the Newton step changes their scores by 0.1.
+    assert measure_change(np.stack([-discrepancy, discrepancy])) < 0.2 < 1 < measure_change(None)
 
 
 def test_whitening_is_the_inverse_root_of_the_damped_kronecker_matrix():
