@@ -23,7 +23,7 @@ from fedauc.protocol.stored_model import StoredModel
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 STATUS_TIMEOUT_SECONDS = 2.0
-UPLOAD_CONCURRENCY = 16
+MAX_PENDING_CHUNKS, MAX_PENDING_CHUNK_BYTES = 64, 32 << 20
 
 
 class AsyncCluster:
@@ -167,7 +167,8 @@ class AsyncCluster:
         self, request: api.SubmitJob, chunks: dict[bytes, bytes]
     ) -> api.Job | None:
         """Return the job, or None after uploading the chunks that the leader lacks."""
-        slots = asyncio.Semaphore(UPLOAD_CONCURRENCY)
+        chunk_bytes = max(map(len, chunks.values()))
+        slots = asyncio.Semaphore(min(MAX_PENDING_CHUNKS, MAX_PENDING_CHUNK_BYTES // chunk_bytes))
 
         async def upload_chunk(digest: bytes) -> None:
             async with slots:

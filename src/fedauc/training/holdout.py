@@ -122,7 +122,8 @@ def encode_holdout_chunks(
         header = _CHUNK_HEADER.pack(
             FORMAT_VERSION, part, start // chunk_row_count, is_positive.sum(), input_width
         )
-        return header + zstandard.compress(np.ascontiguousarray(ordered, np.float32).data, level=1)
+        columns = np.ascontiguousarray(ordered.T, np.float32)
+        return header + zstandard.compress(columns.data, level=1)
 
     with ThreadPoolExecutor() as executor:
         return list(executor.map(encode_chunk, range(0, len(indexes), chunk_row_count)))
@@ -146,7 +147,7 @@ def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassR
             )
         if chunk_part == part:
             data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
-            rows = np.frombuffer(data, np.float32).reshape(-1, input_width)
+            rows = np.frombuffer(data, np.float32).reshape(input_width, -1).T.copy()
             positive.append(rows[:positive_count])
             negative.append(rows[positive_count:])
     return np.concatenate(positive), np.concatenate(negative)
