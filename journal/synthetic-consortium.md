@@ -47,3 +47,11 @@ seed each, from the best trial (Muon, cross-entropy, 8,000 steps, 0.9381):
 ## Speed
 40 million rows take about 60 CPU-seconds, half of it drawing normal variables and a third writing
 Parquet. On 8 cores that was 12.6 s on an idle machine (one run) and 15.5-28.5 s beside other work.
+
+## Several days
+
+The `cards` preset reuses the rows of `mixed`, whose files stay byte-identical. Its constants were chosen before any
+model was trained on it, and not changed. A merchant is drawn from the row's category, and the numeric
+merchant columns stay independent of it: fraud patterns overwrite those columns, so a value that
+contradicted the merchant would have revealed the label. The held-out table has late labels like the
+members' files, which biases thresholds (alert-scores.md).
