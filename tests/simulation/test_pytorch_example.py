@@ -8,9 +8,12 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from fedauc.api import load_model, predict_table
+from fedauc.data.loading import read_holdout
+from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.simulation.runner import run_simulation
 from fedauc.simulation.settings import SimulationSettings
+from fedauc.training.holdout import compute_report_mask
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "pytorch_model"
 HOSTILE_NAME = "member_0007"
@@ -46,4 +49,6 @@ def test_pytorch_module_trains_while_screening_excludes_a_hostile_member(tmp_pat
     model = load_model(tmp_path / "run" / "model.safetensors")
     scores = predict_table(model, holdout, ["residual_network:create_network"])
     expected_auc = pytest.approx(report.versions[-1].holdout_auc, abs=1e-3)
-    assert roc_auc_score(holdout["label"].to_numpy(), scores) == expected_auc
+    rows = read_holdout(tmp_path / "data" / "holdout.parquet", "label", FeatureSettings())
+    is_report = compute_report_mask(rows, None, False)
+    assert roc_auc_score(rows.labels[is_report], scores[is_report]) == expected_auc
