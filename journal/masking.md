@@ -91,15 +91,21 @@ A second model reviewed the written protocol before it was built.
 - A member that declared many rows and a small batch made the isolation rule zero its whole group. Its
   base weight is now limited first. A limit relative to the median row was wrong: it moved 8% of the
   legitimate weight among 3,000 members.
+- **Not fixed.** With two live replicas, 12 members of 60 fraud rows form one group. A liar that added 2^20
+  to a coordinate passed the range check and wrapped 9 of 12 sums. Less noise would lower the limit, but
+  a value 64 times the honest norm would still pass and ruin the step. Naming that liar needs a norm
+  per member that two parties compute without opening its products.
 
 ## Costs
 
 Against exact sums without groups, the mean AUC of five fresh seeds was 0.9048 against 0.9058 on flights,
-and 0.9743 against 0.9737 on regional-300. Three earlier seeds had the opposite signs: +0.0003 and -0.0004.
+and 0.9743 against 0.9737 on regional-300; mixed-1000 had 0.9357 against 0.9356. Three earlier seeds had
+the opposite signs on the first two: +0.0003 and -0.0004.
 
 For the round time, a scratch build sent 16-bit gradients without masks, used float32 products, and gave
 the helper no shares to compute. On mixed-1000, alternating on a machine at a load of 50, a round took
-7.54 and 7.42 CPU-seconds with masks and 5.90 without; wall times were 3.13, 2.46 and 2.25 s. Adding 100 ms
+7.54, 7.42 and 8.18 CPU-seconds with masks, and 5.90, 6.55 and 6.85 without. Wall times were 3.13, 2.46
+and 2.68 s, against 2.25, 2.10 and 2.30 s. Adding 100 ms
 between replicas added 252 ms to a round: 100 for the commit, and 149 for screening and opening. It
 first added another 100, until the leader prepared the next round's vectors before the commit.
 
