@@ -37,8 +37,17 @@ def test_attack_exceeds_margin_without_screening(consortium, honest_results):
     assert results[-1].metrics.auc < honest_results[-1].metrics.auc - 2 * MARGIN
 
 
+@pytest.mark.xfail(strict=True, reason="seeds 0 to 3 lose 0.005, 0.009, 0.005 and 0.018")
+def test_shared_noise_stays_within_margin(consortium):
+    for seed in reversed(range(4)):
+        honest, attacked = (
+            consortium.run_job(attacks, seed=seed)[-1].metrics.auc
+            for attacks in ([], ["shared_noise", "count_inflation"])
+        )
+        assert attacked >= honest - MARGIN
+
+
 def test_screening_removes_most_of_the_loss_to_shared_noise(consortium, honest_results):
-    """This attack exceeds `MARGIN` here; see journal/reference-screen.md."""
     screened_loss, unscreened_loss = (
         honest_results[-1].metrics.auc
         - consortium.run_job(["shared_noise", "count_inflation"], screening=screening)[

@@ -30,6 +30,7 @@ class Rounds:
 
     def __init__(self, has_reference=True, **settings):
         self.settings, self.has_reference = ScreeningSettings(**settings), has_reference
+        self.reference_factor = 1  # Multiplies the reference's row count.
         self.generator = np.random.default_rng(0)
         self.class_weights = np.full((MEMBER_COUNT, 2), 100.0)
         self.class_weights[:3] = 1000
@@ -48,8 +49,11 @@ class Rounds:
 
     def run_round(self, offset=0, common_offset=0, first_score=0):
         """The first three members add `offset` to their fraud gradients."""
-        scores = self.generator.standard_normal((2, 16 * BATCH_SIZE), np.float32)
+        scores = self.generator.standard_normal(
+            (2, 16 * BATCH_SIZE * self.reference_factor), np.float32
+        )
         shards = self.draw_gradients(16)
+        shards[..., :-1] /= self.reference_factor**0.5
         reference = SimpleNamespace(shard_gradients=shards, class_scores=tuple(scores))
         vectors = self.leader.create_vectors(
             reference if self.has_reference else None, IDENTITY, SHIFT_DIRECTION, self.generator
@@ -81,11 +85,13 @@ class Rounds:
         return np.mean([self.run_round(**arguments).multipliers for _ in range(round_count)], 0)
 
 
-def test_honest_members_keep_their_weight_without_findings():
+@pytest.mark.parametrize(("reference_factor", "min_weight"), [(1, 0.97), (30, 0.9)])
+def test_honest_members_keep_their_weight_without_findings(reference_factor, min_weight):
     rounds = Rounds()
+    rounds.reference_factor, rounds.class_weights[:] = reference_factor, 100
     for _ in range(30):
         decision = rounds.run_round()
-        assert decision.multipliers.mean() > 0.97
+        assert decision.multipliers.mean() > min_weight
         assert not decision.findings
 
 

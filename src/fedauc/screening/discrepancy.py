@@ -31,8 +31,9 @@ class DiscrepancyScreen:
         self, cohort: Cohort, earlier: Vector, penalties: NDArray[np.uint8]
     ) -> Vector:
         if comparison := cohort.compare_to_reference(earlier * PENALTY_FACTOR**penalties):
-            _, discrepancy, contributions, norms, counted_norms = comparison
+            reference, discrepancy, contributions, norms, counted_norms = comparison
             z_scores = contributions[:, BASIS] @ discrepancy[BASIS] / counted_norms
+            z_scores /= reference.error_scale
             # A biased reference must not lower the weights of many members.
             low, median, high = np.quantile(z_scores[cohort.has_rows], (0.25, 0.5, 0.75))
             z_scores = (z_scores - max(median, 0)) / max((high - low) / MAX_INTERQUARTILE_RANGE, 1)

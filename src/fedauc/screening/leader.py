@@ -22,7 +22,7 @@ from fedauc.screening.interface import (
 from fedauc.screening.messages import UPDATE_DTYPE, ReferenceSummary, Reply, Request
 from fedauc.screening.screener import SCREENS
 from fedauc.screening.settings import ScreeningSettings
-from fedauc.screening.vectors import SamplingError, create_vectors
+from fedauc.screening.vectors import TINY, SamplingError, create_vectors
 
 WHITENING_DAMPING = 0.005  # Relative to the curvature's mean eigenvalue.
 # The reference is no evidence about a category that it lacks, and its rows' scores do not use it.
@@ -31,6 +31,8 @@ DISCREPANCY_DECAY = 0.7
 # The part of the discrepancy that the basis misses is mostly unscreened. It enters the step in full
 # only if its square is below this multiple of the reference's sampling variance.
 MAX_MISSED_RATIO = 0.6
+# The thresholds allow for a members' sampling variance of this share of the reference's.
+ASSUMED_VARIANCE_SHARE = 0.25
 MASS_TOLERANCE = 1.25  # A class's sum is rescaled to within this ratio of the reference's mass.
 
 
@@ -74,6 +76,7 @@ class LeaderScreening:
         self._missed_ratio = decoded.missed_ratio
         self._reference: _RoundReference | None = None
         self._member_indexes = np.empty(0, np.int64)
+        self._error_scale = 1.0
 
     def create_vectors(
         self,
@@ -112,13 +115,18 @@ class LeaderScreening:
         if reference := self._reference:
             if reference.shift_direction.any():
                 rows["score_masses"] = scores.compute_score_masses(updates)
-            variances = reference.error.class_variances * list(map(len, reference.class_scores))
+            error, row_counts = reference.error, np.array(list(map(len, reference.class_scores)))
+            variance = float(error.class_variances.sum() + TINY)
+            row_variances = error.class_variances * row_counts
+            member_rows = np.minimum(updates.batch_sizes, updates.class_weights).sum(axis=0)
+            member_share = float((row_variances / member_rows.clip(1)).sum()) / variance
+            self._error_scale = max((1 + member_share) / (1 + ASSUMED_VARIANCE_SHARE), 1) ** 0.5
             summary = ReferenceSummary(
-                (reference.gradients @ vectors.T).tolist(),
-                (reference.error.unit_deviation * np.sqrt(variances)).tolist(),
-                reference.error.unit_deviation
-                * float(reference.error.class_variances.sum()) ** 0.5,
-                self._missed_ratio,
+                products=(reference.gradients @ vectors.T).tolist(),
+                row_deviations=(error.unit_deviation * np.sqrt(row_variances)).tolist(),
+                error_norm=self._error_scale * error.unit_deviation * variance**0.5,
+                error_scale=self._error_scale,
+                missed_ratio=self._missed_ratio,
             )
         penalties = {
             name: values[updates.member_indexes].tobytes()
@@ -160,6 +168,7 @@ class LeaderScreening:
         basis, whitened = reference.whiten(directions), reference.whiten(newest)
         coefficients = np.linalg.lstsq(basis.T, whitened, rcond=1e-5)[0]
         missed_ratio = reference.error.compute_variance_ratio(whitened - coefficients @ basis)
+        missed_ratio /= self._error_scale**2
         self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
         kept_share = MAX_MISSED_RATIO / max(missed_ratio, MAX_MISSED_RATIO)
         removed = (1 - kept_share) * (newest - coefficients @ directions)

@@ -16,7 +16,8 @@ UPDATE_DTYPE = np.dtype(
 class ReferenceSummary(msgspec.Struct):
     products: list[list[float]]  # [2, VECTOR_COUNT]: those of the reference class gradients.
     row_deviations: list[float]  # Per class: the norm of the residual of one row's gradient.
-    error_norm: float  # The expected norm of the reference gradient's sampling error.
+    error_norm: float  # The expected norm of the discrepancy's sampling error.
+    error_scale: float  # Above 1 if members have so few rows that their sampling error matters.
     missed_ratio: float  # See `ScreeningState`.
 
 
