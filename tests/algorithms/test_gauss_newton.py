@@ -6,6 +6,7 @@ from fedauc.algorithms import curvature as curvature_module
 from fedauc.algorithms import gauss_newton
 from fedauc.algorithms.curvature import Curvature
 from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.algorithms.model import ModelSettings, split_blocks, split_matrices
 from fedauc.algorithms.optimizer import Gradient, LocalProblem
 
@@ -60,7 +61,9 @@ def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count
         gradient = dense.draw_gradient(seed)
         expected = np.linalg.solve(
             dense.exact + metric + np.diag(ridge),
-            gauss_newton.MOMENTUM * metric @ step - gradient - ridge * dense.weights,
+            select_hyperparameters(dense.model).momentum * metric @ step
+            - gradient
+            - ridge * dense.weights,
         )
         state = optimizer.prepare_step(state, dense.problem)(Gradient(gradient, False))
         step, state = state.iterate - dense.weights, state._replace(iterate=dense.weights)

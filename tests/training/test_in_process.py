@@ -17,14 +17,16 @@ MODEL = ModelSettings(hidden_sizes=(16, 16))
 def test_objective_learns_a_non_linear_pattern_and_the_job_ends_by_itself(objective, model):
     *_, final = run_rounds(create_consortium(), TrainingSettings(objective=objective, model=model))
     assert final.metrics.auc > 0.95
-    assert final.version <= 50
+    assert final.version <= (100 if model.hidden_sizes else 50)
 
 
 @pytest.mark.parametrize("reference_fraction", [None, 0])
 def test_permuting_report_labels_changes_no_snapshot(reference_fraction):
     consortium = create_consortium()
     consortium.holdout_hashes = np.random.PCG64(1).random_raw(len(consortium.holdout_labels))
-    settings = TrainingSettings(model=MODEL, reference_fraction=reference_fraction)
+    settings = TrainingSettings(
+        model=ModelSettings(unit_count=8), reference_fraction=reference_fraction
+    )
     is_report = np.isin(consortium.holdout_hashes, consortium.split_holdout(settings)[0].row_hashes)
     labels = consortium.holdout_labels.copy()
     labels[is_report] = np.random.default_rng(0).permutation(labels[is_report])

@@ -3,7 +3,7 @@
 With the gradient g, the weights w, the previous step d', the curvature G, its Kronecker
 approximation K and the penalty's diagonal R, the step d solves
 
-    (G + D + R + U) d = MOMENTUM D d' - g - R w,    D = gain (damping I + KRONECKER_DAMPING K)
+    (G + D + R + U) d = momentum D d' - g - R w,    D = gain (damping I + KRONECKER_DAMPING K)
 
 The diagonal U stands for the curvature of members' rows that the coordinator's rows do not cover.
 The gain rises when the members' gradients change faster along d' than that system predicted.
@@ -18,6 +18,7 @@ import numpy as np
 from ml_dtypes import bfloat16
 
 from fedauc.algorithms.curvature import LinearMap
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.algorithms.model import FloatArray, Model, split_matrices
 from fedauc.algorithms.optimizer import Gradient, LocalProblem, OptimizerState
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
@@ -25,16 +26,13 @@ from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, Penalty
 DEFAULT_LEARNING_RATE = 0.15
 ITERATION_COUNT = 10
 RAMP_STEP_COUNT = 9  # The damping falls and the L1 penalty rises over these first steps.
-INITIAL_DAMPING, FINAL_DAMPING = 1.6e-3, 1.6e-4
+INITIAL_DAMPING = 1.6e-3
 DAMPING_EXPONENT = -1.0  # Of the rarer class's row count.
 KRONECKER_DAMPING = 0.35
-TARGET_CURVATURE_RATIO = 0.7  # Measured over predicted.
 MIN_GAIN_FACTOR, MAX_GAIN_FACTOR, MAX_GAIN = 0.7, 4.0, 1000.0
 UNCOVERED_DAMPING = 12.0
-MOMENTUM = 0.88
 MAX_SCORE_CHANGE = 1.2  # The trust region: a step's weighted root mean square change.
 TRUST_REGION_ROW_COUNT = 1024
-AVERAGE_DECAY = 0.5
 MIN_WEIGHT = 1e-9  # The L1 penalty would shrink unused weights to slow subnormal numbers.
 _HEADER = struct.Struct("<Qddd")
 
@@ -58,7 +56,7 @@ def _decode_memory(data: bytes) -> _Memory:
 
 class GaussNewton:
     def __init__(self, model: Model, learning_rate: float, regularization: float) -> None:
-        self._model = model
+        self._model, self._constants = model, select_hyperparameters(model)
         self._rate_factor = learning_rate / DEFAULT_LEARNING_RATE
         self._penalty = Penalty(model, regularization)
 
@@ -87,8 +85,8 @@ class GaussNewton:
             return damping * vector + KRONECKER_DAMPING * product
 
         def apply_gradient(gradient: Gradient) -> OptimizerState:
-            gain = _adapt_gain(memory, gradient)
-            right_side = MOMENTUM * gain * multiply_damping(memory.step)
+            gain = _adapt_gain(memory, gradient, self._constants.target_curvature_ratio)
+            right_side = self._constants.momentum * gain * multiply_damping(memory.step)
             right_side -= gradient.values + ridge * state.iterate
             diagonal = ridge + self.estimate_uncovered_curvature(gradient, problem)
             step = _solve_conjugate_gradients(
@@ -105,7 +103,7 @@ class GaussNewton:
             step *= length
             iterate = state.iterate + step
             iterate[abs(iterate) < MIN_WEIGHT] = 0
-            decay = min(AVERAGE_DECAY, memory.step_count / (memory.step_count + 8))
+            decay = min(self._constants.average_decay, memory.step_count / (memory.step_count + 8))
             next_memory = _Memory(
                 memory.step_count + 1,
                 gain,
@@ -127,7 +125,9 @@ class GaussNewton:
         # The sampling noise of a gradient is proportional to this.
         loss_scale = 2 * float(problem.row_weights.sum()) ** 0.5
         progress = min(step_count / RAMP_STEP_COUNT, 1)
-        damping = INITIAL_DAMPING ** (1 - progress) * FINAL_DAMPING**progress * loss_scale
+        damping = (
+            INITIAL_DAMPING ** (1 - progress) * self._constants.final_damping**progress * loss_scale
+        )
         damping *= (problem.rare_row_count / NOMINAL_ROW_COUNT) ** DAMPING_EXPONENT
         l1_scale = loss_scale * min((step_count + 1) / RAMP_STEP_COUNT, 1) ** 3
         curvatures = problem.curvature.kronecker.compute_diagonal()
@@ -163,11 +163,11 @@ class GaussNewton:
         return 0.0
 
 
-def _adapt_gain(memory: _Memory, gradient: Gradient) -> float:
+def _adapt_gain(memory: _Memory, gradient: Gradient, target_ratio: float) -> float:
     if not (gradient.is_comparable and memory.predicted_curvature > 0):
         return memory.gain
     ratio = (float(gradient.values @ memory.step) - memory.slope) / memory.predicted_curvature
-    factor = min(max(ratio / TARGET_CURVATURE_RATIO, MIN_GAIN_FACTOR), MAX_GAIN_FACTOR)
+    factor = min(max(ratio / target_ratio, MIN_GAIN_FACTOR), MAX_GAIN_FACTOR)
     return min(max(memory.gain * factor, 1), MAX_GAIN)
 
 

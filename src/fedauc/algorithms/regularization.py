@@ -9,12 +9,12 @@ import math
 
 import numpy as np
 
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.algorithms.lookup import LookupModel, compute_lookup_ridge
 from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
-L2_PENALTY, L2_EXPONENT = 5e-6, -1.5
-INPUT_L1_PENALTY, HIDDEN_L1_PENALTY, L1_EXPONENT = 2.7e-4, 3.3e-5, -0.3
+L1_EXPONENT = -0.3
 L1_SMOOTHING = 0.015  # The penalty is quadratic for smaller weights.
 L1_SATURATION = 0.3  # It is logarithmic for larger weights.
 COLUMN_OFFSET = 0.4
@@ -54,6 +54,7 @@ class Penalty:
     """The L2 and L1 penalties as reweighted least squares. Vectors, such as biases, have none."""
 
     def __init__(self, model: Model, multiplier: float) -> None:
+        self._constants = select_hyperparameters(model)
         shapes = model.parameter_shapes.values()
         self._is_matrix = np.repeat(
             [len(shape) > 1 for shape in shapes], list(map(math.prod, shapes))
@@ -75,7 +76,9 @@ class Penalty:
         penalties *= l1_scale * math.pow(size, L1_EXPONENT)
         magnitudes = abs(weights)
         divisors = (magnitudes + L1_SMOOTHING) * (1 + magnitudes / L1_SATURATION)
-        ridge: FloatArray = penalties / divisors + L2_PENALTY * math.pow(size, L2_EXPONENT)
+        ridge: FloatArray = penalties / divisors + self._constants.l2_penalty * math.pow(
+            size, self._constants.l2_exponent
+        )
         ridge[self._lookup] = compute_lookup_ridge(weights[self._lookup]) / rare_row_count
         ridge *= self._scales
         return ridge
@@ -87,7 +90,7 @@ class Penalty:
         # an input that is always 1.
         unit = max(curvatures[~self._is_matrix].sum(), sums[1:].max(initial=0) / MAX_INPUT_MOMENT)
         moments = sums[1:] / unit
-        penalties = INPUT_L1_PENALTY * np.sqrt(moments + MIN_INPUT_MOMENT)
+        penalties = self._constants.input_l1_penalty * np.sqrt(moments + MIN_INPUT_MOMENT)
         # With more inputs, more of them fit the fraud rows by chance.
         penalties *= np.clip(
             (moments.sum() / NOMINAL_TOTAL_MOMENT) ** WIDTH_EXPONENT, *WIDTH_FACTOR_RANGE
@@ -100,4 +103,4 @@ class Penalty:
         ratios = curvatures * (np.bincount(groups) / sums).astype(np.float32)[groups]
         input_penalties = np.append(0, penalties).astype(np.float32)[groups]
         input_penalties *= (1 + ratios) ** CURVATURE_EXPONENT
-        return np.where(groups > 0, input_penalties, np.float32(HIDDEN_L1_PENALTY))
+        return np.where(groups > 0, input_penalties, np.float32(self._constants.hidden_l1_penalty))

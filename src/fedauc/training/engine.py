@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.factory import create_model
-from fedauc.algorithms.gauss_newton import RAMP_STEP_COUNT, GaussNewton
+from fedauc.algorithms.gauss_newton import GaussNewton
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import Model
 from fedauc.algorithms.optimizer import Optimizer
@@ -56,7 +57,9 @@ class TrainingEngine:
             )
         optimizer, rows = _create_optimizer(plan, model), decode_coordinator_rows(plan, chunks)
         iterate, _, memory = optimizer.create_state(vector, is_warm_start=weights is not None)
-        schedule = ScheduleState(warmup_round_count=0 if weights else RAMP_STEP_COUNT)
+        schedule = ScheduleState(
+            warmup_round_count=0 if weights else select_hyperparameters(model).warmup_round_count
+        )
         state = TrainerState(FORMAT_VERSION, iterate.tobytes(), memory, schedule)
         trainer = RoundTrainer(
             plan, model, optimizer, rows, plan.start_version, vector.tobytes(), state, {}

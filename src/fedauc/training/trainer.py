@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.noise import Noise, compute_correlations
 from fedauc.algorithms.objectives import PAIR_OBJECTIVES, compute_class_scales
@@ -315,7 +316,8 @@ class RoundTrainer:
         deviations = compute_noise_deviations(
             self._count_rare_rows(), self._tables.compute_pair_error(), len(self._is_continuous)
         )
-        continuous, indicator, dropout = self._settings.regularization * np.array(deviations)
+        factor = self._settings.regularization * select_hyperparameters(self._model).noise_factor
+        continuous, indicator, dropout = factor * np.array(deviations)
         input_deviations = np.where(self._is_continuous, continuous, indicator).astype(np.float32)
         input_deviations[self._lookup_inputs] = 0
         positive_total, negative_total = self._participation.compute_class_totals()

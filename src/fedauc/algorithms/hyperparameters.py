@@ -1,0 +1,57 @@
+"""The constants that differ between the default network and other models.
+
+A deeper network's score is less linear in its weights. It needs more damping, noise and rounds,
+and an L1 penalty on its hidden layers removes units for good. See journal/gauss-newton.md.
+"""
+
+from typing import NamedTuple
+
+from fedauc.algorithms.lookup import LookupModel
+from fedauc.algorithms.model import Model
+from fedauc.algorithms.network import BasisNetwork
+
+
+class Hyperparameters(NamedTuple):
+    """The damping and the penalties are the values at `NOMINAL_ROW_COUNT` fraud rows."""
+
+    final_damping: float
+    target_curvature_ratio: float  # Measured over predicted.
+    momentum: float
+    average_decay: float
+    l2_penalty: float
+    l2_exponent: float  # Of the rarer class's row count.
+    input_l1_penalty: float
+    hidden_l1_penalty: float
+    noise_factor: float  # Multiplies the input noise and the dropout.
+    warmup_round_count: int  # A cold start's rounds before it looks for a plateau.
+
+
+BASIS_NETWORK = Hyperparameters(
+    final_damping=1.6e-4,
+    target_curvature_ratio=0.7,
+    momentum=0.88,
+    average_decay=0.5,
+    l2_penalty=5e-6,
+    l2_exponent=-1.5,
+    input_l1_penalty=2.7e-4,
+    hidden_l1_penalty=3.3e-5,
+    noise_factor=1.0,
+    warmup_round_count=9,
+)
+OTHER_MODELS = Hyperparameters(
+    final_damping=6e-4,
+    target_curvature_ratio=1.2,
+    momentum=0.85,
+    average_decay=0.7,
+    l2_penalty=2e-4,
+    l2_exponent=-0.75,
+    input_l1_penalty=1e-3,
+    hidden_l1_penalty=0.0,
+    noise_factor=1.7,
+    warmup_round_count=70,
+)
+
+
+def select_hyperparameters(model: Model) -> Hyperparameters:
+    network = model.network if isinstance(model, LookupModel) else model
+    return BASIS_NETWORK if isinstance(network, BasisNetwork) else OTHER_MODELS
