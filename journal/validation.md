@@ -1,0 +1,42 @@
+# Validation: rejecting steps, stopping, and selecting weights
+
+## Problem
+
+With no held-out label in training, every job ran 200 rounds, and could export weights far below an
+earlier version (0.708 after 0.743, on 500 columns of which five were informative).
+
+## The split
+
+Half of the held-out table is the report, because screening needs about 1,000 reference fraud rows and
+flights has 2,041. The top bits of the row hash select the report, so a larger `reference_fraction` only
+adds reference rows; the low bits select the validation quarter. No other share was tried. Reference
+rows travel as ordinary held-out chunks that come first, so a new leader reads only those.
+
+## Stopping
+
+The prototype stopped on the AUC of the shared scores. That does not see overfitting, and hostile members
+control it. The first rule here, a gain of less than 0.0006 in the highest validation AUC over six rounds,
+stopped regional-300 at round 22 (.9745) or 34 (.9762) on one seed: a maximum keeps one lucky round. The
+rule now compares two means. Replayed on 40-round traces of eleven tables, one seed each:
+
+| Window | Gain that starts the waiting rounds; ends the job | Mean rounds | Mean (worst) loss against round 40 |
+|---|---|---|---|
+| **3** | **.0005; .0005** | 28 | .0004 (.0010) |
+| 3 | .0008; .0008 | 25 | .0007 (.0019) |
+| 3 | .0012; .0007 | 24 | .0008 (.0019) |
+| 4 | .0010; .0006 | 28 | .0004 (.0012) |
+| 4 | .0014; .0010 | 26 | .0006 (.0019) |
+
+A falling AUC counts as a plateau, because that is how an overfitting job ends. Hostile noise can use
+this: attacked jobs stopped near round 23, and running to 36 recovered 0.002 of a loss of 0.007. Rejected
+steps count for nothing. The first nine rounds are ignored, because the AUC can dip while the L1 penalty
+rises (0.006 on trees-40, which then gained 0.019).
+
+## Selection
+
+The highest validation AUC is mostly noise among the last versions of a converging job, and later
+versions have heard the slow members. So the job takes the newest version within one paired standard
+error of the highest. The state holds the best version's rank of each validation fraud row, and at most one
+more weight vector. The factor of 1 and the rejection limit (0.002 plus three standard errors) were not tuned.
+A slow decline within that error is not caught: a PyTorch module on crashes (57 validation fraud rows) ended
+0.004 below its best version. Tables with under 16 validation fraud rows rely on the penalties alone.
