@@ -45,6 +45,9 @@ def test_labels_do_not_affect_the_spec_or_the_features(tmp_path):
     [
         ("reference", [f"T{i}" for i in INDEXES], "identifier or free text"),
         ("customerId", [f"C{i % 50}" for i in INDEXES], "identifier"),
+        ("Cardholder Name", [f"Person {i % 200}" for i in INDEXES], "identifier"),
+        ("email", [f"user{i % 200}@example.org" for i in INDEXES], "identifier"),
+        ("street", [f"{i % 200} Main Street" for i in INDEXES], "identifier"),
         ("account_number", INDEXES % 500, "identifier"),
         ("line", np.arange(ROW_COUNT), "identifier or timestamp"),
         ("card", 4_000_000_000_000_000 + INDEXES % 20, "identifier or timestamp"),
@@ -65,6 +68,8 @@ def test_column_is_ignored_with_a_reason(tmp_path, name, values, reason):
 @pytest.mark.parametrize(
     ("name", "values", "expected_type"),
     [
+        ("email_domain", [f"mail{i % 50}.example" for i in INDEXES], CategoricalFeature),
+        ("months_at_address", INDEXES % 200, NumericFeature),
         ("branch_id", INDEXES % 20, CategoricalFeature),
         ("response_code", INDEXES % 40, CategoricalFeature),
         ("status", np.array(["F", "N", "T"])[INDEXES % 3], CategoricalFeature),

@@ -26,6 +26,12 @@ _IDENTIFIER_NAME = re.compile(
     r"(^|_)(id|uuid|guid|iban|pan|(account|acct|card|cc|customer|reference)_?(number|num|no))$"
     r"|^(index|unnamed:_\d+)$"
 )
+# These name a person only if the column is text: `same_address` may be a flag or a count.
+_PERSONAL_NAME = re.compile(
+    r"(^|_)((first|last|full|given|family|sur|customer|client|user|(card)?holder|payer|payee"
+    r"|sender|recipient|beneficiary)_?name|e_?mail|phone(_number)?|street|address|ip|ssn)$"
+    r"|^(first|last|name|card|account|customer|client|user|card_?holder)$"
+)
 _CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
 # Businesses and places are not personal data, so the spec may list thousands of them.
 _BUSINESS_NAME = re.compile(
@@ -121,7 +127,8 @@ def infer_column(column: Column) -> ColumnValues:
     )
     if is_code and _BUSINESS_NAME.search(name):
         return column.count_categories()
-    if _IDENTIFIER_NAME.search(name) and is_discrete:
+    is_personal = _PERSONAL_NAME.search(name) and text_count > len(present)
+    if is_personal or (_IDENTIFIER_NAME.search(name) and is_discrete):
         return _infer_identifier_column(column)
     if is_code:
         return _require_concentration(column.count_categories())
