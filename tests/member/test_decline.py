@@ -15,7 +15,9 @@ from tests.transport.support import run_in_loop
 FILE_NAME = os.fsdecode(b"z\xfcrich.csv")
 
 
-@pytest.mark.parametrize("error", [DataError(FILE_NAME), PermissionError(13, "denied", FILE_NAME)])
+@pytest.mark.parametrize(
+    "error", [DataError(FILE_NAME), PermissionError(13, "denied", f"/private/{FILE_NAME}")]
+)
 @run_in_loop
 async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     tmp_path, monkeypatch, error
@@ -37,4 +39,5 @@ async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     task = asyncio.create_task(member._join_job(SimpleNamespace(job_id=1)))
     await wait_until_async(lambda: len(attempts) > 1 or task.done())
     assert task.cancel()
-    assert "rich.csv" in decode_member_message(sent[-1]).reason
+    reason = decode_member_message(sent[-1]).reason
+    assert "rich.csv" in reason and "private" not in reason

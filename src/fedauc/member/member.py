@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Callable
 from concurrent.futures import Executor
 from contextlib import suppress
@@ -249,9 +250,11 @@ class Member:
             *(self.name, job_id, describe_error(error)),
             exc_info=not is_expected,
         )
-        # Only text that is known to hold no cell values leaves the bank.
+        # Only text that is known to hold no cell value or directory name leaves the bank.
         if isinstance(error, DataError):
             reason = error.summary
+        elif isinstance(error, OSError) and error.filename:
+            reason = DataError(str(error.strerror), os.fsdecode(error.filename)).summary
         else:
             reason = describe_error(error) if is_expected else type(error).__name__
         self._record.add_decline(job_id, escape_text(reason))
