@@ -24,7 +24,8 @@ def compute_means(histograms):
 
 def test_scores_move_from_the_frame_of_their_version_to_the_newest():
     pool = ScorePool(100, 5, {})
-    pool.add_segment(3, create_segment((2, 0, 0, 1, [2.0]), (0, 1, 1, 1, [9.5])))
+    pool.add_segment(1, create_segment((0, 1, 1, 1, [9.5])))
+    pool.add_segment(3, create_segment((2, 0, 0, 1, [2.0])))
     frames = create_frames((-1, 3), (0, 1), (7, 7), (10, 0.5))  # Versions 3, 2, 1 and 0.
     means = compute_means(pool.compute_histograms(3, frames, NO_EXCLUSIONS))
     np.testing.assert_allclose(means, [-1 + 3 * 2, -1 + 3 * -1], atol=0.01)

@@ -17,7 +17,6 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.scores import (
     CODES_PER_POINT,
-    CODES_PER_UNIT,
     GRID,
     MAX_SCORE_CODE,
     compute_histograms,
@@ -98,7 +97,7 @@ class ScorePool:
         """
         histograms, positions = [], []
         for key, segment in self.segments.items():
-            age = version - key + 1  # Of the segment's newest scores.
+            age = version - key + 1  # A segment's scores are those of its parent version.
             decay = SEGMENT_DECAY ** (age - 1)
             if decay < 1e-3:  # Below the sampling noise of the newest segment.
                 continue
@@ -106,9 +105,7 @@ class ScorePool:
             is_used = (self._live_counts[key] > 0) & ~is_excluded[groups["member_index"]]
             weights = groups["weight"] * is_used
             if weights.tobytes() != segment.cached_weights:
-                sources = frames[np.minimum(version - groups["scoring_version"], len(frames) - 1)]
-                codes = _move_codes(segment, sources, frames[age])
-                segment.cached_histograms = _bin_segment(segment, weights, codes)
+                segment.cached_histograms = _bin_segment(segment, weights)
                 segment.cached_weights = weights.tobytes()
             occupied = np.flatnonzero(segment.cached_histograms.any(axis=0))
             histograms.append(decay * segment.cached_histograms[:, occupied])
@@ -131,23 +128,7 @@ def compute_affine_map(
     return scales, target_frame["mean"] - scales * source_frames["mean"]
 
 
-def _move_codes(
-    segment: Segment, source_frames: NDArray[np.void], target_frame: NDArray[np.void]
-) -> NDArray[np.int16]:
-    """`source_frames` has one row per group."""
-    counts, codes = segment.groups["score_count"], segment.codes.copy()
-    scales, shifts = compute_affine_map(source_frames, target_frame)
-    if (is_late := (scales != 1) | (shifts != 0)).any():
-        mask, late_counts = is_late.repeat(counts), counts[is_late]
-        moved = codes[mask] * scales[is_late].repeat(late_counts)
-        moved += (CODES_PER_UNIT * shifts[is_late]).repeat(late_counts)
-        codes[mask] = np.rint(moved.clip(-MAX_SCORE_CODE, MAX_SCORE_CODE))
-    return codes
-
-
-def _bin_segment(
-    segment: Segment, weights: NDArray[np.float32], codes: NDArray[np.int16]
-) -> NDArray[np.float64]:
+def _bin_segment(segment: Segment, weights: NDArray[np.float32]) -> NDArray[np.float64]:
     """Return [2, len(GRID)]. `weights` has one row per group."""
     counts = segment.groups["score_count"]
     # Counting codes first leaves one small product to divide each weight between grid points.
@@ -155,7 +136,7 @@ def _bin_segment(
     indexes = (segment.groups["class_index"].astype(np.intp) * code_count + MAX_SCORE_CODE).repeat(
         counts
     )
-    indexes += codes
+    indexes += segment.codes
     masses = np.bincount(
         indexes, np.divide(weights, counts, dtype=np.float64).repeat(counts), 2 * code_count
     )
