@@ -40,10 +40,10 @@ def compare_auc(first: ClassScores, second: ClassScores) -> Estimate:
 def _compute_placements(
     positive: NDArray[np.float32], negative: NDArray[np.float32]
 ) -> tuple[Placements, Placements]:
-    return _compute_shares_below(positive, negative), 1 - _compute_shares_below(negative, positive)
+    return compute_shares_below(positive, negative), 1 - compute_shares_below(negative, positive)
 
 
-def _compute_shares_below(scores: NDArray[np.float32], others: NDArray[np.float32]) -> Placements:
+def compute_shares_below(scores: NDArray[np.float32], others: NDArray[np.float32]) -> Placements:
     """A tie counts as one half."""
     others = np.sort(others)
     ranks = np.searchsorted(others, scores, "left") + np.searchsorted(others, scores, "right")

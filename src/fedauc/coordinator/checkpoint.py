@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedauc.files import write_private_file
 from fedauc.rounds.records import RECORD_FORMAT_VERSION, compute_digest
 from fedauc.rounds.state import ReplicatedState
 
@@ -19,10 +20,8 @@ _DIGEST_BYTES = 32
 
 def save_checkpoint(path: Path, state: ReplicatedState) -> None:
     body = msgspec.msgpack.encode(state)
-    temporary_path = path.with_suffix(".tmp")
     try:
-        temporary_path.write_bytes(_HEADER + compute_digest(body) + body)
-        temporary_path.replace(path)
+        write_private_file(path, _HEADER + compute_digest(body) + body)
     except OSError as error:
         # If the disk is full, the log's next write stops the replica.
         logger.warning("cannot write %s: %s", path, error)

@@ -63,6 +63,7 @@ class OperatorApi:
     def __init__(
         self,
         coordinator: Coordinator,
+        reports: JobReports,
         log: ReplicatedLog,
         engine: Engine,
         allowed_modules: list[str],
@@ -72,7 +73,7 @@ class OperatorApi:
     ) -> None:
         self._coordinator = coordinator
         self._state = coordinator.state
-        self._reports = JobReports(coordinator.archive, coordinator.state)
+        self._reports = reports
         self._log = log
         self._engine = engine
         self._allowed_modules = allowed_modules

@@ -101,8 +101,10 @@ class Replica:
         self.coordinator = Coordinator(
             environment, self.log, load_checkpoint(self._checkpoint_path), self._handle_version
         )
+        self._reports = JobReports(self.coordinator.archive, self.coordinator.state)
         self._operator_api = OperatorApi(
             self.coordinator,
+            self._reports,
             self.log,
             engine,
             config.allowed_modules,
@@ -111,7 +113,6 @@ class Replica:
             self._schedule_advance,
         )
 
-        self._reports = JobReports(self.coordinator.archive, self.coordinator.state)
         self._revocations = RevocationFile(config.directory / "revocations.json")
         self._connections: set[Connection] = set()
         self._summaries: OrderedDict[int, VersionSummary] = OrderedDict()

@@ -12,7 +12,11 @@ from numpy.typing import NDArray
 
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import JobStatus
-from fedauc.screening.admission import compute_class_weights
+from fedauc.screening.admission import (
+    compute_class_weights,
+    convert_row_ceilings,
+    estimate_class_weights,
+)
 
 CLASS_NAMES = ("fraud", "legitimate")
 DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
@@ -32,9 +36,7 @@ class Quorum:
         """`usual_row_counts` holds declarations of earlier jobs, for members without ceilings."""
         self._names = {index: name for name, index in member_indexes.items()}
         self._spec = spec
-        self._row_ceilings = np.array(
-            [ceilings or (np.nan, np.nan) for ceilings in row_ceilings], np.float64
-        )
+        self._row_ceilings = convert_row_ceilings(row_ceilings)
         self._has_ceilings = ~np.isnan(self._row_ceilings[:, 0])
         usual_rows = [
             ceilings or usual_row_counts.get(index, (0, 0))
@@ -116,17 +118,9 @@ class Quorum:
 
     def _get_weights(self) -> NDArray[np.float64]:
         if self._weights is None:
-            weights = np.array(
-                compute_class_weights(self._row_counts, self._row_ceilings), np.float64
+            weights = estimate_class_weights(
+                self._row_counts, self._row_ceilings, self._has_declared
             )
-            # A member that has not reported yet is assumed to fill its ceilings as the others do.
-            ceilings = np.nan_to_num(self._row_ceilings)
-            declared_rows = (weights * (ceilings > 0)).sum(axis=0)
-            declared_ceilings = self._has_declared @ ceilings
-            fill = np.divide(
-                declared_rows, declared_ceilings, out=np.ones(2), where=declared_ceilings > 0
-            )
-            weights[~self._has_declared] = ceilings[~self._has_declared] * fill
             self._weights = weights * self.is_member[:, None]
         return self._weights
 

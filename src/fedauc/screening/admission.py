@@ -13,13 +13,29 @@ UNENROLLED_SHARE = 0.01
 UNVERIFIED_SHARE = 0.2
 
 
+def convert_row_ceilings(row_ceilings: list[tuple[int, int] | None]) -> NDArray[np.float64]:
+    """Return [member_count, 2], with NaN for a member without enrolled ceilings."""
+    pairs = [ceilings or (np.nan, np.nan) for ceilings in row_ceilings]
+    return np.array(pairs, np.float64).reshape(-1, 2)
+
+
+def estimate_class_weights(
+    row_counts: NDArray[np.floating],
+    row_ceilings: NDArray[np.floating],
+    has_declared: NDArray[np.bool_],
+) -> NDArray[np.float64]:
+    """Assume that a member without declared `row_counts` fills its ceilings as the others do."""
+    weights, ceilings = compute_class_weights(row_counts, row_ceilings), np.nan_to_num(row_ceilings)
+    declared_rows = has_declared @ (weights * (ceilings > 0))
+    declared_ceilings = has_declared @ ceilings
+    fill = np.divide(declared_rows, declared_ceilings, out=np.ones(2), where=declared_ceilings > 0)
+    return np.where(has_declared[:, None], weights, ceilings * fill)
+
+
 def compute_class_weights(
     row_counts: NDArray[np.floating], row_ceilings: NDArray[np.floating]
 ) -> NDArray[np.float64]:
-    """Return the effective row counts, with shape [member_count, 2] like both arguments.
-
-    `row_ceilings` is NaN for a member without enrolled ceilings.
-    """
+    """Return the effective row counts, with shape [member_count, 2] like both arguments."""
     weights: NDArray[np.float64] = np.fmin(row_counts, row_ceilings, dtype=np.float64)
     for class_weights, unenrolled in zip(weights.T, np.isnan(row_ceilings).T, strict=True):
         if not unenrolled.any():

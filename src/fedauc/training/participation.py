@@ -1,9 +1,9 @@
-"""The members' row counts, and the share of them that a round lacks."""
+"""The members' row counts, their screening multipliers, and which of them a round has."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.screening.admission import compute_class_weights
+from fedauc.screening.admission import convert_row_ceilings, estimate_class_weights
 
 _MEMBER_DTYPE = np.dtype(
     [("row_counts", "<u4", 2), ("has_reported", "?"), ("is_present", "?"), ("removed_share", "<f2")]
@@ -13,9 +13,7 @@ _MEMBER_DTYPE = np.dtype(
 class Participation:
     def __init__(self, row_ceilings: list[tuple[int, int] | None], state: bytes) -> None:
         """Start a job, or resume from the result of `encode_state`."""
-        self._row_ceilings = np.array(
-            [ceilings or (np.nan, np.nan) for ceilings in row_ceilings], np.float64
-        ).reshape(-1, 2)
+        self._row_ceilings = convert_row_ceilings(row_ceilings)
         data = bytearray(state or _MEMBER_DTYPE.itemsize * len(row_ceilings))
         self._members = np.frombuffer(data, _MEMBER_DTYPE)
         self.class_weights = self._estimate_class_weights()
@@ -51,10 +49,6 @@ class Participation:
             multipliers *= self._members["is_present"]
         return np.asarray(multipliers @ self.class_weights)
 
-    def compute_absent_share(self) -> float:
-        """Return the share of the members that the newest round lacks."""
-        return self._compute_share(~self._members["is_present"])
-
     def encode_state(self) -> bytes:
         return self._members.tobytes()
 
@@ -63,14 +57,5 @@ class Participation:
         return float((mask @ self.class_weights / np.maximum(self.compute_class_totals(), 1)).max())
 
     def _estimate_class_weights(self) -> NDArray[np.float64]:
-        """A member that has not reported is assumed to fill its ceilings as the others do."""
-        weights = compute_class_weights(
-            self._members["row_counts"].astype(float), self._row_ceilings
-        )
-        has_reported, ceilings = self._members["has_reported"], np.nan_to_num(self._row_ceilings)
-        known_ceilings, known_rows = (
-            has_reported @ ceilings,
-            has_reported @ (weights * (ceilings > 0)),
-        )
-        fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
-        return np.where(has_reported[:, None], weights, ceilings * fill)
+        row_counts, has_reported = self._members["row_counts"], self._members["has_reported"]
+        return estimate_class_weights(row_counts.astype(float), self._row_ceilings, has_reported)

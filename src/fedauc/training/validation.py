@@ -7,6 +7,7 @@ than that of either AUC. See journal/validation.md.
 import msgspec
 import numpy as np
 
+from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.training.holdout import ClassRows
 
@@ -57,9 +58,7 @@ class Validator:
     def _compute_ranks(self, weights: FloatArray) -> FloatArray:
         """Return the share of the negative rows below each positive row. Their mean is the AUC."""
         positive, negative = (self._model.compute_scores(weights, rows) for rows in self._rows)
-        negative.sort()
-        counts = np.searchsorted(negative, positive) + np.searchsorted(negative, positive, "right")
-        return np.asarray(counts / (2 * len(negative)), np.float32)
+        return compute_shares_below(positive, negative).astype(np.float32)
 
 
 def _compare_ranks(earlier: FloatArray, later: FloatArray) -> tuple[float, float]:
