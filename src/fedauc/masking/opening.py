@@ -34,9 +34,6 @@ class RangeCheck:
     def add_helper_shares(self, shares: ProductShares) -> None:
         self._add_shares(1, shares)
 
-    def has_pending_updates(self) -> bool:
-        return bool(self._is_pending.any())
-
     def check_updates(self) -> tuple[list[int], list[int]]:
         """Return the members whose updates have passed since the last call, and have failed."""
         indexes = np.flatnonzero(self._is_pending & (self._key_indexes[0] == self._key_indexes[1]))

@@ -21,11 +21,9 @@ Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Fraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
-# Keys of release 0.1.0 that a later release may lack.
-_FORMER_KEYS = {
-    *("learning_rate", "regularization", "local_steps", "max_update_age", "final_update_age"),
-    *("screening.scores", "screening.gradients", "screening.influence", "screening.collusion"),
-    *("screening.work_audit", "screening.scaling_audit", "receipt_delay_seconds"),
+_REMOVED_KEYS = {
+    *("local_steps", "max_update_age", "final_update_age", "receipt_delay_seconds"),
+    *(f"screening.{key}" for key in ("influence", "collusion", "work_audit", "scaling_audit")),
 }
 
 
@@ -76,7 +74,7 @@ def convert_settings(fields: dict[str, Any], settings_type: type[Settings]) -> S
     settings = msgspec.convert(fields, settings_type)
     if problems := [
         f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
-        if key in _FORMER_KEYS
+        if key in _REMOVED_KEYS
         else f"unknown field `{key}`"
         for key in _find_unknown_keys(fields, settings)
     ]:

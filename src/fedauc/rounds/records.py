@@ -19,7 +19,6 @@ from fedauc.errors import FedaucError
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import DataReport
-from fedauc.protocol.model_format_1 import upgrade_feature_spec, upgrade_model_settings
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
 from fedauc.rounds import records_format_1 as format_1
 from fedauc.screening.interface import Finding
@@ -211,8 +210,8 @@ def _upgrade_job(record: format_1.JobStarted) -> JobDescription:
         submitted_at=record.submitted_at,
         settings=record.spec,
         round_count=record.spec["rounds"],
-        feature_spec=upgrade_feature_spec(record.feature_spec),
-        model_settings=upgrade_model_settings(record.spec["model"]),
+        feature_spec=msgspec.convert(record.feature_spec, FeatureSpec),
+        model_settings=msgspec.convert(record.spec["model"], ModelSettings),
         members=record.members,
         row_ceilings=record.plan.row_ceilings,
         software_version="0.1.0",

@@ -20,7 +20,7 @@ class SimulationSettings:
     worker_count: int | None = None
     member_process_count: int | None = None
     # Logs every payload, so that the checker recomputes each aggregate and score pool. 1,000
-    # members write about 20 MB per round, so None turns it on only for a scenario with faults.
+    # members write about 100 MB per round, so None turns it on only for a scenario with faults.
     # Turn it on after a change to aggregation (journal/simulation-harness.md).
     audit: bool | None = None
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS

@@ -6,7 +6,6 @@ import resource
 
 from fedauc.deployment.config import MAX_DEFAULT_WORKER_COUNT
 
-# With one worker the order of summation is fixed, so a run without late members is reproducible.
 MAX_SINGLE_WORKER_MEMBER_COUNT = 64
 MEMBERS_PER_WORKER = 32
 CONNECTION_SHARE_OF_OPEN_FILES = 0.6  # The rest is for other files and for uneven shares.

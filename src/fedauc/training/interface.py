@@ -77,7 +77,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     weights: bytes  # float32
     broadcast: bytes  # What members need for the next update.
     gradient_norms: tuple[float, float]  # The next aggregate's expected norms; they set its scale.
-    state: bytes  # Optimizer state, dual variables and suspicion scores.
+    state: bytes  # An encoded `TrainerState`: the optimizer, dual variables and screening.
     pool_entries: bytes  # The score pool entries that this version added.
     pool_versions: list[int]  # The versions whose `pool_entries` form this version's pool.
     pool_size: int
