@@ -1,3 +1,6 @@
+import errno
+from pathlib import Path
+
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.rounds.state import ReplicatedState
 
@@ -17,10 +20,18 @@ def test_only_an_intact_checkpoint_is_used(tmp_path):
             assert load_checkpoint(path) is None
 
 
-def test_failed_write_keeps_the_previous_checkpoint_and_is_only_logged(tmp_path, caplog):
+def test_failed_write_keeps_the_previous_checkpoint_and_is_only_logged(
+    tmp_path, caplog, monkeypatch
+):
     path = tmp_path / "checkpoint"
     save_checkpoint(path, ReplicatedState(applied_index=7))
-    path.with_suffix(".tmp").mkdir()
+    write_bytes = Path.write_bytes
+
+    def write_until_disk_is_full(target, data):
+        write_bytes(target, data[:10])
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(Path, "write_bytes", write_until_disk_is_full)
     save_checkpoint(path, ReplicatedState(applied_index=8))
     assert load_checkpoint(path).applied_index == 7
     assert f"cannot write {path}" in caplog.text
