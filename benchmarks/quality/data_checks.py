@@ -3,6 +3,7 @@
 python -m benchmarks.quality.data_checks DATA_DIR [DATA_DIR ...]
 """
 
+import argparse
 import sys
 import time
 from pathlib import Path
@@ -17,10 +18,13 @@ ROW_LIMITS = (4096, 4096)
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directories", type=Path, nargs="+")
+    arguments = parser.parse_args()
     print(
         "| Data | Members | With findings | Kept out | CPU ms per member |\n|---|---|---|---|---|"
     )
-    for directory in map(Path, sys.argv[1:]):
+    for directory in arguments.data_directories:
         spec = read_holdout(find_holdout(directory), "label", FeatureSettings()).spec
         results, seconds = [], 0.0
         for name, path in list_member_files(directory).items():
