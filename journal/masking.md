@@ -60,8 +60,13 @@ overstates the screener, which does not know its vectors' noise. The leader's no
 under 0.1 bit per member over 30 jobs, by the Gaussian channel's capacity.
 
 **A miss.** With 12 members and 1,000 fraud rows, the opened sums of 30 jobs gave 5 rows, above the goal
-of 0.1%. Masking cannot change that, and added noise costs AUC, as in the first table. Sums of more than
-2,048 rows, and legitimate rows, were not fitted.
+of 0.1%. A second author's fit, which models the training noise and the members' weights, gave 196.
+Masking cannot change that, and added noise costs AUC, as in the first table.
+
+**Lookup weights.** That author also found that a lookup coordinate of the sum is the loss coefficient of
+a row that is alone at its merchant. Its scores of 30 jobs gave 33 of 64 such rows. Members now round
+those coordinates to whole rows at random. On one day of `cards`, the mean AUC of four seeds is 0.9350
+with the rounding and 0.9351 without.
 
 The gradient fit also failed at first (0 to 4 of 35 rows): rows moved to where their loss coefficient
 vanishes. Scaling the coefficients to the observed bias gradient, and damping the whitening, gave 32.

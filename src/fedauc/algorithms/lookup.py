@@ -58,6 +58,14 @@ class LookupModel(Model):
         jacobian = self.network.compute_jacobian(network_weights, rows, get_dropout)
         return _LookupJacobian(jacobian, table, self._compute_indexes(rows))
 
+    def round_gradient(
+        self, gradient: FloatArray, coefficient_step: float, generator: np.random.Generator
+    ) -> None:
+        """Round each lookup weight's sum of coefficients in place, at random and without bias."""
+        values, step = gradient[self.network.parameter_count :], LOOKUP_SCALE * coefficient_step
+        indexes = np.flatnonzero(values)
+        values[indexes] = step * np.floor(values[indexes] / step + generator.random(len(indexes)))
+
     def _compute_indexes(self, rows: FloatArray) -> NDArray[np.int64]:
         """Return [row_count, len(inputs)] indexes into the flat table."""
         indexes = rows[:, self.inputs].clip(0, (self.sizes - 1) * LOOKUP_INPUT_UNIT)

@@ -9,8 +9,9 @@ import secrets
 import numpy as np
 
 from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.lookup import LookupModel
 from fedauc.algorithms.model import FloatArray, Model
-from fedauc.algorithms.scores import quantize_scores
+from fedauc.algorithms.scores import interpolate_table, quantize_scores
 from fedauc.data.rows import MemberRows, list_distinct_rows, remove_copies
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.training.broadcast import Broadcast, decode_broadcast
@@ -23,6 +24,7 @@ MAX_REPEAT_COUNTS = 8, 2
 # Noise is added to the scores of all fraud rows, and of a member's legitimate rows if it has few.
 SCORE_NOISE_DEVIATION = 0.6
 MAX_NOISY_NEGATIVE_ROWS = 4 * MIN_GROUP_ROWS
+LOOKUP_STEP_FACTOR = 2  # Relates the rounding step to the coefficients of an unbounded objective.
 ROUND_STRIDE = 0x9E3779B97F4A7C15F39CC0605CEDC835  # Between rounds' noise, as in `PCG64.jumped`.
 NO_CODES = np.empty(0, np.int16)
 
@@ -124,6 +126,11 @@ def compute_class_gradient(
     scores, gradient = broadcast.noise.sum_gradients(
         model, broadcast.weights, rows, table, generator
     )
+    if class_index == 0 and isinstance(model, LookupModel):
+        # The exact gradient of a value that one row has would give that row's score in every round.
+        mean_coefficient = abs(float(interpolate_table(table, scores).sum()))
+        step = max(1, round(LOOKUP_STEP_FACTOR * mean_coefficient))
+        model.round_gradient(gradient, step / len(batch), generator)
     scores = scores[: len(batch)]
     return _add_score_noise(scores, generator) if class_index == 0 else scores, gradient
 
