@@ -170,3 +170,59 @@ The four `*` share one gap of 44.8 s, which spans the second job's submission an
   5 to 9 s on the capped disks. They are longer than those of the earlier campaigns.
 - Not covered: clock jumps, full disks, other attacks, and an all-honest run on the same machines. No
   partition of two replicas alone had the leader on the smaller side.
+
+## After the rewrite of storage, transport, masking and the optimizer
+
+A model that had written none of the code listed the promises, read the round and the member against them,
+and ran both campaigns. It fixed no product code.
+
+### Found by reading
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A member's noise depended only on its seed and the round, although privacy.md promised otherwise | If one replica opened a round twice, and one member was absent the second time, the difference of the sums had a cosine of 0.993 with that member's single fraud row | New noise for each computation: 0.06. With `regularization = 0` it was then still 0.56; see masking.md |
+| The promotion decision read the applied state | An acknowledged `promote` that was still uncommitted when the job's last version was created was overwritten by that version | The decision includes it |
+| A member's first pins were written without fsync | After a power loss, a missing or empty `consent.toml` would allow any label and column | They are synced |
+
+The campaigns could find none of these: they judge what was sent and stored, not what a replica can infer, and
+they neither promote by hand nor cut a member's power.
+
+### What the tools lacked
+
+| Gap | Change |
+|---|---|
+| No rule judged privacy on real processes | `role-separation`: no payload goes to two replicas, and no helper or screener receives one |
+| No script searched the disks | `disk_audit.py` searches every offset for every mask key, and for 32 bytes of every gradient, masked and unmasked. A hash filter makes 670,000 patterns as cheap as one |
+| The helper and the screener failed only by chance, and no sector was damaged | Both are targets, and so is the helper's worker. `sector_damage.py` damages every replica at once, and spares two copies of each entry, because a wipe may follow before the scrub |
+| The second scoring used the whole held-out table | It uses the report rows |
+
+A masked round logs about 60 MB of payloads at 1,000 members, so copying 15 GB to one machine and checking
+it took 3.5 minutes, half as long as the run.
+
+### The upgrade from 0.1.0
+
+Three replicas and six members had a finished job, a running job with a pending update file, and a revoked
+member. After the changelog's steps, all 218 versions had their digests and metrics, `predict` wrote the same
+bytes, the revocation held, the update file was gone, and cold and warm jobs finished. The Python, scenario,
+`Attack` and PyTorch examples of 0.1.0 ran unchanged. A comparison of both releases' options, job keys, JSON
+keys, gauges and API names found four removed `[screening]` keys that the changelog lacked. It also had no
+step that stopped the members.
+
+### The first run
+
+Five replica machines of 8 cores ran both a five- and a three-replica deployment, each with 1,000 members on ten
+2-core machines, in the three sites above. There was **no violation**.
+
+| Run | Faults | Versions | Recomputed updates |
+|---|---|---|---|
+| Separate machines, five replicas | 29 | 234 | 204,402 |
+| Separate machines, three replicas | 28 | 222, of which 64 had two live replicas | 190,581 |
+| One machine, five replicas (seed 61) and three (62) | 26 each | 116 each | All |
+
+- Faults came every 9 s, and a waiting round needs 5 s of one epoch, so gaps merged: up to 20 s. A failure of
+  the helper discards the slow members' work too.
+- A wiped replica was chosen for a role while it caught up, did not answer in time, and cost a second epoch.
+- One damaged replica reported lost data. That happens when the newest header and its index slot are both
+  overwritten, which was reproduced on a copy of another log.
+- The leader's kill was skipped, because it followed the damage to all replicas and found no leader. It now
+  comes before that fault.

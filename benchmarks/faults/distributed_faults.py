@@ -26,7 +26,7 @@ from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.replica_disk import ReplicaDisk
 
 FAULT_CYCLE = [
-    "kill:leader",
+    "kill:follower",
     "pause:helper",
     "kill:leader-worker",
     "wipe:leader",
@@ -44,7 +44,7 @@ FAULT_CYCLE = [
     "kill:helper",
     "pause:helper-worker",
     "rollback:screener",
-    "kill:follower",
+    "kill:leader",
     "damage:all",
 ]
 DISK_ACTIONS = ("wipe", "rollback", "damage")

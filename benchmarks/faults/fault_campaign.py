@@ -2,8 +2,8 @@
 
     python -m benchmarks.faults.fault_campaign DATA_DIR --output RUN_DIR --replicas 5 --seed 1
 
-Each cycle injects each of the 23 kinds once. Faults overlap, 5% of the members are hostile, and
-every version is recomputed from the logged payloads, which take about 3 GB per cycle at 1,000
+Each cycle injects each kind once. Faults overlap, 5% of the members are hostile, and
+every version is recomputed from the logged payloads, which take about 15 GB per cycle at 1,000
 members. The exit status is 1 after a violation, a failed job or a fault that did not happen.
 """
 

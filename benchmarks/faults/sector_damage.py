@@ -1,4 +1,4 @@
-"""Overwrites sectors of a stopped replica's log, within the fault budget of docs/replication.md."""
+"""Overwrites sectors of a stopped replica's log, and leaves intact copies on other replicas."""
 
 import random
 from pathlib import Path
@@ -22,7 +22,8 @@ def damage_log(
     """Damage headers and data up to `shared_index`, one index sector and one metadata copy.
 
     Every replica must hold the entries up to `shared_index`. An entry's index determines which
-    replicas keep their copy, so any number of replicas may be damaged, any number of times.
+    replicas keep their copy, so any number of replicas may be damaged, any number of times. If the
+    newest entry loses its header and its index slot, the replica counts as a lost disk.
     """
     filesystem = LocalFileSystem(log_directory)
     indexes = range(1, shared_index + 1)
