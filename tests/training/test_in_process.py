@@ -5,6 +5,7 @@ import pytest
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
+from fedauc.training.interface import TrainingError
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, create_consortium
@@ -46,6 +47,20 @@ def test_pattern_that_only_a_slow_member_holds_is_learned():
     assert 4 in results[-1].member_indexes
     assert sum(4 in result.member_indexes for result in results) < len(results) / 2
     assert results[-1].metrics.auc > prompt.metrics.auc - 0.005
+
+
+@pytest.mark.parametrize("first_absent_version", [0, 1])
+def test_job_fails_if_the_present_members_have_too_few_rows_for_a_sum(first_absent_version):
+    consortium = create_consortium([(10, 200)] * 4)
+    outages = {3: range(first_absent_version, 200)}
+    with pytest.raises(TrainingError, match="rounds took no step"):
+        list(run_rounds(consortium, TrainingSettings(model=MODEL), outages=outages))
+
+
+def test_job_finishes_if_only_its_waiting_rounds_have_enough_rows():
+    consortium = create_consortium([(10, 200)] * 4)
+    first, *_, final = run_rounds(consortium, TrainingSettings(model=MODEL), slow_members=[3])
+    assert final.snapshot.is_final and final.metrics.auc > first.metrics.auc + 0.1
 
 
 def test_member_does_not_report_during_its_outage():

@@ -55,6 +55,7 @@ class TrainerState(msgspec.Struct):
     score_tables: bytes = b""  # Includes the dual variables.
     screen: bytes = b""
     validator: ValidatorState = msgspec.field(default_factory=ValidatorState)
+    empty_round_count: int = 0  # The rounds that opened no sum of a class, and so took no step.
 
 
 class RoundTrainer:
@@ -92,6 +93,7 @@ class RoundTrainer:
             model, rows.validation, average, state.validator
         )
         self._schedule = Schedule(self._settings, bool(self._validator), state.schedule)
+        self._empty_round_count = state.empty_round_count
         self._problem: tuple[LocalProblem, FloatArray] | None = None
         self._round: OpenRound | None = None
 
@@ -205,6 +207,8 @@ class RoundTrainer:
         self._validate_step(current)
         self._version += 1
         self._round_index += 1
+        if current.candidate is None:
+            self._record_empty_round(current.is_final)
         decision, segment = current.updates.decision, current.updates.segment
         aggregate = current.updates.aggregate
         self._tables.pool.add_segment(self._version, segment)
@@ -241,6 +245,16 @@ class RoundTrainer:
             self._validator.get_auc() if self._validator and not current.is_step_rejected else None
         )
         current.is_final = self._schedule.record_round(self._round_index, auc)
+
+    def _record_empty_round(self, is_final: bool) -> None:
+        """Unchanged weights look like a plateau, but a job must not finish without training."""
+        self._empty_round_count += 1
+        if is_final and 2 * self._empty_round_count > self._round_index:
+            raise TrainingError(
+                f"{self._empty_round_count} of {self._round_index} rounds took no step, because a "
+                f"class's sum had fewer than min_sum_rows={self._settings.min_sum_rows} rows or "
+                "failed its checksum; `fedauc job report` names the missing and excluded members"
+            )
 
     def _estimate_gradient_norms(self) -> tuple[float, float]:
         """Return the scale of the first round. Later rounds use the previous aggregate's."""
@@ -342,6 +356,7 @@ class RoundTrainer:
             self._tables.encode_state(),
             self._screening.encode_state(),
             self._validator.state if self._validator else ValidatorState(),
+            self._empty_round_count,
         )
         return Snapshot(
             weights=self._get_published_weights(),
