@@ -6,7 +6,7 @@ Each figure is a median over the rounds, in milliseconds. The leader's phases ad
 gap. Member times count from the first member's receipt of the round's model.
 """
 
-import sys
+import argparse
 from collections import defaultdict
 from pathlib import Path
 
@@ -50,4 +50,6 @@ def print_timeline(run_directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    print_timeline(Path(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    print_timeline(parser.parse_args().run_directory)

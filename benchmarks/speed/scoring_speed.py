@@ -5,8 +5,8 @@
 Both networks score the held-out table with their initial weights, alternately. Times are CPU time.
 """
 
+import argparse
 import statistics
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -67,7 +67,9 @@ def measure_microseconds(step: Callable[[], int]) -> float:
 
 
 def main() -> None:
-    path = find_holdout(sys.argv[1])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory")
+    path = find_holdout(parser.parse_args().data_directory)
     spec = read_holdout(path, "label", FeatureSettings()).spec
     print("| Microseconds per row, median (worst) | Default | 64-64 ReLU |\n|---|---|---|")
     with tempfile.TemporaryDirectory() as directory:

@@ -3,7 +3,7 @@
 python -m benchmarks.speed.table_width [COLUMN_COUNT...]
 """
 
-import sys
+import argparse
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -41,8 +41,10 @@ def measure_width(directory: Path, column_count: int) -> dict[str, float | None]
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("column_counts", type=int, nargs="*", default=[30, 500])
     runs = []
-    for argument in sys.argv[1:] or [30, 500]:
+    for column_count in parser.parse_args().column_counts:
         with TemporaryDirectory() as data_directory:
-            runs.append(measure_width(Path(data_directory), int(argument)))
+            runs.append(measure_width(Path(data_directory), column_count))
     print_runs(runs)

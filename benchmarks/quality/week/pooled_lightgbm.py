@@ -7,6 +7,7 @@ other half stops the boosting and, in the first directory, selects the settings.
 either a native categorical feature, or its out-of-fold fraud rate over all rows.
 """
 
+import argparse
 import json
 import sys
 from pathlib import Path
@@ -103,8 +104,10 @@ class PooledDay:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("day_directories", type=Path, nargs="+")
     grids = dict.fromkeys(("rate", "categorical"), GRID)
-    for directory in map(Path, sys.argv[1:]):
+    for directory in parser.parse_args().day_directories:
         day = PooledDay(directory)
         for encoding, grid in grids.items():
             trials = []
