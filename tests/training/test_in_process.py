@@ -59,7 +59,7 @@ def test_job_fails_if_the_present_members_have_too_few_rows_for_a_sum(first_abse
 
 def test_job_finishes_if_only_its_waiting_rounds_have_enough_rows():
     consortium = create_consortium([(10, 200)] * 4)
-    first, *_, final = run_rounds(consortium, TrainingSettings(model=MODEL), slow_members=[3])
+    first, *_, final = run_rounds(consortium, TrainingSettings(), slow_members=[3])
     assert final.snapshot.is_final and final.metrics.auc > first.metrics.auc + 0.1
 
 
