@@ -37,26 +37,19 @@ class ObservedRound:
 class Evaluation:
     """The rows' scores, and each layer's inputs and deltas, whose products are the gradients."""
 
-    def __init__(self, model, broadcast, rows, observed_scores=None):
+    def __init__(self, model, broadcast, rows, observed_scores=None, averages_noise=False):
         hidden, output = split_layers(model, torch.tensor(broadcast.weights))
-        values = rows[:, model.continuous_inputs]
-        basis = [network.SQUARE_SCALE * (values * values - 1)] + [
-            amplitude * torch.cos(frequency * (values + network.COSINE_OFFSET))
-            for amplitude, frequency in network.COSINE_TERMS
-        ]
-        scaled = rows * torch.tensor(model.input_scales)
-        embedding = torch.cat([scaled, *basis[: model.basis_count], torch.ones(len(rows), 1)], 1)
+        embedding = embed_rows(model, rows, broadcast.noise if averages_noise else None)
         sums = embedding @ hidden
         gates = torch.sigmoid(sums)
         inputs = torch.cat([sums * gates, embedding], 1)
         logits = inputs @ output
         heads = [(logits[:, outputs], sign) for outputs, sign in model.heads]
-        scores = logits[:, 0] + sum(
-            sign * (head.logsumexp(1) - np.log(head.shape[1])) for head, sign in heads
-        )
+        scores = compute_scores(model, logits)
 
         # A row's loss coefficient follows from the observed score of the same rank in its set.
-        matched, indexes = scores.clone(), []
+        # Otherwise its derivative is halved, so that fewer rows escape to where it vanishes.
+        matched, indexes = (scores + scores.detach()) / 2, []
         if observed_scores:
             indexes = np.flatnonzero(observed_scores.set_indexes >= 0)
             keys = scores.detach().numpy()[indexes], observed_scores.set_indexes[indexes]
@@ -75,10 +68,49 @@ class Evaluation:
         self.layers = [(embedding, hidden_deltas), (inputs, deltas)]
 
 
+def embed_rows(model, rows, noise=None):
+    """With `noise`, return the mean embedding under its input noise."""
+    values, variances = rows[:, model.continuous_inputs], torch.zeros(1)
+    if noise:
+        variances = torch.tensor(noise.input_deviations[model.continuous_inputs]) ** 2
+    basis = [network.SQUARE_SCALE * (values * values + (variances - 1))]
+    for amplitude, frequency in network.COSINE_TERMS:
+        amplitudes = amplitude * torch.exp(-(frequency**2) * variances / 2)
+        basis.append(amplitudes * torch.cos(frequency * (values + network.COSINE_OFFSET)))
+    scaled = rows * torch.tensor(model.input_scales)
+    return torch.cat([scaled, *basis[: model.basis_count], torch.ones(len(rows), 1)], 1)
+
+
+def compute_scores(model, logits):
+    heads = [(logits[..., outputs], sign) for outputs, sign in model.heads]
+    return logits[..., 0] + sum(
+        sign * (head.logsumexp(-1) - np.log(head.shape[-1])) for head, sign in heads
+    )
+
+
 def split_layers(model, vectors):
     shapes = model.matrix_shapes
     parts = vectors.split([row_count * column_count for row_count, column_count in shapes], -1)
     return [part.unflatten(-1, shape) for part, shape in zip(parts, shapes, strict=True)]
+
+
+class Prior:
+    """A normal distribution of held-out fraud rows, and a penalty on fractional indicators."""
+
+    def __init__(self, model, reference, limits, damping=0.02):
+        reference, (self._low, self._high) = torch.tensor(reference), map(torch.tensor, limits)
+        self.mean, self.deviations = reference.mean(0), reference.std(0)
+        covariance = torch.cov(reference.T) + damping * torch.eye(len(self.mean))
+        self._precision = torch.linalg.inv(covariance)
+        self._is_indicator = torch.tensor(model.input_scales == network.INDICATOR_SCALE)
+
+    def compute_loss(self, rows, normal_weight, indicator_weight=0):
+        offsets, fractions = rows - self.mean, (rows - self._low) * (self._high - rows)
+        loss = normal_weight * (offsets @ self._precision * offsets).sum() / 2
+        return loss + indicator_weight * (fractions * self._is_indicator).sum()
+
+    def clamp_rows(self, rows):
+        rows.detach().clamp_(self._low, self._high)
 
 
 def compute_residual_loss(residuals):
@@ -142,10 +174,8 @@ class GradientLoss:
 
 def fit_rows(model, rounds, initial_rows, reference, limits, step_count, rate):
     """Return the fitted rows. `reference` holds held-out fraud rows, which give the prior."""
-    generator = np.random.default_rng(0)
-    reference, (low, high) = torch.tensor(reference), map(torch.tensor, limits)
-    mean, deviations = reference.mean(0), reference.std(0)
-    precision = torch.linalg.inv(torch.cov(reference.T) + 0.02 * torch.eye(len(mean)))
+    generator, prior = np.random.default_rng(0), Prior(model, reference, limits)
+    reference = torch.tensor(reference)
     rows = torch.tensor(initial_rows, requires_grad=True)
     optimizer = torch.optim.Adam([rows], betas=(0.9, 0.99))
     broadcasts = [decode_broadcast(observed.broadcast) for observed in rounds]
@@ -158,7 +188,7 @@ def fit_rows(model, rounds, initial_rows, reference, limits, step_count, rate):
     for step in range(step_count):
         index = generator.integers(len(rounds))
         evaluation = Evaluation(model, broadcasts[index], rows, rounds[index].scores)
-        loss = ((rows - mean) @ precision * (rows - mean)).sum() / (2 * len(rounds))
+        loss = prior.compute_loss(rows, 1 / len(rounds))
         loss += compute_residual_loss(evaluation.score_residuals)
         for observation in rounds[index].products:
             if len(observation.values):
@@ -172,6 +202,6 @@ def fit_rows(model, rounds, initial_rows, reference, limits, step_count, rate):
         with torch.no_grad():
             if gradient_losses:  # Their loss has many local minima, and little sampling noise.
                 noise = torch.tensor(generator.standard_normal(rows.shape, np.float32))
-                rows += step_rate / 2 * deviations * noise
-            rows.clamp_(low, high)
+                rows += step_rate / 2 * prior.deviations * noise
+        prior.clamp_rows(rows)
     return rows.detach().numpy()

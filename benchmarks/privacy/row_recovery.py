@@ -4,9 +4,10 @@
 
 Jobs have the default settings, the same rows and different seeds. The targets are all members with
 1 to 7 fraud rows, and the smallest members that are not grouped; or all members, if they have few
-rows. A row is recovered if an estimate has all of its indicator inputs, and its continuous inputs
-within `MAX_ERROR` standard deviations RMS. Counts are lower bounds. With `--start-at-true-rows`,
-they show which rows a perfect search could find.
+rows. `sums` targets every fraud row, and `lookups` a sample of those that are alone at their
+merchant. A row is recovered if an estimate has all of its indicator inputs, and its continuous
+inputs within `MAX_ERROR` standard deviations RMS. Counts are lower bounds. `held_out_rows` counts
+the matches by chance.
 """
 
 import argparse
@@ -22,15 +23,20 @@ import torch
 from scipy.spatial.distance import cdist
 
 from benchmarks.privacy.fit import fit_rows
+from benchmarks.privacy.lookup_fit import compute_lookup_indexes, fit_lookups, select_isolated_rows
+from benchmarks.privacy.sum_fit import fit_sums
 from benchmarks.privacy.views import Views, record_job
 from fedauc.algorithms.factory import create_model
 from fedauc.masking.plan import MIN_GROUP_ROWS, MIN_GROUP_ROWS_WITHOUT_SCREENER
+from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium
 
 MAX_ERROR = 0.25
 MAX_SMALL_MEMBER_ROWS = 7
-MAX_CONSORTIUM_ROWS = 2048  # Up to this many fraud rows, all are targets and sums are fitted too.
+MAX_CONSORTIUM_ROWS = 2048  # Up to this many fraud rows, all are targets.
+MAX_LOOKUP_ROWS = 256
+SUM_COUNT = 90  # Divided among the jobs' first rounds, whose weights differ most.
 HARDEST_SHARE = 0.05
 VIEW_NAMES = [
     "unmasked_updates",
@@ -39,6 +45,8 @@ VIEW_NAMES = [
     "two_replicas",
     "failover",
     "sums",
+    "lookups",
+    "held_out_rows",
 ]
 shared = SimpleNamespace()  # With the forked processes.
 
@@ -55,6 +63,8 @@ def select_targets(row_counts):
 
 def compute_errors(rows, estimates, holdout):
     """Return each row's lowest RMS error. A wrong indicator makes an error at least 1."""
+    is_kept = np.ptp(holdout, axis=0) > 1e-6  # Excludes lookup inputs, which the sums show.
+    rows, estimates, holdout = rows[:, is_kept], estimates[:, is_kept], holdout[:, is_kept]
     low, high = holdout.min(axis=0), holdout.max(axis=0)
     is_indicator = ((holdout == low) | (holdout == high)).all(axis=0)
     deviations = holdout.std(axis=0).clip(1e-6) * np.sqrt(np.sum(~is_indicator))
@@ -62,45 +72,71 @@ def compute_errors(rows, estimates, holdout):
         np.where(is_indicator, values > (low + high) / 2, values / deviations)
         for values in (rows, estimates)
     )
-    return cdist(rows, estimates).min(axis=1)
+    blocks = np.array_split(rows, len(rows) // 1024 + 1)
+    return np.concatenate([cdist(block, estimates).min(axis=1) for block in blocks])
 
 
 def load_job(seed):
     path = shared.arguments.cache and shared.arguments.cache / f"job-{seed}.pickle"
     if path and path.exists():
         return pickle.loads(path.read_bytes())
-    job = record_job(shared.consortium, shared.targets, seed)
+    model_seed = TrainingSettings().seed if shared.arguments.default_seed else seed
+    job = record_job(shared.consortium, shared.targets, seed, model_seed, shared.arguments.rounds)
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(pickle.dumps(job))
     return job
 
 
-def measure_view(cell):
-    torch.set_num_threads(1)
-    (view_name, job_count), consortium, arguments = cell, shared.consortium, shared.arguments
-    members = [consortium.members[index].positive for index in shared.targets]
+def fit_view(view_name, jobs, model):
+    """Return the view's target rows and the estimates."""
+    consortium, arguments = shared.consortium, shared.arguments
+    holdout, members = consortium.holdout_features, [rows.positive for rows in consortium.members]
+    reference = holdout[consortium.holdout_labels][:8192]
+    prior = reference, (holdout.min(axis=0), holdout.max(axis=0))
     rows, row_counts = np.concatenate(members), np.array(list(map(len, members)))
-    observe_job = getattr(Views(row_counts), f"observe_{view_name}")
-    rounds = [observed for job in shared.jobs[:job_count] for observed in observe_job(job)]
+    if view_name == "held_out_rows":
+        return rows, reference
+    if view_name == "sums":
+        rounds = [item for job in jobs for item in job.rounds[: -(-SUM_COUNT // len(jobs))]]
+        return rows, fit_sums(model, rounds, row_counts, *prior, arguments.steps)
+    if view_name == "lookups":
+        rows = np.random.default_rng(1).permutation(select_isolated_rows(model, rows))
+        print(f"{len(rows)} fraud rows are alone at their merchant", flush=True)
+        rows, rounds = rows[:MAX_LOOKUP_ROWS], [item for job in jobs for item in job.rounds]
+        indexes = compute_lookup_indexes(model, rows)
+        return rows, fit_lookups(model, rounds, row_counts, indexes, *prior, arguments.steps // 5)
 
-    holdout = consortium.holdout_features
-    reference = holdout[consortium.holdout_labels][:4096]
-    mean, limits = reference.mean(axis=0), (holdout.min(axis=0), holdout.max(axis=0))
+    rows = np.concatenate([members[index] for index in shared.targets])
+    observe_job = getattr(Views(row_counts[shared.targets]), f"observe_{view_name}")
+    rounds, mean = [item for job in jobs for item in observe_job(job)], reference.mean(axis=0)
     initial_rows = mean + 0.3 * (np.random.default_rng(0).choice(reference, len(rows)) - mean)
     step_count, rate = (arguments.steps, 0.05) if rounds[0].scores else (arguments.steps // 6, 0.1)
     if arguments.start_at_true_rows:
         initial_rows, rate = rows, 0.02
-    model = create_model(TrainingSettings().model, rows.shape[1], consortium.continuous_inputs)
-    estimates = fit_rows(model, rounds, initial_rows, reference, limits, step_count, rate)
+    return rows, fit_rows(model, rounds, initial_rows, *prior, step_count, rate)
 
+
+def measure_view(cell):
+    torch.set_num_threads(1)
+    torch.set_flush_denormal(True)
+    (view_name, job_count), consortium = cell, shared.consortium
+    holdout = consortium.holdout_features
+    inputs = holdout.shape[1], consortium.continuous_inputs, consortium.lookup_inputs
+    model = create_model(TrainingSettings().model, *inputs)
+    rows, estimates = fit_view(view_name, shared.jobs[:job_count], model)
     errors = compute_errors(rows, estimates, holdout)
     if not np.isfinite(errors).all():
         raise FloatingPointError(f"the fit of {view_name} diverged")
-    scores = np.concatenate(shared.jobs[0].rounds[-1].scores)
+    scores = model.compute_scores(
+        decode_broadcast(shared.jobs[0].rounds[-1].broadcast).weights, rows
+    )
+    single_rows = {
+        item.positive.tobytes() for item in consortium.members if len(item.positive) == 1
+    }
     subsets = {
         "rows": errors,
-        "of one-row members": errors[row_counts.repeat(row_counts) == 1],
+        "of one-row members": errors[[row.tobytes() in single_rows for row in rows]],
         "of the hardest": errors[scores <= np.quantile(scores, HARDEST_SHARE)],
     }
     counts = [f"{sum(item <= MAX_ERROR)} of {len(item)} {name}" for name, item in subsets.items()]
@@ -113,15 +149,20 @@ def main():
     parser.add_argument("--jobs", type=int, nargs="+", default=[1, 30])
     parser.add_argument("--views", nargs="+", choices=VIEW_NAMES, default=VIEW_NAMES)
     parser.add_argument("--steps", type=int, default=5000)
-    parser.add_argument("--start-at-true-rows", action="store_true")
-    parser.add_argument("--cache", type=Path, help="A directory for this data set's recorded jobs.")
+    parser.add_argument(
+        "--start-at-true-rows", action="store_true", help="Not for sums or lookups."
+    )
+    parser.add_argument("--default-seed", action="store_true", help="The same initial weights.")
+    parser.add_argument("--rounds", type=int, help="Record only each job's first rounds.")
+    parser.add_argument("--cache", type=Path, help="A directory for these options' recorded jobs.")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     shared.arguments = arguments = parser.parse_args()
     shared.consortium = load_consortium(arguments.data_directory, TrainingSettings())
     row_counts = np.array([rows.row_counts[0] for rows in shared.consortium.members])
     shared.targets = select_targets(row_counts)
-    has_sums = row_counts.sum() <= MAX_CONSORTIUM_ROWS
-    view_names = [name for name in arguments.views if name != "sums" or has_sums]
+    view_names = [name for name in arguments.views if name != "lookups"]
+    if shared.consortium.lookup_inputs:  # The other fits do not model lookup weights.
+        view_names = [name for name in arguments.views if name in ("lookups", "held_out_rows")]
     context = multiprocessing.get_context("fork")
     with context.Pool(arguments.processes) as pool:
         shared.jobs = pool.map(load_job, range(max(arguments.jobs)), 1)

@@ -1,6 +1,7 @@
 """Records in-process jobs, and derives what a replica observes of the targets' fraud rows."""
 
 from dataclasses import dataclass
+from itertools import islice
 from types import SimpleNamespace
 
 import numpy as np
@@ -15,8 +16,6 @@ from fedauc.training.payload import decode_update
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 
-SUM_ROUND_COUNT = 8  # The first rounds' sums are the easiest to invert.
-
 
 @dataclass
 class RecordedRound:
@@ -25,6 +24,7 @@ class RecordedRound:
     broadcast: bytes
     vectors: Vectors
     aggregate: np.ndarray
+    row_weights: np.ndarray  # In `aggregate`, of one row of each member, target or not.
     scores: list[np.ndarray]
     products: np.ndarray  # Of each member's mean gradient.
     noisy_products: np.ndarray
@@ -41,7 +41,8 @@ class RecordedJob:
     recomputation_noise: np.ndarray
 
 
-def record_job(consortium, targets, seed):
+def record_job(consortium, targets, seed, model_seed, max_round_count):
+    """`seed` determines the members' noise, and `model_seed` the initial weights."""
     sent, plans, rounds, generator = {}, {}, [], np.random.default_rng(seed)
 
     def create_trainer(plan, rows):
@@ -54,7 +55,8 @@ def record_job(consortium, targets, seed):
         return SimpleNamespace(compute_update=compute_update)
 
     options = {"create_trainer": create_trainer, "evaluation_interval": 10**6}
-    for result in run_rounds(consortium, TrainingSettings(seed=seed), **options):
+    results = run_rounds(consortium, TrainingSettings(seed=model_seed), **options)
+    for result in islice(results, max_round_count):
         trace, parameter_count = result.trace, len(result.snapshot.weights) // 4
         updates = [decode_update(sent[index][1], parameter_count) for index in targets]
         rounds.append(_record_round(sent[0][0], trace, targets, updates, generator))
@@ -78,6 +80,7 @@ def _record_round(broadcast, trace, targets, updates, generator):
         broadcast,
         trace.vectors,
         trace.opened.aggregate.gradients[0],
+        trace.opened.aggregate.coefficients[:, 0] / plan.batch_sizes[:, 0].clip(1),
         [dequantize_scores(update.score_codes[0]) for update in updates],
         products / scales[targets, :1],
         (products - noise) / scales[targets, :1],
@@ -125,18 +128,6 @@ class Views:
         """For each member, two sums of the first round that differ by that member."""
         noise = job.recomputation_noise / self._row_counts[:, None].astype(np.float32)
         return self._observe_gradients(job, job.first_gradients + noise)
-
-    def observe_sums(self, job):
-        """The opened sums. Every member must be a target."""
-        set_indexes = np.zeros(self._row_counts.sum(), int)
-        return [
-            ObservedRound(
-                item.broadcast,
-                self._observe_scores(item),
-                gradients=Observation(set_indexes, item.aggregate[None]),
-            )
-            for item in job.rounds[:SUM_ROUND_COUNT]
-        ]
 
     def _observe_gradients(self, job, values):
         # The first round's batches are sized by the ceilings, and may omit a member's last rows.
