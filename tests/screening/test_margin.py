@@ -80,3 +80,11 @@ def test_margin_depends_on_the_reference_size():
     assert "is 0.005 AUC" in describe_margin(5000, True)
     assert "no margin" in describe_margin(20, True)
     assert "screening is disabled" in describe_margin(5000, False)
+
+
+def test_small_reference_costs_honest_members_nothing(consortium):
+    screened, unscreened = (
+        consortium.run_job(reference_fraction=0.012, screening=screening)[-1].metrics.auc
+        for screening in (ScreeningSettings(), OFF)
+    )
+    assert screened > unscreened - 0.002

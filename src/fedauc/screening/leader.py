@@ -31,6 +31,11 @@ DISCREPANCY_DECAY = 0.7
 # The part of the discrepancy that the basis misses is mostly unscreened. It enters the step in full
 # only if its square is below this multiple of the reference's sampling variance.
 MAX_MISSED_RATIO = 0.6
+# The basis also misses more of an honest sum if the reference is biased, so that the captured part
+# is large; if it is small, so that the model overfits it; and in a job's first rounds.
+MAX_CAPTURED_RATIO = 1.5
+SMALL_REFERENCE_ROW_COUNT = 600
+WARMUP_ROUND_COUNT = 3
 # The thresholds allow for a members' sampling variance of this share of the reference's.
 ASSUMED_VARIANCE_SHARE = 0.25
 MASS_TOLERANCE = 1.25  # A class's sum is rescaled to within this ratio of the reference's mass.
@@ -40,6 +45,7 @@ class ScreeningState(msgspec.Struct):
     discrepancy: bytes = b""  # bfloat16 [parameter_count]: a moving sum.
     penalties: dict[str, bytes] = {}  # uint8 [member_count] by screen name, unless all are 0.
     missed_ratio: float = 0.0  # A decaying maximum of the ratio that `MAX_MISSED_RATIO` limits.
+    round_count: int = 0
 
 
 class _RoundReference(NamedTuple):
@@ -73,7 +79,7 @@ class LeaderScreening:
             for name in (screen.name for screen in SCREENS)
             if settings.enabled and getattr(settings, name)
         }
-        self._missed_ratio = decoded.missed_ratio
+        self._missed_ratio, self._round_count = decoded.missed_ratio, decoded.round_count
         self._reference: _RoundReference | None = None
         self._member_indexes = np.empty(0, np.int64)
         self._error_scale = 1.0
@@ -167,9 +173,15 @@ class LeaderScreening:
         directions = np.vstack([self._scales * reference.gradients, previous])
         basis, whitened = reference.whiten(directions), reference.whiten(newest)
         coefficients = np.linalg.lstsq(basis.T, whitened, rcond=1e-5)[0]
-        missed_ratio = reference.error.compute_variance_ratio(whitened - coefficients @ basis)
-        missed_ratio /= self._error_scale**2
-        self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
+        captured = coefficients @ basis
+        missed_ratio = reference.error.compute_variance_ratio(whitened - captured) / max(
+            self._error_scale**2,
+            reference.error.compute_variance_ratio(captured) / MAX_CAPTURED_RATIO,
+            (SMALL_REFERENCE_ROW_COUNT / min(map(len, reference.class_scores))) ** 2,
+        )
+        self._round_count += 1
+        if self._round_count > WARMUP_ROUND_COUNT:
+            self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
         kept_share = MAX_MISSED_RATIO / max(missed_ratio, MAX_MISSED_RATIO)
         removed = (1 - kept_share) * (newest - coefficients @ directions)
         factors = ratios / ratios.clip(1 / MASS_TOLERANCE, MASS_TOLERANCE)
@@ -189,4 +201,6 @@ class LeaderScreening:
     def encode_state(self) -> bytes:
         penalties = {name: row.tobytes() for name, row in self._penalties.items() if row.any()}
         discrepancy = self._discrepancy.tobytes() if self._discrepancy.any() else b""
-        return msgspec.msgpack.encode(ScreeningState(discrepancy, penalties, self._missed_ratio))
+        return msgspec.msgpack.encode(
+            ScreeningState(discrepancy, penalties, self._missed_ratio, self._round_count)
+        )
