@@ -1,10 +1,69 @@
 # Code review
 
+## Release 0.2.0
+
+A model that wrote none of the code read `src/` and `testing/`, except the synthetic generator, the
+dashboard's scripts and the bodies of the attacks. It also searched for names without a second use and for
+repeated lines, and reread the warnings in the manual.
+
+### Bugs
+
+Each fix has a test. Only the first was also reproduced before its fix.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A job finished with its initial weights. Four members with 10 fraud rows each, one of them offline: 19 rounds, AUC 0.47 against 0.96 with all four. A first job is always promoted | The check for `min_sum_rows` counts absent members, who may still come. Until they do, no sum is opened, and the constant validation AUC is a plateau | A job fails if its last round and most of its rounds took no step |
+| Customers' names, e-mail and street addresses could reach every member | Text is a category if its 384 most frequent values cover half of the rows, as in a sample of a few hundred cards. Lookup weights raised the listed values from 128 to 8,192, each with a fraud signal | Text columns with such names are identifiers. No benchmark table has one |
+| A decline could name a member's directory | An `OSError` outside the table reader kept its whole path | Only the file name is sent |
+
+Three other rules for the first bug were rejected by reasoning. Failing at the first empty round breaks a job
+whose slow members hold the missing rows; such a job reaches 0.963 in its waiting rounds. Not counting empty
+rounds as a plateau delays those waiting rounds to round 196. Failing only without any step still passes a job
+whose member left after one round.
+
+Wrong guess: the test of that slow member first used a 16-16 ReLU network, and got 0.52. The slow member was
+not the main cause: that network gets 0.61 from these 40 fraud rows without one. The default network gets 0.91
+in both cases.
+
+### Structure
+
+The weights and broadcasts of a 22-round job with a slow and an absent member were equal, bit for bit, before
+and after these changes.
+
+- **Left over from replaced mechanisms:** the pool's conversion of late updates' scores, which had become the
+  identity; four "removed" job keys that still exist; and three comments. Nothing remained of SOAP, pacing or
+  the old screens.
+- **Without a use:** `Participation.compute_absent_share`, `RangeCheck.has_pending_updates`, and
+  `protocol/model_format_1.py`, whose two functions were one library call each.
+- **Written twice:** the estimate of an absent member's weight (quorum and trainer), the ranks behind an AUC
+  (validation and promotion), the atomic write (checkpoint), and the cache of job reports (operator API and
+  dashboard). The search for repeated lines found none of these. Of its 34 pairs, those in the package are
+  signatures, field lists and runs of assignments.
+
+### Left as it is
+
+| Finding | Why |
+|---|---|
+| A model is promoted without a comparison if the promoted one cannot score the table | That model cannot score the new data either. A warm start refuses a missing column before it trains |
+| A changed column set changes the row hashes, so reused held-out rows move between parts, and a warm start has trained on half of its report rows | A hash of fewer columns would not separate the rows. New daily rows or `split_column` avoid it |
+| Customers in a column with an unrecognized name can still become categories | Values alone do not tell a customer from a product |
+| ONNX knows fewer spellings of a lookup value than `predict` | [high-cardinality.md](high-cardinality.md) |
+| `predict` skips empty CSV rows, with a warning, and scores a total row | CSV readers disagree on whether an empty line is a row, and a table without labels does not show a total |
+| Yesterday's file counts in a job's first round | Whether the others have new files is known only after it |
+| A member cannot see that a helper's certificate is revoked | Members hold no revocation list, and the leader would be their source |
+| `late_update_count` is 0 in every new version | It is a released field, and the versions of 0.1.0 have a value |
+| `UpdatesAccepted`, the deletion of `.attachment` files, and withholding under `min_class_rows` | The first two read 0.1.0's logs. The last is a member's choice, and no longer the default |
+| `rounds/coordinator.py` has 447 lines, and both applies the log and informs the workers | Both depend on the order of the same state changes, and a split needs the full fault simulation again |
+| `Model.compute_gradient` serves only tests and benchmarks | Two lines, with six calls |
+| Two `MAX_LISTED_MEMBERS`, the control port's limits in both the client and the replica, and the class names in three modules | One line each, in different layers |
+
+## Release 0.1.0
+
 One pass over the source, tests, benchmarks, experiments and examples by a model that wrote none of
 them, with `vulture` for dead code and a search for repeated lines. Numerical behaviour and formats
 did not change.
 
-## Bugs
+### Bugs
 
 Each fix except the last has a test that failed before it. The rollback bug showed as one failure of the
 all-faults test on a loaded machine, where a partition lasted until the backup.
@@ -19,7 +78,7 @@ all-faults test on a loaded machine, where a partition lasted until the backup.
 | A simulated `rollback` could delete a replica's configuration and credentials, which failed the run | The backup skips faulty replicas, so one could have no copy, and was restored from an empty directory | Every replica is also backed up at version 0 |
 | `attack_grid` looped forever if no 5% of the members held at most a tenth of each class | Unbounded redrawing | It raises after 100,000 draws |
 
-## The replaced case in the per-layer test
+### The replaced case in the per-layer test
 
 Commit 9423db2 replaced `sign_flip@5` by `fixed_direction@0.7` as the attack that must be clipped with
 the reason `gradient_norm`, and did not say why. The old case fails because 9cb0ae3 multiplies the
@@ -37,7 +96,7 @@ limit and triggers one layer, so it is at least as strict about that layer. It d
 that a moderate sign flip is clipped, so `test_scaled_sign_flip_is_clipped_in_every_version` restores
 that. The same commit let the margin test exclude two honest updates; it requires none again.
 
-## Structure
+### Structure
 
 - Removed without a caller: `PeerStatus`, both `get_peer_statuses`, and `compute_max_payload_bytes`.
 - Merged: `Verdict` into `Finding`, five `wait_until` loops in the tests, and two computations of a
@@ -47,7 +106,7 @@ that. The same commit let the margin test exclude two honest updates; it require
   names: `decide` is `compute_coefficients` in the trainer and `screen_updates` in the screen, `step` is
   `apply_step`, and `decode` and `summarize` are `decode_update` and `summarize_updates`.
 
-## Left as it is
+### Left as it is
 
 | Finding | Why |
 |---|---|
