@@ -28,6 +28,7 @@ ITERATION_COUNT = 10
 RAMP_STEP_COUNT = 9  # The damping falls and the L1 penalty rises over these first steps.
 INITIAL_DAMPING = 1.6e-3
 DAMPING_EXPONENT = -1.0  # Of the rarer class's row count.
+MIN_ROW_COUNT = 200  # The damping and the penalties of a smaller count would stop all learning.
 KRONECKER_DAMPING = 0.35
 MIN_GAIN_FACTOR, MAX_GAIN_FACTOR, MAX_GAIN = 0.7, 4.0, 1000.0
 UNCOVERED_DAMPING = 12.0
@@ -128,12 +129,11 @@ class GaussNewton:
         damping = (
             INITIAL_DAMPING ** (1 - progress) * self._constants.final_damping**progress * loss_scale
         )
-        damping *= (problem.rare_row_count / NOMINAL_ROW_COUNT) ** DAMPING_EXPONENT
+        row_count = max(problem.rare_row_count, MIN_ROW_COUNT)
+        damping *= (row_count / NOMINAL_ROW_COUNT) ** DAMPING_EXPONENT
         l1_scale = loss_scale * min((step_count + 1) / RAMP_STEP_COUNT, 1) ** 3
         curvatures = problem.curvature.kronecker.compute_diagonal()
-        return damping, self._penalty.compute_ridge(
-            state.iterate, curvatures, problem.rare_row_count, l1_scale
-        )
+        return damping, self._penalty.compute_ridge(state.iterate, curvatures, row_count, l1_scale)
 
     def estimate_uncovered_curvature(self, gradient: Gradient, problem: LocalProblem) -> FloatArray:
         """Return the diagonal of U.
