@@ -100,6 +100,7 @@ against a full reference; that reference is also a quarter of the size, and it v
 The basis network's constants gave a 64-64 ReLU network -43, -102 and -37 on flights, mixed-1000 and
 regional-300. SOAP had -4, -14 and +22 after 200 rounds. With no L1 on hidden layers, more L2, damping and
 noise, and 56-80 rounds, Gauss-Newton reached +13, -35 and +13 (the last with a quarter of the L2, which is the default).
+Their L2 penalty falls as `1 / N`: with the basis network's `N^-1.5`, a job with 40 fraud rows stayed at an AUC of 0.63.
 Keeping SOAP would have cost a second schedule, state and screening study for about 0.002 on a model
 that is no longer the default, so it was removed. It is in commit 89c556e.
 

@@ -63,6 +63,11 @@ def test_job_finishes_if_only_its_waiting_rounds_have_enough_rows():
     assert final.snapshot.is_final and final.metrics.auc > first.metrics.auc + 0.1
 
 
+def test_regularization_leaves_a_relu_network_able_to_learn_from_40_fraud_rows():
+    *_, final = run_rounds(create_consortium([(10, 200)] * 4), TrainingSettings(model=MODEL))
+    assert final.metrics.auc > 0.9
+
+
 def test_member_does_not_report_during_its_outage():
     settings = TrainingSettings(rounds=7, model=MODEL)
     results = run_rounds(create_consortium(), settings, outages={3: range(2, 5)})

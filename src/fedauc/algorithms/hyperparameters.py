@@ -19,6 +19,7 @@ class Hyperparameters(NamedTuple):
     momentum: float
     average_decay: float
     l2_penalty: float
+    l2_exponent: float  # Of the rarer class's row count.
     input_l1_penalty: float
     hidden_l1_penalty: float
     noise_factor: float  # Multiplies the input noise and the dropout.
@@ -31,6 +32,7 @@ BASIS_NETWORK = Hyperparameters(
     momentum=0.88,
     average_decay=0.5,
     l2_penalty=5e-6,
+    l2_exponent=-1.5,
     input_l1_penalty=2.7e-4,
     hidden_l1_penalty=3.3e-5,
     noise_factor=1.0,
@@ -42,6 +44,7 @@ OTHER_MODELS = Hyperparameters(
     momentum=0.85,
     average_decay=0.7,
     l2_penalty=5e-5,
+    l2_exponent=-1.0,
     input_l1_penalty=1e-3,
     hidden_l1_penalty=0.0,
     noise_factor=1.7,

@@ -14,7 +14,7 @@ from fedauc.algorithms.lookup import LookupModel, compute_lookup_ridge
 from fedauc.algorithms.model import FloatArray, Model
 
 NOMINAL_ROW_COUNT = 40_000  # The strengths below are the values at this row count.
-L1_EXPONENT, L2_EXPONENT = -0.3, -1.5
+L1_EXPONENT = -0.3
 L1_SMOOTHING = 0.015  # The penalty is quadratic for smaller weights.
 L1_SATURATION = 0.3  # It is logarithmic for larger weights.
 COLUMN_OFFSET = 0.4
@@ -77,7 +77,7 @@ class Penalty:
         magnitudes = abs(weights)
         divisors = (magnitudes + L1_SMOOTHING) * (1 + magnitudes / L1_SATURATION)
         ridge: FloatArray = penalties / divisors + self._constants.l2_penalty * math.pow(
-            size, L2_EXPONENT
+            size, self._constants.l2_exponent
         )
         ridge[self._lookup] = compute_lookup_ridge(weights[self._lookup]) / rare_row_count
         ridge *= self._scales
