@@ -4,10 +4,10 @@
 
 Jobs have the default settings, the same rows and different seeds. The targets are all members with
 1 to 7 fraud rows, and the smallest members that are not grouped; or all members, if they have few
-rows. `sums` targets every fraud row, and `lookups` a sample of those that are alone at their
-merchant. A row is recovered if an estimate has all of its indicator inputs, and its continuous
-inputs within `MAX_ERROR` standard deviations RMS. Counts are lower bounds. `held_out_rows` counts
-the matches by chance.
+rows. `sums` and `highest_scores` target every fraud row, and `lookups` a sample of those that are
+alone at their merchant. A row is recovered if an estimate has all of its indicator inputs, and its
+continuous inputs within `MAX_ERROR` standard deviations RMS. Counts are lower bounds.
+`held_out_rows` counts the matches by chance. `sums` takes about 2 minutes per 1,000 fraud rows.
 """
 
 import argparse
@@ -23,7 +23,12 @@ import torch
 from scipy.spatial.distance import cdist
 
 from benchmarks.privacy.fit import fit_rows
-from benchmarks.privacy.lookup_fit import compute_lookup_indexes, fit_lookups, select_isolated_rows
+from benchmarks.privacy.series_fit import (
+    compute_lookup_indexes,
+    fit_highest_scores,
+    fit_lookups,
+    select_isolated_rows,
+)
 from benchmarks.privacy.sum_fit import fit_sums
 from benchmarks.privacy.views import Views, record_job
 from fedauc.algorithms.factory import create_model
@@ -44,6 +49,7 @@ VIEW_NAMES = [
     "three_roles",
     "two_replicas",
     "failover",
+    "highest_scores",
     "sums",
     "lookups",
     "held_out_rows",
@@ -97,6 +103,8 @@ def fit_view(view_name, jobs, model):
     rows, row_counts = np.concatenate(members), np.array(list(map(len, members)))
     if view_name == "held_out_rows":
         return rows, reference
+    if view_name == "highest_scores":
+        return rows, fit_highest_scores(model, jobs, *prior, arguments.steps // 5)
     if view_name == "sums":
         rounds = [item for job in jobs for item in job.rounds[: -(-SUM_COUNT // len(jobs))]]
         return rows, fit_sums(model, rounds, row_counts, *prior, arguments.steps)
@@ -150,7 +158,7 @@ def main():
     parser.add_argument("--views", nargs="+", choices=VIEW_NAMES, default=VIEW_NAMES)
     parser.add_argument("--steps", type=int, default=5000)
     parser.add_argument(
-        "--start-at-true-rows", action="store_true", help="Not for sums or lookups."
+        "--start-at-true-rows", action="store_true", help="For the first five views."
     )
     parser.add_argument("--default-seed", action="store_true", help="The same initial weights.")
     parser.add_argument("--rounds", type=int, help="Record only each job's first rounds.")

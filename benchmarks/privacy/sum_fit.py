@@ -4,18 +4,21 @@ import numpy as np
 import torch
 
 from benchmarks.privacy.fit import Evaluation, Prior, split_layers
+from fedauc.algorithms.scores import interpolate_table
 from fedauc.training.broadcast import decode_broadcast
 
 INPUT_DAMPING, DELTA_DAMPING = 1.0, 0.01
 WHITENING_ROW_COUNT = 1024
-PRIOR_WEIGHT, INDICATOR_WEIGHT = 0.1, 3.0
+PRIOR_WEIGHT, INDICATOR_WEIGHT = 5.0, 60.0  # Relative to the total over the sums.
 LEARNING_RATE = 0.15
 
 
-def invert_moments(factor, damping):
-    moments = (factor.T @ factor).double()
-    damped = moments / moments.diag().mean() + damping * torch.eye(len(moments))
-    return torch.linalg.inv(damped).float()
+def invert_moments(root, damping):
+    """Return the damped inverse of `root @ root.T`, scaled to keep the columns' mean square."""
+    moments = (root @ root.T).astype(float)
+    moments /= moments.diagonal().mean()
+    inverse = np.linalg.inv(moments + damping * np.eye(len(moments)))
+    return torch.tensor(inverse * len(moments) / np.vdot(inverse, moments)).float()
 
 
 def compute_unit_gradients(evaluation, row_weights):
@@ -46,12 +49,15 @@ class SumLoss:
             values / observed[1][-1, 0] - noisy_values / noisy[1][-1, 0] + modelled_values
             for values, noisy_values, modelled_values in zip(observed, noisy, modelled, strict=True)
         ]
-        evaluation, self._precisions = self._evaluate_rows(rows[:WHITENING_ROW_COUNT]), []
-        for inputs, deltas in evaluation.layers:
-            left = invert_moments(inputs * evaluation.coefficients[:, None], INPUT_DAMPING)
-            right = invert_moments(deltas, DELTA_DAMPING)
-            squares = (inputs @ left * inputs).mean(1) * (deltas @ right * deltas).mean(1)
-            self._precisions.append((left * observed[1][-1, 0] ** 2 / squares.mean(), right))
+        jacobian = noise.compute_jacobian(
+            model, weights, reference[:WHITENING_ROW_COUNT], generator
+        )
+        ratios = interpolate_table(table, jacobian.scores) / float(observed[1][-1, 0])
+        self._precisions = []
+        for inputs, deltas in jacobian.iterate_factor_roots(ratios**2):
+            variance = float(np.square(inputs).mean()) / len(deltas)
+            left = invert_moments(inputs, INPUT_DAMPING) / variance
+            self._precisions.append((left, invert_moments(deltas, DELTA_DAMPING)))
 
     def compute_loss(self, rows, member_probabilities):
         row_weights = member_probabilities @ self._member_weights
@@ -77,7 +83,7 @@ def fit_sums(model, rounds, row_counts, reference, limits, step_count):
     optimizer = torch.optim.Adam(parameters, betas=(0.9, 0.99))
     for progress in np.arange(step_count) / step_count:
         loss = generator.choice(losses).compute_loss(rows, member_logits.softmax(1))
-        loss += prior.compute_loss(rows, PRIOR_WEIGHT, INDICATOR_WEIGHT * progress)
+        loss += prior.compute_loss(rows, PRIOR_WEIGHT, INDICATOR_WEIGHT * progress) / len(losses)
         optimizer.param_groups[0]["lr"] = LEARNING_RATE * (1 - progress)
         optimizer.zero_grad()
         loss.backward()

@@ -16,6 +16,8 @@ from fedauc.training.payload import decode_update
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 
+HIGHEST_SCORE_COUNT = 6
+
 
 @dataclass
 class RecordedRound:
@@ -39,11 +41,12 @@ class RecordedJob:
     first_gradients: np.ndarray  # Of each target member, in the first round.
     # The change of the first round's sum over all rows, if every member computes it again.
     recomputation_noise: np.ndarray
+    highest_scores: np.ndarray  # By round, by ungrouped member (target or not), and descending.
 
 
 def record_job(consortium, targets, seed, model_seed, max_round_count):
     """`seed` determines the members' noise, and `model_seed` the initial weights."""
-    sent, plans, rounds, generator = {}, {}, [], np.random.default_rng(seed)
+    sent, plans, rounds, highest_scores, generator = {}, {}, [], [], np.random.default_rng(seed)
 
     def create_trainer(plan, rows):
         trainer, plans[plan.member_index] = create_local_trainer(plan, rows, noise_seed=seed), plan
@@ -58,7 +61,10 @@ def record_job(consortium, targets, seed, model_seed, max_round_count):
     results = run_rounds(consortium, TrainingSettings(seed=model_seed), **options)
     for result in islice(results, max_round_count):
         trace, parameter_count = result.trace, len(result.snapshot.weights) // 4
-        updates = [decode_update(sent[index][1], parameter_count) for index in targets]
+        updates = [decode_update(payload, parameter_count) for _, payload in sent.values()]
+        codes = [item.score_codes[0] for item in updates if item.batch_sizes[0] >= MIN_GROUP_ROWS]
+        highest_scores.append([np.sort(item)[::-1][:HIGHEST_SCORE_COUNT] for item in codes])
+        updates = [updates[index] for index in targets]
         rounds.append(_record_round(sent[0][0], trace, targets, updates, generator))
         if result.version == 1:
             gradients, noise = np.array([update.gradients[0] for update in updates]), 0
@@ -67,7 +73,7 @@ def record_job(consortium, targets, seed, model_seed, max_round_count):
                 for sign, payload in ((1, sent[index][1]), (-1, repeated)):
                     gradient = decode_update(payload, parameter_count).gradients[0]
                     noise += sign * rows.row_counts[0] * gradient
-    return RecordedJob(rounds, gradients, noise)
+    return RecordedJob(rounds, gradients, noise, dequantize_scores(np.array(highest_scores)))
 
 
 def _record_round(broadcast, trace, targets, updates, generator):

@@ -1,7 +1,8 @@
-"""Fits each fraud row that is the only one with its merchant, from the logged sums alone.
+"""Fits single fraud rows to series of their own scores, which the log gives in two ways.
 
-Lookup inputs get no noise. The sum's coordinate for such a merchant is therefore that row's own
-loss coefficient, a known function of its score, in every round.
+- Lookup inputs get no noise. If one fraud row has a merchant, the sum's coordinate for it is that
+  row's loss coefficient, a known function of its score. Members round it at random for this reason.
+- A member's highest score belongs to the same row in most rounds.
 """
 
 import numpy as np
@@ -13,7 +14,7 @@ from fedauc.algorithms.lookup import LOOKUP_SCALE
 from fedauc.algorithms.scores import GRID, GRID_POINTS_PER_UNIT
 from fedauc.data.spec import LOOKUP_INPUT_UNIT
 from fedauc.training.broadcast import decode_broadcast
-from fedauc.training.local import MAX_REPEAT_COUNTS
+from fedauc.training.local import MAX_REPEAT_COUNTS, SCORE_NOISE_DEVIATION
 from fedauc.training.settings import TrainingSettings
 
 SAMPLED_ROUND_COUNT = 24  # Per step.
@@ -22,6 +23,8 @@ PRIOR_WEIGHT, PRIOR_DAMPING, INDICATOR_WEIGHT = 2.0, 0.002, 40.0
 MODEL_VARIANCE = 0.05
 LEARNING_RATE = 0.1
 NOISE_ROW_COUNT = 512
+RANK_DECAY = 0.3  # The ratio of a row's probabilities of having two consecutive ranks.
+UNTRAINED_ROUND_COUNT = 2  # Their weights rank the rows differently.
 
 
 def compute_lookup_indexes(model, rows):
@@ -34,13 +37,18 @@ def select_isolated_rows(model, rows):
     return rows[np.bincount(indexes)[indexes] == 1]
 
 
+def draw_score_errors(network, broadcast, reference, generator):
+    """Return samples of the training noise's effect on a score."""
+    weights, rows = broadcast.weights[: network.parameter_count], reference[:NOISE_ROW_COUNT]
+    scores = broadcast.noise.compute_jacobian(network, weights, rows, generator).scores
+    return scores - network.compute_scores(weights, rows)
+
+
 def observe_scores(model, recorded, row_counts, indexes, reference, generator):
     """Return the network's scores that one sum implies at the lookup `indexes`, and variances."""
     broadcast, network = decode_broadcast(recorded.broadcast), model.network
-    weights, table = np.split(broadcast.weights, [network.parameter_count])
-    sample = reference[:NOISE_ROW_COUNT]
-    noise = broadcast.noise.compute_jacobian(network, weights, sample, generator).scores
-    noise = noise - network.compute_scores(weights, sample)
+    table = broadcast.weights[network.parameter_count :]
+    noise = draw_score_errors(network, broadcast, reference, generator)
     rate = TrainingSettings().positive_batch_rows / broadcast.class_totals[0]
     variance = noise.var() / np.clip(int(rate), 1, MAX_REPEAT_COUNTS[0])
     expected = gaussian_filter1d(broadcast.tables[0], noise.std() * GRID_POINTS_PER_UNIT + 1e-3)
@@ -82,13 +90,41 @@ def estimate_rows_linearly(network, weights, scores, variances, prior_rows):
 
 def fit_lookups(model, rounds, row_counts, indexes, reference, limits, step_count):
     """Return one row per row of `indexes`. A merchant's held-out rows give its other lookups."""
-    generator, network = np.random.default_rng(0), model.network
-    prior = Prior(network, reference, limits, PRIOR_DAMPING)
-    rounds = [item for item in rounds if item.aggregate.any()]
+    generator, rounds = np.random.default_rng(0), [item for item in rounds if item.aggregate.any()]
     observations = [
         observe_scores(model, item, row_counts, indexes, reference, generator) for item in rounds
     ]
     scores, variances = torch.tensor(np.array(observations, np.float32)).transpose(0, 1)
+
+    def compute_losses(fitted_scores, selected, progress):
+        squares = (fitted_scores - scores[selected]) ** 2 / (variances[selected] + MODEL_VARIANCE)
+        return 3 * torch.log1p(squares / 5)
+
+    series = rounds, scores, variances, compute_losses
+    return fit_series(model.network, *series, reference, limits, step_count)
+
+
+def fit_highest_scores(network, jobs, reference, limits, step_count):
+    """Return one row per ungrouped member."""
+    generator, start = np.random.default_rng(0), UNTRAINED_ROUND_COUNT
+    rounds = [item for job in jobs for item in job.rounds[start:]]
+    scores = torch.tensor(np.concatenate([job.highest_scores[start:] for job in jobs])).float()
+    broadcasts = (decode_broadcast(item.broadcast) for item in rounds)
+    errors = [draw_score_errors(network, item, reference, generator) for item in broadcasts]
+    variances = torch.tensor(np.var(errors, axis=1, keepdims=True)) + SCORE_NOISE_DEVIATION**2
+
+    def compute_losses(fitted_scores, selected, progress):
+        squares = (fitted_scores[..., None] - scores[selected]) ** 2 / variances[selected, None]
+        densities = torch.exp(-squares / (2 * (2 - progress)))
+        return -torch.log(densities @ RANK_DECAY ** torch.arange(scores.shape[2]) + 1e-3)
+
+    series = rounds, scores[..., 0], variances.expand(scores.shape[:2]), compute_losses
+    return fit_series(network, *series, reference, limits, step_count)
+
+
+def fit_series(network, rounds, scores, variances, compute_losses, reference, limits, step_count):
+    """`scores` and `variances` are [len(rounds), row_count], and give the initial estimates."""
+    generator, prior = np.random.default_rng(0), Prior(network, reference, limits, PRIOR_DAMPING)
     weights = torch.tensor(np.array([decode_broadcast(item.broadcast).weights for item in rounds]))
     weights = weights[:, : network.parameter_count]
     # Mixing the held-out rows' continuous inputs gives more samples than there are rounds.
@@ -100,9 +136,8 @@ def fit_lookups(model, rounds, row_counts, indexes, reference, limits, step_coun
     optimizer = torch.optim.Adam([rows.requires_grad_()], betas=(0.9, 0.99))
     for progress in np.arange(step_count) / step_count:
         selected = generator.integers(len(rounds), size=SAMPLED_ROUND_COUNT)
-        residuals = compute_round_scores(network, weights[selected], rows) - scores[selected]
-        losses = 3 * torch.log1p(residuals.square() / (5 * (variances[selected] + MODEL_VARIANCE)))
-        loss = losses.sum() * len(rounds) / len(selected)
+        fitted_scores = compute_round_scores(network, weights[selected], rows)
+        loss = compute_losses(fitted_scores, selected, progress).sum() * len(rounds) / len(selected)
         loss += prior.compute_loss(rows, PRIOR_WEIGHT, INDICATOR_WEIGHT * progress)
         optimizer.param_groups[0]["lr"] = LEARNING_RATE * (1 - progress)
         optimizer.zero_grad()
