@@ -3,8 +3,12 @@
 import random
 
 import msgspec
+import numpy as np
 import pytest
 
+from fedauc.protocol.job import JobSpec
+from fedauc.rounds.quorum import Quorum
+from fedauc.rounds.timing import RoundTimer
 from fedauc.training.trainer import RoundTrainer
 from tests.rounds.harness import System
 
@@ -74,6 +78,23 @@ def test_one_late_answer_does_not_make_a_member_slow():
     run_with_delays(system, {0: None}, last_version=6)
     run_with_delays(system, {}, last_version=10)
     assert list_versions_with(system, 0) == [1, 2, 7, 8, 9, 10]
+
+
+@pytest.mark.parametrize(("delay_seconds", "is_deferred"), [(1.5, False), (5, True)])
+def test_member_that_narrowly_misses_the_first_round_is_not_slow(delay_seconds, is_deferred):
+    spec, is_connected = JobSpec(), np.ones(3, bool)
+    quorum = Quorum(spec, [(50, 200)] * 3, {}, {})
+    quorum.set_members([0, 1, 2])
+    timer = RoundTimer(spec, quorum, job_start_time=0, now=0)
+    timer.open_round(is_waiting_round=False, now=0)
+    timer.record_rows_loaded(0, now=0)
+    timer.record_answers([1, 2], now=1)
+    close_time = timer.compute_close_time(np.arange(3) == 0, is_connected, now=1)
+    timer.select_deferred_members(False, is_connected, now=close_time + 0.1)
+    timer.open_round(is_waiting_round=False, now=close_time + 0.1)
+    timer.record_answers([0], now=delay_seconds)
+    timer.select_deferred_members(False, is_connected, now=delay_seconds)
+    assert timer.is_deferred[0] == is_deferred
 
 
 def test_slow_member_joins_a_prompt_round_that_has_no_quorum_without_it():

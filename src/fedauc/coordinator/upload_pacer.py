@@ -22,8 +22,10 @@ WINDOW_GAIN = 1.25
 WINDOW_DECAY = 0.7  # Per round.
 EXPIRY_FACTOR = 5  # A request leaves the window after this many base delays.
 INITIAL_DELAY_SECONDS = 0.1
+FIRST_UPLOAD_FACTOR = 1.5  # A connection's first upload is slower, because of TCP slow start.
 SLOW_DELAY_SECONDS = 1.0
-DELAY_SAMPLE_COUNT = 16
+SLOW_RATE_FACTOR = 4  # Slow members' own delays spread their uploads.
+SAMPLED_ROUND_COUNT = 8
 MAX_BURST_SECONDS = 0.02
 
 
@@ -32,6 +34,7 @@ class PacedMember:
     send: Callable[[bytes], None]
     held_messages: list[bytes] = field(default_factory=list)
     request_time: float | None = None  # Of the request that has no upload yet.
+    has_uploaded: bool = False
     is_sampled: bool = False  # Whether that request measures the base delay.
     is_slow: bool = False  # Such a member is served first, and outside the window.
 
@@ -53,7 +56,10 @@ class UploadPacer:
         self._in_flight: dict[PacedMember, float] = {}  # Request times, oldest first.
         self._upload_times: deque[float] = deque([-math.inf])
         self._extra_window = (INITIAL_WINDOW - MIN_WINDOW) / worker_count
-        self._delay_samples: deque[float] = deque(maxlen=DELAY_SAMPLE_COUNT)
+        # The initial value outweighs the first round, whose members may be reading their files.
+        self._delay_samples = deque(
+            [INITIAL_DELAY_SECONDS] * (self._min_window + 1), SAMPLED_ROUND_COUNT * self._min_window
+        )
         self._base_delay_seconds = INITIAL_DELAY_SECONDS
         self._round_request_count = 0
         self._release_time = -math.inf
@@ -84,7 +90,8 @@ class UploadPacer:
         times.append(now)
         while times[0] < now - WINDOW_GAIN * self._base_delay_seconds:
             times.popleft()
-        if delay_seconds <= self._base_delay_seconds:  # The link has spare capacity.
+        factor, member.has_uploaded = 1 if member.has_uploaded else FIRST_UPLOAD_FACTOR, True
+        if delay_seconds <= factor * self._base_delay_seconds:  # The link has spare capacity.
             self._extra_window += 1
         self._extra_window = max(self._extra_window, len(times))
 
@@ -102,7 +109,8 @@ class UploadPacer:
             self._release_member(member, now)
             if member.is_slow or self._round_request_count >= self._min_window:
                 self._release_time = max(self._release_time, now - MAX_BURST_SECONDS)
-                self._release_time += WINDOW_GAIN * self._base_delay_seconds / window
+                rate = window / (WINDOW_GAIN * self._base_delay_seconds)
+                self._release_time += 1 / (rate * SLOW_RATE_FACTOR if member.is_slow else rate)
         return math.inf
 
     def _expire_requests(self, now: float) -> None:

@@ -38,7 +38,7 @@ class RoundTimer:
         self._is_waiting_round = False
         self._quorum_seconds: float | None = None
         self._tail_seconds = math.inf
-        self._prompt_seconds = spec.straggler_timeout_seconds
+        self._prompt_seconds = self._first_round_seconds = spec.straggler_timeout_seconds
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
         self._is_loading = np.ones(member_count, np.bool_)
         self._is_busy = np.zeros(member_count, np.bool_)  # Has not answered its newest model.
@@ -51,6 +51,8 @@ class RoundTimer:
     ) -> None:
         """Set `is_deferred` for the next round, before its model is published."""
         self._prompt_seconds = self._compute_straggler_seconds()
+        if self._round_count == 1:
+            self._first_round_seconds = self._prompt_seconds
         delays = np.where(self._is_busy, [now - self._model_times, self._delays[0]], self._delays)
         is_slow = self._is_slow(delays) & ~self._is_loading
         self.is_deferred = is_slow & is_connected & (not is_waiting_round)
@@ -101,7 +103,9 @@ class RoundTimer:
         return close_time
 
     def _is_slow(self, delays: NDArray[np.float64]) -> Mask:
-        return np.asarray(np.fmin(delays[0], delays[1]) > self._prompt_seconds)
+        # The first round can close before the workers have sent its model to every member.
+        is_inconclusive = np.isnan(delays[1]) & (delays[0] <= 2 * self._first_round_seconds)
+        return np.asarray((np.fmin(*delays) > self._prompt_seconds) & ~is_inconclusive)
 
     def _record_models(self, members: Mask | int, now: float) -> None:
         self._is_busy[members], self._model_times[members] = True, now
