@@ -4,15 +4,28 @@ from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.role_messages import Pong
 
 
-def create_epochs(replica_count):
+def create_epochs(replica_count, get_time=lambda: 0):
     environment = SimpleNamespace(
         replica_id=0,
         replica_count=replica_count,
         peer_timeout_seconds=1,
-        get_monotonic_time=lambda: 0,
+        get_monotonic_time=get_time,
         send_to_peer=lambda peer_id, message: None,
     )
     return Epochs(environment, job_id=1)
+
+
+def test_helper_does_not_time_out_while_uploads_fill_the_link():
+    now = 0
+    epochs = create_epochs(3, lambda: now)
+    epochs.start_epoch((1, 1))
+    epochs.record_reply(1, Pong(epochs.epoch_id, b"", b"", True, True, 0, True))
+    for upload_count, is_broken in [(30, False), (3, True)]:
+        for _ in range(8):
+            now = epochs.deadline
+            epochs.record_uploads(upload_count)
+            epochs.advance_state()
+        assert epochs.is_broken == is_broken
 
 
 def test_screener_is_the_first_peer_that_reports_the_seed():

@@ -34,9 +34,9 @@ class PacedMember:
     send: Callable[[bytes], None]
     held_messages: list[bytes] = field(default_factory=list)
     request_time: float | None = None  # Of the request that has no upload yet.
-    has_uploaded: bool = False
     is_sampled: bool = False  # Whether that request measures the base delay.
     is_slow: bool = False  # Such a member is served first, and outside the window.
+    has_uploaded: bool = False
 
 
 @dataclass(order=True, slots=True)

@@ -15,6 +15,8 @@ logger = logging.getLogger(__name__)
 
 PINGS_PER_TIMEOUT = 4
 MAX_TIMEOUT_DOUBLINGS = 4
+# An interval with this many uploads is not counted, because they may have displaced a peer's reply.
+BUSY_UPLOAD_COUNT = 16
 
 
 @dataclass
@@ -45,6 +47,7 @@ class Epochs:
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self._helper_key = b""
+        self._upload_count = 0  # In the current interval.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
@@ -108,13 +111,18 @@ class Epochs:
         if peer_id == self.helper_id and not peer.has_workers and has_successor:
             self._break_epoch(f"a worker of replica {peer_id} is unavailable")
 
+    def record_uploads(self, count: int) -> None:
+        self._upload_count += count
+
     def record_commit(self) -> None:
         for peer in self._peers.values():
             peer.failure_count = 0
 
     def advance_state(self) -> None:
         if self._environment.get_monotonic_time() >= self.deadline:
-            self._count_missed_pings()
+            if self._upload_count < BUSY_UPLOAD_COUNT:
+                self._count_missed_pings()
+            self._upload_count = 0
             self._send_pings()
         if self.helper_id is None:
             self._select_helper()

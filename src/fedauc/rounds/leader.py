@@ -247,6 +247,7 @@ class JobLeader:
 
     def _add_arrivals(self, masked_sum: MaskedSum, worker_index: int, message: Arrivals) -> None:
         arrivals, summaries, products = self._round.arrivals, {}, []
+        self._epochs.record_uploads(len(message.updates))
         self.attendance.record_answers([update.member_index for update in message.updates])
         for update, summary, update_products in zip(
             message.updates, message.summaries, message.products, strict=True
