@@ -36,6 +36,8 @@ MAX_MISSED_RATIO = 0.6
 MAX_CAPTURED_RATIO = 1.5
 SMALL_REFERENCE_ROW_COUNT = 600
 WARMUP_ROUND_COUNT = 3
+# If more of the sum's square is on uncovered weights, the reference cannot replace any of it.
+MAX_UNCOVERED_SHARE = 0.002
 # The thresholds allow for a members' sampling variance of this share of the reference's.
 ASSUMED_VARIANCE_SHARE = 0.25
 MASS_TOLERANCE = 1.25  # A class's sum is rescaled to within this ratio of the reference's mass.
@@ -183,6 +185,9 @@ class LeaderScreening:
         if self._round_count > WARMUP_ROUND_COUNT:
             self._missed_ratio = max(missed_ratio, DISCREPANCY_DECAY * self._missed_ratio)
         kept_share = MAX_MISSED_RATIO / max(missed_ratio, MAX_MISSED_RATIO)
+        squares = np.square(aggregate, dtype=float).sum(axis=0)
+        if squares[self._scales < 1].sum() > MAX_UNCOVERED_SHARE * squares.sum():
+            kept_share = 1
         removed = (1 - kept_share) * (newest - coefficients @ directions)
         factors = ratios / ratios.clip(1 / MASS_TOLERANCE, MASS_TOLERANCE)
         # Each class loses half of `removed`, and keeps its mass.
