@@ -126,6 +126,8 @@ CASES: dict[str, Callable[[Consortium, int], Run]] = {
     "uncovered": train_uncovered,
     "unscreened": partial(train_fedauc, screening=UNSCREENED),
     "unsplit": partial(train_fedauc, reference_fraction=0),
+    "no-sum-noise": partial(train_fedauc, sum_noise=0),
+    "strong-sum-noise": partial(train_fedauc, sum_noise=3),
     "relu": partial(train_fedauc, model=ModelSettings(hidden_sizes=(64, 64))),
     **{
         name: partial(train_fedauc, objective=name)

@@ -4,6 +4,7 @@ from fedauc.masking.plan import MIN_GROUP_ROWS, MIN_GROUP_ROWS_WITHOUT_SCREENER,
 from fedauc.protocol.member_messages import MemberMessage, Update
 from fedauc.rounds.role_messages import (
     EpochId,
+    GroupsScreened,
     MaskSum,
     NoiseSeed,
     Ping,
@@ -21,6 +22,7 @@ class PrivacyChecker:
         self._leader_ids: dict[EpochId, int] = {}
         self._vector_holders: set[tuple[EpochId, int]] = set()
         self._openings: set[tuple[EpochId, int]] = set()
+        self._has_suspects = False  # Only then may a holder of the vectors screen small groups.
 
     def check_member_message(self, replica_id: int, message: MemberMessage) -> None:
         if isinstance(message, Update) and self._key_owners[message.helper_key] == replica_id:
@@ -37,9 +39,12 @@ class PrivacyChecker:
                 raise ViolationError(f"privacy: the leader of epoch {epoch_id} has its noise seed")
             case StartRound():
                 self._vector_holders |= {(epoch_id, sender_id), (epoch_id, receiver_id)}
+            case GroupsScreened():
+                self._has_suspects |= any(level <= 1 for level in message.levels)
             case ScreenGroups():
                 has_vectors = (epoch_id, receiver_id) in self._vector_holders
-                min_rows = MIN_GROUP_ROWS_WITHOUT_SCREENER if has_vectors else MIN_GROUP_ROWS
+                needs_large_groups = has_vectors and not self._has_suspects
+                min_rows = MIN_GROUP_ROWS_WITHOUT_SCREENER if needs_large_groups else MIN_GROUP_ROWS
                 plan = SumPlan(message.plan)
                 required = plan.row_counts.sum(axis=0).clip(max=min_rows) * (plan.base_weights > 0)
                 if (plan.compute_group_totals(plan.row_counts) < required).any():

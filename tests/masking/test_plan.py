@@ -45,6 +45,22 @@ def test_every_term_is_in_a_group_of_enough_rows_of_its_class(has_screener):
         assert set(plan.group_indexes[:, 0]) & set(plan.group_indexes[:, 1]) <= {-1}
 
 
+def test_only_the_group_of_a_suspect_is_small_without_a_screener():
+    sizes = np.full((300, 2), 8)
+    plan = create_test_plan(sizes, has_screener=np.arange(300) == 7)
+    for totals in plan.compute_group_totals(sizes).T:
+        assert totals[7] == MIN_GROUP_ROWS
+        assert (totals < MIN_GROUP_ROWS_WITHOUT_SCREENER).sum() == MIN_GROUP_ROWS // 8
+
+
+def test_suspects_leave_no_group_below_the_smallest_size():
+    for seed in range(50):
+        sizes = draw_batch_sizes(seed)
+        is_suspect = np.random.default_rng(seed).random(len(sizes)) < seed / 50
+        totals = create_test_plan(sizes, has_screener=is_suspect).compute_group_totals(sizes)
+        assert (totals >= np.minimum(MIN_GROUP_ROWS, sizes.sum(axis=0)) * (sizes > 0)).all()
+
+
 def test_honest_terms_have_the_full_level_and_their_share_of_the_rows():
     for seed in range(50):
         sizes = draw_batch_sizes(seed)

@@ -158,6 +158,21 @@ def test_largest_value_within_the_range_check_does_not_stall_the_job(has_screene
         assert coefficients[0, 0] == 0 and coefficients.any(axis=0).all()
 
 
+def test_two_replicas_identify_a_liar_after_it_wraps_one_sum():
+    system = System([(60, 600)] * 12)
+    system.start_job(rounds=3)
+    system.peers[2].is_reachable = False
+    run_for(system, 1)
+    system.members[0].change_update = add_to_payload(GRADIENT_OFFSET, 2**20)
+    for _ in range(3):
+        system.send_updates()
+    first, *records = system.list_records()
+    assert first.masking.has_wrapped and len(records) == 2
+    for record in records:
+        assert record.masking.screener == 1 and not record.masking.has_wrapped
+        assert [finding.member_index for finding in record.snapshot.findings] == [0]
+
+
 @pytest.mark.parametrize("replica_id", [1, 2], ids=["helper", "screener"])
 def test_round_commits_without_a_failed_peer_and_uses_it_again_later(system, replica_id):
     run_checked_round(system)

@@ -74,6 +74,7 @@ def test_gradient_with_fresh_pool_and_full_batches_matches_oracle(
         objective=objective,
         learning_rate=1e-12,  # The pool of version 1 is then fresh for its weights.
         regularization=0,
+        sum_noise=0,
         model=MODEL,
         screening=ScreeningSettings(enabled=False),
     )

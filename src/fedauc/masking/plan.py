@@ -117,10 +117,14 @@ def create_plan(
     batch_sizes: Integers,
     class_weights: NDArray[np.float64],
     is_distrusted: NDArray[np.bool_],
-    has_screener: bool,
+    allows_small_group: NDArray[np.bool_] | bool,
     generator: np.random.Generator,
 ) -> SumPlan:
-    """Arguments have one row per update. Members that screening distrusts are grouped together."""
+    """Arguments have one row per update. Members that screening distrusts are grouped together.
+
+    A group has `MIN_GROUP_ROWS_WITHOUT_SCREENER` rows, or all that the other groups leave, unless
+    one of its members `allows_small_group`.
+    """
     terms = np.zeros(batch_sizes.shape, TERM_DTYPE)
     terms["member_index"], terms["key_index"] = member_indexes[:, None], key_indexes[:, None]
     terms["batch_size"] = batch_sizes
@@ -133,17 +137,20 @@ def create_plan(
         _limit_small_batches(weights, row_counts, sizes)
     terms["base_weight"] = np.maximum(base_weights, class_weights >= batch_sizes.clip(1))
     terms["group_index"] = terms["score_group_index"] = -1
-    min_rows = MIN_GROUP_ROWS if has_screener else MIN_GROUP_ROWS_WITHOUT_SCREENER
+    is_allowed = np.full(len(terms), allows_small_group, np.bool_)
 
     for class_terms in terms.T:
         sizes = class_terms["row_count"]
         # Members of one size class share a group, so that one false count cannot empty it. Groups
         # change in every round, so that screening's averages tell a liar from its partners.
         size_classes = np.frexp(sizes)[1]
-        order = np.lexsort((generator.random(len(sizes)), -size_classes, ~is_distrusted))
+        order = np.lexsort(
+            (generator.random(len(sizes)), -size_classes, ~is_distrusted, ~is_allowed)
+        )
         order = order[class_terms["base_weight"][order] > 0]
         first_index = terms["group_index"].max(initial=-1) + 1
-        class_terms["group_index"][order] = first_index + _form_groups(sizes[order], min_rows)
+        groups = _form_gradient_groups(sizes[order], is_allowed[order])
+        class_terms["group_index"][order] = first_index + groups
         order = order[class_terms["batch_size"][order] < MIN_GROUP_ROWS]
         if sizes[order].sum() >= MIN_GROUP_ROWS:
             first_index = terms["score_group_index"].max() + 1
@@ -173,6 +180,17 @@ def _find_required_row_weight(
     order = np.argsort(-row_weights)
     position = np.searchsorted(row_counts[order].cumsum(), required)
     return float(row_weights[order[position]]) if position < len(order) else 0.0
+
+
+def _form_gradient_groups(sizes: Integers, allows_small_group: NDArray[np.bool_]) -> Integers:
+    """Form small groups, and merge those in which no entry `allows_small_group` into large ones."""
+    groups = _form_groups(sizes, MIN_GROUP_ROWS)
+    kept_groups = np.unique(groups[allows_small_group])
+    is_merged = ~np.isin(groups, kept_groups)
+    groups = np.searchsorted(kept_groups, groups)
+    large_groups = _form_groups(sizes[is_merged], MIN_GROUP_ROWS_WITHOUT_SCREENER)
+    groups[is_merged] = len(kept_groups) + large_groups
+    return groups
 
 
 def _form_groups(sizes: Integers, min_rows: int) -> Integers:

@@ -127,7 +127,8 @@ class LeaderScreening:
             variance = float(error.class_variances.sum() + TINY)
             row_variances = error.class_variances * row_counts
             member_rows = np.minimum(updates.batch_sizes, updates.class_weights).sum(axis=0)
-            member_share = float((row_variances / member_rows.clip(1)).sum()) / variance
+            member_variances = row_variances * np.add(1, updates.added_variances)
+            member_share = float((member_variances / member_rows.clip(1)).sum()) / variance
             self._error_scale = max((1 + member_share) / (1 + ASSUMED_VARIANCE_SHARE), 1) ** 0.5
             summary = ReferenceSummary(
                 products=(reference.gradients @ vectors.T).tolist(),

@@ -17,6 +17,7 @@ from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import LocalTrainer, MemberPlan, TrainingError
 from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update, encode_update
+from fedauc.training.sum_noise import SumNoise
 
 DEFAULT_MIN_CLASS_ROWS = 1
 MAX_REPEAT_COUNTS = 8, 2
@@ -44,6 +45,7 @@ class MemberTrainer:
         self._model = create_model(
             settings.model, plan.input_width, plan.continuous_inputs, plan.lookup_inputs
         )
+        self._sum_noise = SumNoise(plan, self._model, self._generator)
         self._min_batch_rows = max(MIN_GROUP_ROWS, min_class_rows)
         self._class_rows = rows.positive, rows.negative
         # Withholding only the rare class would make this member's features predict the label.
@@ -63,14 +65,14 @@ class MemberTrainer:
             if not self._row_counts[class_index]:
                 continue
             round_rows, row_count = self._round_rows[class_index], self._row_counts[class_index]
-            rate = round_rows / (
-                decoded.class_totals[class_index] or self._member_count * row_count
-            )
+            class_total = decoded.class_totals[class_index] or self._member_count * row_count
+            rate = round_rows / class_total
             size = max(math.ceil(rate * row_count), self._min_batch_rows)
             batch, batch_size = self._select_distinct_batch(class_index, size, decoded.round_index)
             scores, gradient[:] = compute_class_gradient(
                 self._model, decoded, class_index, batch, rate, generator
             )
+            self._sum_noise.add_noise(gradient, decoded, class_index, batch, class_total)
             if class_index == 1 and row_count <= MAX_NOISY_NEGATIVE_ROWS:
                 scores = _add_score_noise(scores, generator)
             codes[class_index] = quantize_scores(scores[:batch_size])

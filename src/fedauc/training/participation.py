@@ -5,8 +5,17 @@ from numpy.typing import NDArray
 
 from fedauc.screening.admission import convert_row_ceilings, estimate_class_weights
 
+# With two live replicas, only suspects are screened in small groups, which reveal more about their
+# rows. A liar that pauses until it is no suspect spoils its large group once in nine rounds.
+MAX_SUSPECT_MULTIPLIER, SUSPECT_ROUND_COUNT = 1 / 16, 8
 _MEMBER_DTYPE = np.dtype(
-    [("row_counts", "<u4", 2), ("has_reported", "?"), ("is_present", "?"), ("removed_share", "<f2")]
+    [
+        ("row_counts", "<u4", 2),
+        ("has_reported", "?"),
+        ("is_present", "?"),
+        ("removed_share", "<f2"),
+        ("suspect_round_count", "u1"),
+    ]
 )
 
 
@@ -41,6 +50,17 @@ class Participation:
     def find_distrusted(self, member_indexes: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Return whether screening last removed at least half of each member's weight."""
         return np.asarray(self._members["removed_share"][member_indexes] >= 0.5)
+
+    def record_suspects(
+        self, member_indexes: NDArray[np.int64], multipliers: NDArray[np.float64]
+    ) -> None:
+        counts = self._members["suspect_round_count"]
+        counts[member_indexes] -= counts[member_indexes] > 0
+        counts[member_indexes[multipliers <= MAX_SUSPECT_MULTIPLIER]] = SUSPECT_ROUND_COUNT
+
+    def find_suspects(self, member_indexes: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return whether each member lost nearly all weight in one of its most recent rounds."""
+        return np.asarray(self._members["suspect_round_count"][member_indexes] > 0)
 
     def count_accepted_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
         """Return the class totals under each member's newest screening multiplier."""

@@ -18,7 +18,7 @@ from fedauc.algorithms.optimizer import Gradient, LocalProblem, Optimizer, Optim
 from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT, compute_noise_deviations
 from fedauc.algorithms.score_shift import remove_shift
-from fedauc.masking.opening import MIN_GRADIENT_NORM
+from fedauc.masking.opening import MIN_GRADIENT_NORM, Aggregate
 from fedauc.masking.plan import SumPlan, create_plan
 from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, RANDOM_VECTOR_COUNT, RoundUpdates
@@ -36,12 +36,14 @@ from fedauc.training.reference import (
 )
 from fedauc.training.schedule import Schedule, ScheduleState
 from fedauc.training.score_tables import ScoreTables
+from fedauc.training.sum_noise import SAMPLING_VARIANCE_RATIO, compute_noise_variance
 from fedauc.training.summaries import Summaries
 from fedauc.training.validation import Validator, ValidatorState
 
 FORMAT_VERSION = 3
 # Two rounds have the same members, and a round has all members, if they differ by less than this.
 NEGLIGIBLE_SHARE = 0.02
+MAX_SUM_NORM_RATIO = 4  # Of an honest aggregate to the gradient of the probe rows.
 
 
 class TrainerState(msgspec.Struct):
@@ -164,7 +166,7 @@ class RoundTrainer:
             summaries.batch_sizes,
             class_weights,
             self._participation.find_distrusted(member_indexes),
-            has_screener,
+            has_screener | self._participation.find_suspects(member_indexes),
             generator,
         )
         self._require_enough_rows(plan)
@@ -177,6 +179,10 @@ class RoundTrainer:
             plan.group_indexes,
             current.broadcast.tables,
             is_degraded=not has_screener,
+            added_variances=tuple(
+                SAMPLING_VARIANCE_RATIO * compute_noise_variance(self._settings.sum_noise, total)
+                for total in current.broadcast.class_totals
+            ),
         )
         scales = np.array(current.vectors.scales)[:, None]
         vectors = np.divide(current.vectors.get_matrix(), scales, dtype=np.float32)
@@ -187,6 +193,10 @@ class RoundTrainer:
         assert current
         decision = self._screening.create_decision(reply)
         self._participation.record_multipliers(summaries.member_indexes, decision.multipliers)
+        is_plausible = self._is_sum_plausible(current, aggregate)
+        self._participation.record_suspects(
+            summaries.member_indexes, decision.multipliers * is_plausible
+        )
         segment = _create_segment(summaries, self._version, aggregate.coefficients)
         current.updates = WeightedUpdates(decision, aggregate, segment)
         # One class alone gives no gradient of a ranking.
@@ -255,6 +265,15 @@ class RoundTrainer:
                 f"class's sum had fewer than min_sum_rows={self._settings.min_sum_rows} rows or "
                 "failed its checksum; `fedauc job report` names the missing and excluded members"
             )
+
+    def _is_sum_plausible(self, current: OpenRound, aggregate: Aggregate) -> bool:
+        """Detect a liar that screening missed. Without a reference, it needs three groups."""
+        if not aggregate.coefficients.any():  # The sum wrapped around.
+            return False
+        return current.reference is not None or bool(
+            np.divide(aggregate.gradient_norms, self._estimate_gradient_norms()).max()
+            <= MAX_SUM_NORM_RATIO
+        )
 
     def _estimate_gradient_norms(self) -> tuple[float, float]:
         """Return the scale of the first round. Later rounds use the previous aggregate's."""
