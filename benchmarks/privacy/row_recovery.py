@@ -41,7 +41,8 @@ MAX_ERROR = 0.25
 MAX_SMALL_MEMBER_ROWS = 7
 MAX_CONSORTIUM_ROWS = 2048  # Up to this many fraud rows, all are targets.
 MAX_LOOKUP_ROWS = 256
-SUM_COUNT = 90  # Divided among the jobs' first rounds, whose weights differ most.
+SUM_COUNT = 180  # Divided among the jobs, from the round at `FIRST_SUM_INDEX` on.
+FIRST_SUM_INDEX = 2
 HARDEST_SHARE = 0.05
 VIEW_NAMES = [
     "unmasked_updates",
@@ -106,7 +107,8 @@ def fit_view(view_name, jobs, model):
     if view_name == "highest_scores":
         return rows, fit_highest_scores(model, jobs, *prior, arguments.steps // 5)
     if view_name == "sums":
-        rounds = [item for job in jobs for item in job.rounds[: -(-SUM_COUNT // len(jobs))]]
+        end = FIRST_SUM_INDEX + max(SUM_COUNT // len(jobs), 1)
+        rounds = [item for job in jobs for item in job.rounds[FIRST_SUM_INDEX:end]]
         return rows, fit_sums(model, rounds, row_counts, *prior, arguments.steps)
     if view_name == "lookups":
         rows = np.random.default_rng(1).permutation(select_isolated_rows(model, rows))
