@@ -44,14 +44,14 @@ that is 904 of 3,149 fraud rows.
 | Without random steps; 12 and 30 jobs | 12 and 28 |
 | With a lower rate and a stronger penalty on fractional indicators | 33 |
 | The benchmark, on another sample; 1 and 30 jobs | 0 and **169 of 256** |
-| After members round these coordinates at random to whole rows; 30 jobs | **0 of 256** (error 0.79) |
+| After members round these coordinates at random to whole rows; 30 jobs | **0 of 256** (error 0.77; a prototype gave 0.79) |
 
 169 of 256 is 19% of all fraud rows. The linear estimate is what the earlier search on scores lacked.
 
 ## The sums
 
 `synth --members 12 --rows 1000000` has 1,000 fraud rows. These fits use 30 jobs with different seeds, and
-take about a CPU-minute.
+take one to three CPU-minutes.
 
 | Fit | Rounds | Recovered |
 |---|---|---|
@@ -66,9 +66,12 @@ take about a CPU-minute.
 | With a prior and the whole derivative; with a prior and still more input damping | 1-3 | 147; 103 |
 | As first added to the benchmark | 1-3 | 138 |
 | The same, after the screening fix below; whitened by noisy rows | 1-3 | 48; 49 |
-| The benchmark, 5,000 steps | 3-8 | **@S8@** |
-| Every job has the default seed | 1-3; 3-8 | 1; **3** |
+| The benchmark, 5,000 steps | 3-8 | **400**, with 49 of the 50 hardest |
+| Every job has the default seed, 2,400 steps | 1-3; 3-8 | 1; 3 |
+| With the members' noise of sum-noise.md, 5,000 steps | 3-8 | **201**, with 42 of the 50 hardest |
+| With that noise and the default seed, 2,400 steps | 3-8 | **0** (error 0.31) |
 
+The fit was not retuned for that noise, and warm starts were not tried. Other figures here are without it.
 Screening had weighted these 12 honest members by 0.1 to 2.5 times their share. That bug also cost AUC.
 The likely reason for the fall to 48 is that changing weights had separated the members' rows.
 
@@ -76,8 +79,9 @@ The likely reason for the fall to 48 is that changing weights had separated the 
 |---|---|---|---|
 | Sampled noise (two and six settings) | 0 | 0 | Not run |
 | Mean embedding, before the screening fix | 0 | 2 | 1 |
-| After it, whitened by exact rows | Not run | 0 | @ONE@ |
+| After it, whitened by exact rows | Not run | 0 | 0 |
 | After it, whitened by noisy rows | Not run | **1** (error 0.18) | 0 (error 0.25) |
+| With a slightly stronger draft of the members' noise | Not run | 0 (error 0.44) | Not run |
 
 A wrong guess was that the fewest rows leak most. Their training noise is the strongest.
 `mixed-12` (10,000 rows, rounds 1-3, 30 jobs) gave none in 5 CPU-minutes, with a lowest error of 0.51 that
@@ -93,7 +97,9 @@ scores. The share grows with the number of members that have just over 32 fraud 
 shared scores at its fourth highest may close this, and was not tried.
 
 The author's fits were repeated on the same 30 jobs: 1 of 1,380 rows with three roles, 0 with two replicas,
-and none of the 40 one-row members. @CTRL@
+and none of the 40 one-row members.
+From one job, the unmasked control gave 1,021 (at half the usual steps), and a failover and the highest
+scores gave none.
 
 ## A liar inside the range check
 
@@ -103,3 +109,6 @@ One of 12 members added 2^20 to one coordinate, for 12 rounds on the real state 
 |---|---|---|
 | 60 | Named in every round | Never named. 9 sums wrapped, and the job had 2 distinct models |
 | 200 | Named in every round | Never named. Two honest members had weight 0 in each round |
+
+Suspects are now screened in small groups. The liar is then named in 10 and 11 rounds; with 60 rows, 2 sums
+still wrap and take no step. The `two_replicas` view does not include those small groups.
