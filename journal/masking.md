@@ -61,7 +61,7 @@ under 0.1 bit per member over 30 jobs, by the Gaussian channel's capacity.
 
 **A miss.** With 12 members and 1,000 fraud rows, the opened sums of 30 jobs gave 5 rows, above the goal
 of 0.1%. A second author's fit, which models the training noise and the members' weights, gave 196.
-Masking cannot change that, and added noise costs AUC, as in the first table.
+Masking cannot change that; sum-noise.md has what noise can.
 
 **Lookup weights.** That author also found that a lookup coordinate of the sum is the loss coefficient of
 a row that is alone at its merchant. Its scores of 30 jobs gave 33 of 64 such rows. Members now round
@@ -96,10 +96,29 @@ A second model reviewed the written protocol before it was built.
 - A member that declared many rows and a small batch made the isolation rule zero its whole group. Its
   base weight is now limited first. A limit relative to the median row was wrong: it moved 8% of the
   legitimate weight among 3,000 members.
-- **Not fixed.** With two live replicas, 12 members of 60 fraud rows form one group. A liar that added 2^20
+- With two live replicas, 12 members of 60 fraud rows form one group. A liar that added 2^20
   to a coordinate passed the range check and wrapped 9 of 12 sums. Less noise would lower the limit, but
-  a value 64 times the honest norm would still pass and ruin the step. Naming that liar needs a norm
-  per member that two parties compute without opening its products.
+  a value 64 times the honest norm would still pass and ruin the step. The next section has the fix.
+
+## Suspects with two live replicas
+
+A norm per member that two parties compute privately needs a dealer or more round trips. Instead, a member
+whose multiplier fell to 1/16, or whose sum wrapped around, is screened in a group of 32 rows for eight
+rounds. The helper knows the vectors then, so a liar can expose its partners, at worst as in the
+`known_vectors` control: 0 of 1,380 rows in one job, and 6 in 30. An honest two-replica job on flights
+had 38 of 6,214 fraud rows in a small group, in 10 of 19 rounds.
+
+- The liar above is named in 10 of 12 rounds, and 2 sums wrap instead of 9. That job has no reference, so
+  once the others are one group again, screening cannot tell the two groups apart: one round in nine is lost.
+- Without a reference, 2^17 wrapped nothing, multiplied the scale by 5.7 per round, and left an AUC of 0.31
+  instead of 0.805. A sum of four times the probe rows' gradient norm now makes suspects too: 0.77, and 0.804
+  for 2^16. 2^15 stays unnamed (0.799), because it enlarges the probe's gradient as well. Small groups from
+  the start would find it, but would expose every honest job of that size.
+- Three two-replica attacks on flights, one seed each: 0.8884, 0.8967 and 0.8985; before, 0.8875, 0.9000 and 0.8997.
+
+**Not fixed.** A member with under 32 rows can void its group's scores unnamed. Groups that fail repeatedly
+are evidence but no proof, and none with one group. Voiding every group on searches (568 of 1,890 fraud
+rows) gave 0.7184 against 0.7189, over three seeds.
 
 ## Costs
 

@@ -30,7 +30,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True):
     positive_batch_rows: RowCount = 40_000
     negative_batch_rows: RowCount = 64_000
     min_sum_rows: Annotated[int, Meta(ge=1, le=4096)] = 32  # No sum of fewer rows is opened.
-    # Hides rows in the sums of a small class. 3 hides more, but costs up to 0.007 AUC, so it is
+    # Hides rows in the sums of a small class. 3 hides more, but costs over 0.001 AUC, so it is
     # not the default (journal/sum-noise.md).
     sum_noise: Annotated[float, Meta(ge=0, le=4)] = 1.0
     max_score_age: Annotated[int, Meta(ge=1, le=128)] = 32  # In versions.
