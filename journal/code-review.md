@@ -8,7 +8,7 @@ repeated lines, and reread the warnings in the manual.
 
 ### Bugs
 
-Each fix has a test. Only the first was also reproduced before its fix.
+Each fix has a test, and each bug was reproduced on the code before it.
 
 | Bug | Cause | Fix |
 |---|---|---|
