@@ -74,10 +74,10 @@ class SumPlan:
         limits = np.full(self.group_count + 1, float(FULL_LEVEL))
         np.minimum.at(limits, self.group_indexes, np.rint(FULL_LEVEL * multipliers)[:, None])
         # If a member's classes have different levels, its features predict the label.
-        is_alone = self.compute_group_totals(np.ones(self.group_indexes.shape)) == 1
+        is_singleton = self.compute_group_totals(np.ones(self.group_indexes.shape)) == 1
         limits[-1] = FULL_LEVEL
         update_limits = limits[self.group_indexes].min(axis=1)
-        limits[self.group_indexes[is_alone]] = update_limits[np.nonzero(is_alone)[0]]
+        limits[self.group_indexes[is_singleton]] = update_limits[np.nonzero(is_singleton)[0]]
         while True:
             levels = limits[:-1].astype(np.uint8)
             ratios = self._compute_allowed_ratios(levels, min_sum_rows)
@@ -195,14 +195,14 @@ def _form_gradient_groups(sizes: Integers, allows_small_group: NDArray[np.bool_]
 
 def _form_groups(sizes: Integers, min_rows: int) -> Integers:
     """Return each entry's group. Every group has `min_rows`, unless all entries have fewer."""
-    is_alone = sizes >= min_rows
-    groups: Integers = np.cumsum(is_alone) - 1
-    group_index, row_count = int(is_alone.sum()), 0
+    is_singleton = sizes >= min_rows
+    groups: Integers = np.cumsum(is_singleton) - 1
+    group_index, row_count = int(is_singleton.sum()), 0
     shared_groups = []
-    for size in sizes[~is_alone].tolist():
+    for size in sizes[~is_singleton].tolist():
         shared_groups.append(group_index)
         row_count += size
         if row_count >= min_rows:
             group_index, row_count = group_index + 1, 0
-    groups[~is_alone] = shared_groups
+    groups[~is_singleton] = shared_groups
     return groups.clip(max=max(group_index - 1, 0))  # The remainder joins the previous group.
