@@ -37,6 +37,7 @@ def predict_scores(
         false_positive_rate=false_positive_rate,
         fraud_rate=fraud_rate,
         reason_count=explain,
+        may_fork=True,
     )
     row_count = predictor.write_scores(table, output, keep_column or ())
     print(f"Wrote {row_count:,} scores to {output}")

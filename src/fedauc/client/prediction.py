@@ -34,6 +34,9 @@ class Predictor:
 
     `false_positive_rate` adds `alert`, and `fraud_rate` adds `probability`. `reason_count` adds
     `reason_1`, `reason_1_effect` and so on.
+
+    `may_fork` scores large tables several times faster, in forked processes. It is off because
+    forking is unsafe in a program with other threads (journal/prediction-processes.md).
     """
 
     def __init__(
@@ -44,11 +47,12 @@ class Predictor:
         false_positive_rate: float | None = None,
         fraud_rate: float | None = None,
         reason_count: int = 0,
+        may_fork: bool = False,
     ) -> None:
         if reason_count < 0:
             raise DataError(f"reason_count={reason_count} must not be negative")
         self._model = model
-        self._scorer = Scorer(model, allowed_modules)
+        self._scorer = Scorer(model, allowed_modules, may_fork)
         self._fraud_rate = fraud_rate
         self._threshold = (
             None if false_positive_rate is None else model.get_threshold(false_positive_rate)

@@ -18,8 +18,6 @@ from fedauc.data.tables import Dataset, MemoryTable, Table
 
 logger = logging.getLogger(__name__)
 
-# More threads were slower; see journal/new-user-check.md.
-MAX_THREAD_COUNT = 2
 # Arrow cannot select rows of these types.
 _VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
@@ -30,7 +28,6 @@ class PredictionInput:
     def __init__(
         self, table: str | Path | pa.Table, spec: FeatureSpec, kept_columns: Sequence[str] = ()
     ) -> None:
-        self.thread_count = int(min(pa.cpu_count(), MAX_THREAD_COUNT))
         self._selection = select_features(spec, (), kept_columns, converts_all_rows=True)
         self._encoder = Encoder(spec)
         self._tables: Sequence[Table]

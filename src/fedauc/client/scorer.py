@@ -6,27 +6,32 @@ whatever order their matrix products sum in.
 
 import logging
 from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
+import pyarrow as pa
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
+from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import find_shifts
 from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
-from fedauc.data.read_ahead import submit_ahead
+from fedauc.data.read_ahead import Result
 from fedauc.data.sampling import RowSampler
 
 logger = logging.getLogger(__name__)
 
-Result = TypeVar("Result")
+MAX_THREAD_COUNT = 2  # More threads wait for the GIL longer than they compute.
+MAX_PROCESS_COUNT = 8  # The parent cannot read and send batches for more.
 
 
 class Scorer:
-    def __init__(self, model: TrainedModel, allowed_modules: Collection[str]) -> None:
+    def __init__(
+        self, model: TrainedModel, allowed_modules: Collection[str], may_fork: bool = False
+    ) -> None:
+        self._may_fork = may_fork
         self.spec = model.feature_spec
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
@@ -41,18 +46,19 @@ class Scorer:
         self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
     ) -> Iterator[tuple[Batch, Result]]:
         """Yield in input order, then log a warning for each shift from the held-out table."""
-        # A user's module need not be thread-safe.
-        thread_count = source.thread_count if self._is_built_in else 1
         sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
 
         def process_batch(batch: Batch) -> Result:
             return process_inputs(source.encode_batch(batch))
 
-        with ThreadPoolExecutor(thread_count) as executor:
-            batches = source.read_batches()
-            for batch, future in submit_ahead(executor, process_batch, batches, thread_count):
-                sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
-                yield batch, future.result()
+        core_count = pa.cpu_count() if self._is_built_in else 1  # A module may not be thread-safe.
+        map_items, worker_limit = map_on_threads, MAX_THREAD_COUNT
+        if self._may_fork and core_count > MAX_THREAD_COUNT:
+            map_items, worker_limit = map_on_processes, MAX_PROCESS_COUNT
+        batches = source.read_batches()
+        for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
+            sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
+            yield batch, result
         shifts = find_shifts(profile_sample(sampler, self.spec), self.spec.statistics)
         for (_, column), shift in shifts.items():
             logger.warning(

@@ -1,0 +1,20 @@
+import os
+
+import pytest
+
+from fedauc.client.parallel import map_on_processes
+from fedauc.data.errors import DataError
+
+
+def test_processes_return_results_in_input_order():
+    results = list(map_on_processes(lambda item: (item**2, os.getpid()), range(50), 3))
+    assert [(item, square) for item, (square, _) in results] == [(i, i**2) for i in range(50)]
+    assert os.getpid() not in {process_id for _, (_, process_id) in results}
+
+
+def test_error_of_a_process_keeps_its_type_and_position():
+    def refuse_row(row_number):
+        raise DataError("not a number", "rows.csv", row=row_number, column="amount")
+
+    with pytest.raises(DataError, match=r"^rows\.csv, row 1, column 'amount': not a number$"):
+        list(map_on_processes(refuse_row, range(1, 50), 3))
