@@ -25,6 +25,10 @@ Wrong guess: the test of that slow member first used a 16-16 ReLU network, and g
 not the main cause: that network gets 0.61 from these 40 fraud rows without one. The default network gets 0.91
 in both cases.
 
+The rule also broke the `double-sum` mutation test, in which every sum fails its checksum. The simulator let a
+task's `TrainingError` escape, whereas a replica's executor stores it in the future. The simulator now does too,
+and a failed job is still a violation.
+
 ### Structure
 
 The weights and broadcasts of a 22-round job with a slow and an absent member were equal, bit for bit, before

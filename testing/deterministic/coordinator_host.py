@@ -15,7 +15,7 @@ from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
-from fedauc.training.interface import Engine
+from fedauc.training.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
 from testing.deterministic.scheduler import Channel, Process
 
@@ -149,7 +149,10 @@ class CoordinatorHost:
 
     def _run_task(self, task: tuple[Callable[[], Any], Future[Any]]) -> None:
         function, future = task
-        future.set_result(function())
+        try:
+            future.set_result(function())
+        except TrainingError as error:  # It fails the job, which the workload then reports.
+            future.set_exception(error)
         self.handle_change()
 
     def _send_to_workers(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
