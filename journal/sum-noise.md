@@ -64,4 +64,5 @@ its standard error.
 Other objectives and models were not measured.
 
 **Still missed.** The default seed and single jobs now give no row, but the strongest fit gets 201 of 1,000
-from 30 different seeds.
+from 30 different seeds. With `sum_noise = 3` it gets 2, but that costs 0.0004 on linear-6, 0.0011 on crashes,
+0.0018 on that consortium and 0.0104 on searches. Strength 2 was not tried, and no fit was retuned for the noise.
