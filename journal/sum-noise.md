@@ -17,11 +17,11 @@ allows about 1. So affordable noise slows a search, and proves nothing.
 ## Options
 
 AUC changes are means of three seeds, before screening allowed for the noise. Rows are those of a 2,400-step
-fit to 30 jobs with different seeds.
+fit to 30 jobs with different seeds, before the screening fix of row-recovery.md.
 
 | Option | linear-6 | crashes | searches | Rows from rounds 1-3 | 4-6 |
 |---|---|---|---|---|---|
-| None | 0.7820 | 0.8772 | 0.7178 | 48 | 185 |
+| None | 0.7820 | 0.8772 | 0.7178 | 138 | 185 |
 | New noise in each round, strength 1. Chosen | -0.0002 | -0.0008 | +0.0024 | 6 | 44 |
 | Strength 3 | -0.0013 | -0.0067 | -0.0039 | 0 | 0 |
 | Strength 2.5, falling to 1 by round 9 | Not run | -0.0014 | +0.0029 | Not run | Not run |
