@@ -91,4 +91,44 @@ comparison with the gradient's mass stays, because without it no member is ever 
 Not tried: a second pass with the exact discrepancy, which would attribute noise exactly instead of
 through 12 random products.
 
+## Tuning on two data sets hid four failures without any attacker
+
+| Table | AUC cost | Cause | Change | Cost now |
+|---|---|---|---|---|
+| 1,000 member fraud rows, 5,000 in the reference | 0.027 | The members' sampling error was assumed to be the smaller one | `ASSUMED_VARIANCE_SHARE` | 0.000 to 0.007 |
+| The same | 0.007 | The basis misses most of the discrepancy in the first rounds, and noise penalties last | `WARMUP_ROUND_COUNT` | 0.000 |
+| caravan, loans, birds: 58 to 140 reference fraud rows | 0.022 to 0.056 | Limiting the missed part made the model overfit the reference, whose variance then fell, which raised the ratio to 40,000 | `SMALL_REFERENCE_ROW_COUNT` | At most 0.001 |
+| Flights, reference from the first half-year | 0.03 to 0.09 | The reference lacks six months' inputs, so it cannot replace the missed part | `MAX_UNCOVERED_SHARE` | -0.003 to 0.005 |
+
+For the last, neither the captured part's size nor the members' distance from their own median
+recognized the case; the second also fired under `partial-auc`. Hostile members can trigger the rule
+that was kept, if the reference has a constant input. The noise screen then acts alone.
+`MAX_CAPTURED_RATIO` came with the second and third change, and was not measured alone. The third has a price:
+with 500 reference fraud rows, weak noise goes unnoticed and costs 0.028. `census` still loses 0.0015 and a quarter of its weight.
+
 ## Final measurements
+
+Seeds 101 to 105 tuned nothing against attacks. Two grids on them were abandoned, for a change of the
+optimizer and for the first three failures above. The final grid revealed the fourth, so its three cells
+were repeated; that rule cannot fire without a constant reference input. The two-replica cells were repeated
+after their grouping changed.
+
+| Worst run; runs within the goal | regional-300 | flights |
+|---|---|---|
+| Small set, against all honest | 0.0081; 60 of 71 within 0.005 | 0.0092; 70 of 70 within 0.01 |
+| Large set, against absent | 0.0103; 51 of 62 within 0.005 | 0.0144; 53 of 56 within 0.01 |
+| Large set, against all honest | 0.0137; 59 of 62 within 0.01 | 0.0286; 54 of 56 within 0.02 |
+
+**The goal of 0.005 is missed.** Two misses are systematic on `regional`: a large set's
+`input_injection@1` has a median loss of 0.009, although its weight falls to about a tenth or less, and
+`shared_noise@0.12` one of 0.003 to 0.006. Attacked jobs also tend to stop several rounds earlier.
+
+| Screen removed alone (regional-300, seed 101) | Attack | Loss with it | Without it |
+|---|---|---|---|
+| `scores` | Small set, `score_extreme`, `partial-auc` | 0.002 | 0.057 |
+| `gradients` | `shared_noise@5` | 0.002 | 0.013 |
+| `reference`, which also disables `noise` | `label_flip` | 0.001 | 0.043 |
+| `noise` | `shared_noise@0.12` | 0.007 | 0.011 |
+
+Without reference rows, three attacks that were sized against the reference screen cost up to 0.019
+against absent and 0.040 against all honest. Stronger ones were not run, so no margin is stated.

@@ -1,7 +1,7 @@
 """The measured margins of docs/threat-model.md, for a job's report."""
 
 # The least count of reference fraud rows, and the AUC that hostile members cost with it.
-MARGINS = (4500, 0.005), (900, 0.01), (450, 0.02), (225, 0.04)
+MARGINS = (4500, 0.012), (900, 0.015), (225, 0.028)
 
 
 def describe_margin(reference_fraud_row_count: int, is_screening_enabled: bool) -> str:
