@@ -49,10 +49,16 @@ def select_slow_members(consortium: Consortium, settings: TrainingSettings) -> l
     return list(candidates)[: max(round(0.1 * member_count), len(largest))]
 
 
+def select_rare_pattern_holders(consortium: Consortium, settings: TrainingSettings) -> list[int]:
+    """Return every member that holds a rare fraud pattern of a `fedauc synth` data set."""
+    patterns = json.loads((loaded_directory / "consortium.json").read_text())["rare_patterns"]
+    return [int(name.rpartition("_")[2]) for item in patterns.values() for name in item["members"]]
+
+
 def train_fedauc(
     consortium: Consortium,
     seed: int,
-    has_slow_members: bool = False,
+    select_slow: Callable[[Consortium, TrainingSettings], list[int]] | None = None,
     evaluation_interval: int = 1,
     **overrides: Any,
 ) -> Run:
@@ -60,7 +66,7 @@ def train_fedauc(
     for result in run_rounds(
         consortium,
         settings,
-        slow_members=select_slow_members(consortium, settings) if has_slow_members else (),
+        slow_members=select_slow(consortium, settings) if select_slow else (),
         evaluation_interval=evaluation_interval,
     ):
         curve += [result.metrics] if result.metrics else []
@@ -121,7 +127,8 @@ def train_member(quantile: float, consortium: Consortium, seed: int) -> Run:
 
 CASES: dict[str, Callable[[Consortium, int], Run]] = {
     "defaults": train_fedauc,
-    "slow": partial(train_fedauc, has_slow_members=True),
+    "slow": partial(train_fedauc, select_slow=select_slow_members),
+    "slow-rare": partial(train_fedauc, select_slow=select_rare_pattern_holders),
     "pooled": train_pooled,
     "uncovered": train_uncovered,
     "unscreened": partial(train_fedauc, screening=UNSCREENED),
@@ -145,6 +152,7 @@ CASES: dict[str, Callable[[Consortium, int], Run]] = {
 }
 
 loaded_consortium: Consortium  # Set before the workers fork, so that they share its memory.
+loaded_directory: Path
 
 
 def run_case(name: str, seed: int) -> Run:
@@ -183,7 +191,7 @@ def format_cells(name: str, runs: list[Run], score_directory: Path | None) -> li
 
 
 def main() -> None:
-    global loaded_consortium
+    global loaded_consortium, loaded_directory
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("data_directories", type=Path, nargs="+")
     parser.add_argument("--cases", choices=CASES, nargs="+", default=["defaults"])
@@ -197,6 +205,7 @@ def main() -> None:
         "| Waiting rounds | Worst loss from the best version | Minus pooled |\n" + "|---" * 9 + "|"
     )
     for directory in arguments.data_directories:
+        loaded_directory = directory
         loaded_consortium = load_consortium(directory, TrainingSettings(), arguments.label)
         with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
             pending = {
