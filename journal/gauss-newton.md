@@ -123,3 +123,15 @@ before the last L2 change: +14 on flights, -3 on regional-300 and -52 on crashes
 
 Not built: four steps on the reference rows before the first round. A trial on mixed-12 saved about
 four rounds.
+
+## What the final runs showed
+
+- Tuning with screening off hid a fault: with under 200 reference fraud rows, screening cost honest jobs
+  0.02 on birds and 0.045 on caravan. It was fixed in the screen, and the grid was repeated.
+- regional-1000 needs 20 rounds, and 21 at worst; the tuning runs had suggested 17-19.
+- 18 of the 20 other tables were within 0.002 of the pooled network before members added noise to small
+  classes, and 17 after: voters moved from -0.0015 to -0.0024.
+- The wide table ends at .719, where the true log-odds give .747. Raising the limit of the width factor from 4
+  to 12 gave .728 on two seeds. It came after the final grid, and was not adopted.
+- A small job under shared hostile noise loses about 0.005, from 0.002 to 0.008 by seed, with the constants
+  from before the width factor. Three nearby settings lost 0.005-0.009 on average, so no constant was chosen for it.
