@@ -135,3 +135,6 @@ four rounds.
   to 12 gave .728 on two seeds. It came after the final grid, and was not adopted.
 - A small job under shared hostile noise loses about 0.005, from 0.002 to 0.008 by seed, with the constants
   from before the width factor. Three nearby settings lost 0.005-0.009 on average, so no constant was chosen for it.
+- The corrections of stale scores still work with the larger steps (`benchmarks.quality.stale_tables`, flights, one
+  seed). The tables' relative error is 7.7% with none, 1.9% with drift mapping alone, 3.1% with class rescaling
+  alone, 2.1% with age weighting alone, and 1.4% with all. Under SOAP, mixed-300 had 5.6%, 1.8%, 2.1%, 3.5% and 1.1%.
