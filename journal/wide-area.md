@@ -136,3 +136,14 @@ The versions alternated, except that one extra capped run of the new code came l
 An earlier campaign measured 29 to 34 s to target for 89c556e, with the same round time. A job ends on a plateau,
 after 24 to 42 rounds in all runs here, so a whole job can exceed 22 s. On `regional-1000`, three jobs
 used 5.2 to 5.3 MB of messages per member.
+
+`real_conditions.toml`, on one quiet machine with 32 vCPUs, seeds 1 to 3:
+
+| | To target, s (15) | Whole job, s (40) | Rounds | Members named as excluded; 50 are hostile |
+|---|---|---|---|---|
+| 89c556e, `mixed-1000` | 35.2, 31.8, 41.2 | 107.1, 105.4, 107.1 | 200 | 50, 50, 50 |
+| Now, `mixed-1000` | 5.5, 5.6, 7.2 | **55.9**, 35.3, 37.2 | 46, 42, 43 | 60, 83, 86 |
+| Now, `regional-1000` | 9.4, **21.3**, 11.9 | **63.9, 63.3, 68.7** | 48, 47, 48 | 94, 104, 98 |
+
+Bold figures miss the target. Each round after the 42nd is a waiting round of 5.2 s, and the schedule adds them until
+the validation AUC is on a plateau. I did not measure what a limit on them would cost in AUC.
