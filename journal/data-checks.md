@@ -63,5 +63,10 @@ CPU milliseconds per member of mixed-1000, on a fully loaded machine, beside 24 
 |---|---|---|---|---|
 | 3.3 | 1.2 | 1.3 | 0.7 | 1.0 |
 
+On an idle machine, five pairs of 16-round jobs on mixed-1000 took 1.25, 0.96, 1.18, 1.08 and 1.12 times as
+long with the checks, records and calibration as without (`experiments/cost_ablations`). The limit of 5% is
+missed. The first commit is about 0.4 s later. These were first jobs, so 1,000 members synced their pins to
+one disk, and no promoted model was scored.
+
 The checksum is XXH3 because it reads every byte. Simulated members do not write `update` lines to
 their records, so `simulate` omits one SHA-256 of the payload and one append per round.
