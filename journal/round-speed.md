@@ -83,6 +83,10 @@ Three of the six new runs alternated with each. Those beside `27da060`, and the 
 3,000-member runs, were of `39048d0`; the others of `39d294c`. Flower's copy of the engine has its own process,
 the same threads and the same overlap. With 100 sampled clients it missed the target, and with 200 it took 8.7-8.9 s.
 
+mixed-3000 has no frozen reference. An unfinished search of 25 trials reached 0.9312, so mixed-1000's
+reference of 0.9339 is probably too strict for it. A repetition beside other work measured nothing useful:
+mixed-1000 took 7.9-10.4 s to its target, and each mixed-3000 simulation was stopped after 65 s.
+
 ## The round of 0.1.0
 
 All wall times are from `fedauc simulate` on a 32-vCPU AMD EPYC (family 25) virtual machine that ran
