@@ -2,7 +2,7 @@
 
 **Problem.** The defaults matched the pooled reference on two presets of one generator and on flights,
 which they were tuned on. That says little about another consortium. Current figures are in
-[docs/quality.md](../docs/quality.md#unseen-data).
+docs/quality.md at commit 89c556e.
 
 **Method.** Six generators were written without reading `data/synthetic/`, and two public tables were
 split by a natural column. Six data sets were used for diagnosis at once. Three were reserved, and
