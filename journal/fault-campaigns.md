@@ -180,7 +180,7 @@ and ran both campaigns. It fixed no product code.
 
 | Bug | Effect | Fix |
 |---|---|---|
-| A member's noise depended only on its seed and the round, although privacy.md promised otherwise | If one replica opened a round twice, and one member was absent the second time, the difference of the sums had a cosine of 0.993 with that member's single fraud row | New noise for each computation: 0.06. With `regularization = 0` it was then still 0.56; see masking.md |
+| A member's noise depended only on its seed and the round, although privacy.md promised otherwise | If one replica opened a round twice, and one member was absent the second time, the difference of the sums had a cosine of 0.993 with that member's single fraud row | New noise for each computation: 0.06. With `regularization = 0` one run still gave 0.56. With the sum noise, 11 runs of each setting have medians of 0.05 and 0.04, and a maximum of 0.43 in this small model |
 | The promotion decision read the applied state | An acknowledged `promote` that was still uncommitted when the job's last version was created was overwritten by that version | The decision includes it |
 | A member's first pins were written without fsync | After a power loss, a missing or empty `consent.toml` would allow any label and column | They are synced |
 
@@ -226,3 +226,16 @@ Five replica machines of 8 cores ran both a five- and a three-replica deployment
   overwritten, which was reproduced on a copy of another log.
 - The leader's kill was skipped, because it followed the damage to all replicas and found no leader. It now
   comes before that fault.
+
+### The repeat at commit 7e52858
+
+The same runs, once each after the last change to the source, had **no violation**: 110 faults and 767 recomputed
+versions. `member_guards`, `full_disk` and `storage_faults` passed too. docs/results.md has the figures.
+
+- Each deployment skipped one fault of a follower, which came 9 s after sector damage and found no target.
+- Cutting off a site with its members for 6 s cost 15 s, against 6 and 12 s in the first run. The cause was not
+  investigated.
+- The upgrade was not repeated on this commit. A 0.1.0 backup had also been restored with `recover` on the new
+  release, and two empty replicas had copied it.
+- Not covered: clock jumps, power loss on a member's machine, other attacks than `ipm` and `score_shift`, and deleted
+  files, swap and other encodings in the disk audit.
