@@ -40,3 +40,18 @@ error of the highest. The state holds the best version's rank of each validation
 more weight vector. The factor of 1 and the rejection limit (0.002 plus three standard errors) were not tuned.
 A slow decline within that error is not caught: a PyTorch module on crashes (57 validation fraud rows) ended
 0.004 below its best version. Tables with under 16 validation fraud rows rely on the penalties alone.
+
+## A warm start with a small held-out table
+
+The end-to-end test revokes one of five members, and requires a warm start to reach a cold start's final
+AUC minus 0.005 sooner than the cold start. With secret noise it failed now and then. Six runs each:
+
+| Held-out fraud rows | Cold, final AUC | Warm, first version | Warm, final | Rounds: warm; cold |
+|---|---|---|---|---|
+| About 500 | .889-.902 | .923-.927 | .899-.927 | 1; 16-27 |
+| About 5,000 | .927-.931 | .936-.938 | .932-.938 | 1; 11-13 |
+
+With the small table, equal jobs differ by more than the test's tolerance, so the test now uses the large
+one, with the same limit. The small table also shows a weakness that is not fixed: the warm start can end
+0.026 below its first version. The likely cause is that it forgets the revoked member's rows, and has too
+few validation rows to notice.

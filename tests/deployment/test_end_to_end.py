@@ -88,7 +88,8 @@ def split_into_days(data_directory):
         names.append(path.stem)
         lines.append(f"{path.stem},{fraud_count},{len(table) - fraud_count}")
     holdout = pq.read_table(data_directory / "holdout.parquet")
-    pq.write_table(holdout[::20], data_directory / "holdout.parquet")
+    # With 250 report fraud rows, equal jobs differ by more than the tolerance of 0.005.
+    pq.write_table(holdout[::2], data_directory / "holdout.parquet")
     return names, "\n".join(lines)
 
 
