@@ -51,7 +51,7 @@ AUC minus 0.005 sooner than the cold start. With secret noise it failed now and 
 | About 500 | .889-.902 | .923-.927 | .899-.927 | 1; 16-27 |
 | About 5,000 | .927-.931 | .936-.938 | .932-.938 | 1; 11-13 |
 
-With the small table, equal jobs differ by more than the test's tolerance, so the test now uses the large
-one, with the same limit. The small table also shows a weakness that is not fixed: the warm start can end
-0.026 below its first version. The likely cause is that it forgets the revoked member's rows, and has too
-few validation rows to notice.
+The first guess was noise in the report rows, and a larger table as the fix. A review refused that: the
+larger table also has ten times the reference rows, so it is easier. With the small one, the warm start can
+end 0.026 below its first version. The likely cause is that it forgets the revoked member's rows, and has too
+few validation rows to notice. That is not fixed. The test runs both sizes, the small one as an expected failure.

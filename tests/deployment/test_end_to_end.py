@@ -24,6 +24,10 @@ connect_timeout_seconds = 60
 positive_batch_rows = 2000
 negative_batch_rows = 2000
 """
+SMALL_HOLDOUT_FAILURE = pytest.mark.xfail(
+    raises=AssertionError,
+    reason="with 250 reference fraud rows, a warm start sometimes falls below the cold start",
+)
 
 
 class Shell:
@@ -76,7 +80,7 @@ def ports():
         yield [str(reserve_port(stack)) for _ in range(9)]
 
 
-def split_into_days(data_directory):
+def split_into_days(data_directory, holdout_stride):
     """Move each member's odd rows into `day2/`. Return the names and the roster's text."""
     (data_directory / "day2").mkdir()
     names, lines = [], ["name,max_fraud_rows,max_legitimate_rows"]
@@ -88,8 +92,7 @@ def split_into_days(data_directory):
         names.append(path.stem)
         lines.append(f"{path.stem},{fraud_count},{len(table) - fraud_count}")
     holdout = pq.read_table(data_directory / "holdout.parquet")
-    # With 250 report fraud rows, equal jobs differ by more than the tolerance of 0.005.
-    pq.write_table(holdout[::2], data_directory / "holdout.parquet")
+    pq.write_table(holdout[::holdout_stride], data_directory / "holdout.parquet")
     return names, "\n".join(lines)
 
 
@@ -110,9 +113,12 @@ def score_with_onnxruntime(model_path, table):
     return session.run(["score"], inputs)[0]
 
 
-def test_consortium_trains_daily_through_revocation_and_failover(shell, ports, tmp_path):
+@pytest.mark.parametrize("holdout_stride", [2, pytest.param(20, marks=SMALL_HOLDOUT_FAILURE)])
+def test_consortium_trains_daily_through_revocation_and_failover(
+    shell, ports, tmp_path, holdout_stride
+):
     shell.run_command(f"synth data --members {MEMBER_COUNT} --rows 100000 --fraud-rate 0.1")
-    names, roster = split_into_days(tmp_path / "data")
+    names, roster = split_into_days(tmp_path / "data", holdout_stride)
     (tmp_path / "roster.csv").write_text(roster)
     addresses = [f"--replica 127.0.0.1:{':'.join(ports[index::3])}" for index in range(3)]
     shell.run_command(f"init consortium {' '.join(addresses)}")
