@@ -71,6 +71,10 @@ class ReplicaConfig(Config, kw_only=True):
     def log_directory(self) -> Path:
         return self.directory / "log"
 
+    @property
+    def member_port(self) -> int:
+        return self.replicas[self.replica_id].member_port
+
     def get_worker_count(self) -> int:
         core_count = len(os.sched_getaffinity(0))
         return self.worker_count or max(1, min(MAX_DEFAULT_WORKER_COUNT, core_count - 1))

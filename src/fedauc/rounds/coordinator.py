@@ -9,11 +9,10 @@ import itertools
 import logging
 import math
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Literal
 
 from fedauc.errors import FedaucError, describe_error
-from fedauc.protocol.member_messages import DataReport, Decline, Model
+from fedauc.protocol.member_messages import DataReport, Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
@@ -28,7 +27,6 @@ from fedauc.rounds.records import (
     JobStarted,
     MembersEnrolled,
     Record,
-    UpdateRecord,
     VersionCommitted,
     compute_digest,
     decode_record,
@@ -45,17 +43,12 @@ from fedauc.rounds.role_messages import (
 from fedauc.rounds.roles import ReplicaRoles
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.submission import create_announcement
+from fedauc.rounds.worker_directory import WorkerDirectory
 from fedauc.rounds.worker_messages import (
-    ConfirmRead,
     Failure,
-    LoadJob,
     MemberReport,
     Presence,
-    Publish,
     RequestRead,
-    SetPromotedModel,
-    SetRoster,
-    SetTerm,
     WorkerMessage,
 )
 from fedauc.training.interface import TrainingError
@@ -87,16 +80,8 @@ class Coordinator:
         self._on_version = on_version
         self._round_ids = itertools.count(1)
         self._deadline = math.inf
-
-        workers = range(environment.worker_count)
-        self._workers_without_roster = set(workers)
-        self._workers_without_term: set[int] = set()
-        self._worker_job_ids = [0 for _ in workers]
-        self._worker_start_counts = [0 for _ in workers]
-        self._subscribers: list[dict[str, Decline | None]] = [{} for _ in workers]
-
+        self._workers = WorkerDirectory(environment, self.state, self.archive)
         self._reports = ReportCollector(0)
-        self._published_promotion = 0  # The promoted version that every worker holds.
         self._elected_term = 0
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: JobLeader | None = None
@@ -104,7 +89,6 @@ class Coordinator:
         self._roles = ReplicaRoles(environment)
         self._abort: tuple[int, AbortState, str] | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
-        self._unpublished: list[UpdateRecord] | None = None
         self._committed_version: VersionCommitted | None = None
         self._reads: list[tuple[int, Callable[[], None]]] = []
 
@@ -116,7 +100,7 @@ class Coordinator:
         )
 
     def count_subscribers(self) -> int:
-        return sum(map(len, self._subscribers))
+        return self._workers.count_subscribers()
 
     def get_job_status(self, job: Job) -> JobStatus:
         if self._leader and job.state == "running":
@@ -159,12 +143,8 @@ class Coordinator:
     def handle_worker_restart(self, worker_index: int) -> None:
         """Reopen the round, because the updates or keys that the worker held are gone."""
         self._roles.handle_worker_failure()
-        self._workers_without_roster.add(worker_index)
-        self._worker_job_ids[worker_index] = 0
-        self._worker_start_counts[worker_index] += 1
-        self._subscribers[worker_index] = {}
+        self._workers.add_worker(worker_index)
         if self.serving_term:
-            self._workers_without_term.add(worker_index)
             self._stop_rounds()
 
     def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
@@ -183,7 +163,7 @@ class Coordinator:
                 if self._leader:
                     self._leader.attendance.record_rows_loaded(name, report.job_id)
             case RequestRead(read_id):
-                self._read_for_worker(worker_index, read_id)
+                self.request_read(self._workers.create_read_callback(worker_index, read_id))
             case Failure():
                 self.abort_job(message.job_id, "failed", message.reason)
             case _ if self._leader:
@@ -224,16 +204,6 @@ class Coordinator:
             if self._leader:
                 self._stop_rounds()
 
-    def _read_for_worker(self, worker_index: int, read_id: int) -> None:
-        start_count = self._worker_start_counts[worker_index]
-
-        def confirm_read() -> None:
-            # A replacement worker counts its reads from 1 again, and would take this for its own.
-            if start_count == self._worker_start_counts[worker_index]:
-                self._environment.send([worker_index], ConfirmRead(read_id))
-
-        self.request_read(confirm_read)
-
     def _restore_checkpoint(self, checkpoint: ReplicatedState, commit_index: int) -> None:
         # After `fedauc recover`, a checkpoint can describe entries that the log no longer holds.
         index = checkpoint.applied_index
@@ -247,11 +217,9 @@ class Coordinator:
 
     def _change_term(self, term: int) -> None:
         if self.serving_term:
-            self._environment.broadcast_message(SetTerm(0))
+            self._workers.end_term()
         self._elected_term, self.serving_term = term, 0
-        self._abort, self._unpublished, self._proposals, self._reads = None, None, {}, []
-        self._workers_without_term = set()
-        self._subscribers = [{} for _ in self._subscribers]
+        self._abort, self._proposals, self._reads = None, {}, []
         self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
         self._stop_rounds()
 
@@ -273,16 +241,12 @@ class Coordinator:
             self._observe_record(record)
 
     def _observe_record(self, record: DecodedRecord | None) -> None:
-        if isinstance(record, MembersEnrolled | CertificatesRevoked):
-            self._workers_without_roster.update(range(self._environment.worker_count))
-            if self._leader:
-                self._leader.attendance.update_members()
-        elif isinstance(record, JobStarted | JobAborted | VersionCommitted):
-            if self.state.get_running_job() is None:
-                self._roles.end_job(record.job_id)
-            self._unpublished = self._unpublished or []
-            if isinstance(record, VersionCommitted) and self.serving_term:
-                self._unpublished += record.updates
+        self._workers.observe_record(record, bool(self.serving_term))
+        if self._leader and isinstance(record, MembersEnrolled | CertificatesRevoked):
+            self._leader.attendance.update_members()
+        is_idle = self.state.get_running_job() is None
+        if is_idle and isinstance(record, JobStarted | JobAborted | VersionCommitted):
+            self._roles.end_job(record.job_id)
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(self.state.applied_index, record.snapshot)
             self._committed_version = record
@@ -291,75 +255,19 @@ class Coordinator:
                 self._leader = None
 
     def _update_workers(self) -> None:
-        state, environment = self.state, self._environment
-        if self._workers_without_roster:
-            names = [member.name for member in state.roster]
-            roster = SetRoster(names, set(state.revoked_serials))
-            environment.send(sorted(self._workers_without_roster), roster)
-            self._workers_without_roster = set()
-        for worker_index, job_id in enumerate(self._worker_job_ids):
-            if job_id < len(state.jobs) and state.is_newest_job_loadable():
-                message = self._create_load_message(state.jobs[-1], worker_index)
-                environment.send([worker_index], message)
-                self._worker_job_ids[worker_index] = message.job_id
-
-        if self._elected_term != self.serving_term and state.applied_index >= self._barrier_index:
-            self.serving_term, self._unpublished = self._elected_term, None
-            self._workers_without_term = set(range(environment.worker_count))
-        if self._workers_without_term:
-            publication = self._create_publication(list(state.accepted.values()))
-            environment.send(sorted(self._workers_without_term), SetTerm(self.serving_term))
-            environment.send(sorted(self._workers_without_term), publication)
-            self._workers_without_term, self._published_promotion = set(), 0
-        if self.serving_term and self._unpublished is not None:
-            environment.broadcast_message(self._create_publication(self._unpublished))
-            self._unpublished = None
-        if self.serving_term and self._published_promotion != state.promoted_version:
-            # An old version that waits for a repair must not stop the running job.
-            with suppress(EntryUnavailableError):
-                model = self.archive.read_model(state.promoted_version)
-                environment.broadcast_message(SetPromotedModel(model))
-                self._published_promotion = model.version
-
+        state = self.state
+        self._workers.send_roster_and_job()
+        if state.applied_index >= self._barrier_index:
+            self.serving_term = self._elected_term
+        if self.serving_term:
+            self._workers.publish_state(self.serving_term, self._list_deferred_members)
         reads, self._reads = self._reads, []
         for commit_index, callback in reads:
             assert state.applied_index >= commit_index
             callback()
 
-    def _create_load_message(self, job: Job, worker_index: int) -> LoadJob:
-        record = self.archive.read_job(job)
-        digests = record.chunk_digests if job.state == "running" else []
-        digests = digests[worker_index :: self._environment.worker_count]
-        return LoadJob(
-            job.job_id,
-            job.attempt_id,
-            job.name,
-            record.spec.label,
-            record.feature_spec,
-            record.plan,
-            record.members,
-            [self.archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
-        )
-
-    def _create_publication(self, accepted: list[UpdateRecord]) -> Publish:
-        state, model = self.state, None
-        if state.is_newest_job_loadable():
-            job, snapshot = state.jobs[-1], None
-            if state.get_running_job():
-                snapshot = self.archive.read_snapshot(state.snapshot_index)
-            model = Model(
-                job.job_id,
-                state.version,
-                state.digest,
-                state.parent_digest,
-                snapshot.broadcast if snapshot else None,
-                job.is_new_data_expected,
-                snapshot.gradient_norms if snapshot else (1.0, 1.0),
-            )
-        deferred_members = (
-            self._leader.attendance.list_deferred_members() if self._leader else set()
-        )
-        return Publish(model, accepted, deferred_members)
+    def _list_deferred_members(self) -> set[int]:
+        return self._leader.attendance.list_deferred_members() if self._leader else set()
 
     def _lead_job(self) -> None:
         record, self._committed_version = self._committed_version, None
@@ -385,9 +293,8 @@ class Coordinator:
             self._round_ids,
             self.propose_record,
         )
-        for subscribers in self._subscribers:
-            for name, decline in subscribers.items():
-                leader.attendance.set_presence(name, True, decline)
+        for name, decline in self._workers.list_subscribers():
+            leader.attendance.set_presence(name, True, decline)
         return leader
 
     def _run_rounds(self, job: Job) -> None:
@@ -429,18 +336,16 @@ class Coordinator:
         self._get_reports().add_message(name, message, self._environment.get_monotonic_time())
 
     def _propose_reports(self) -> None:
-        if record := self._get_reports().create_record(itertools.chain(*self._subscribers)):
+        names = (name for name, _ in self._workers.list_subscribers())
+        if record := self._get_reports().create_record(names):
             self.propose_record(record)
 
     def _set_presence(self, worker_index: int, message: Presence) -> None:
         if message.decline:
             self._collect_report(message.name, message.decline)
-        if message.is_subscribed:
-            self._subscribers[worker_index][message.name] = message.decline
-        else:
-            self._subscribers[worker_index].pop(message.name, None)
+        self._workers.set_presence(worker_index, message)
         if self._leader and (
-            message.is_subscribed or not any(message.name in names for names in self._subscribers)
+            message.is_subscribed or not self._workers.is_subscribed(message.name)
         ):
             self._leader.attendance.set_presence(
                 message.name, message.is_subscribed, message.decline

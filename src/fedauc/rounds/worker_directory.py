@@ -1,0 +1,161 @@
+"""A replica's workers: the committed state that each one holds, and the members that it serves."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from fedauc.protocol.member_messages import Decline, Model
+from fedauc.protocol.operator_messages import Job
+from fedauc.replication.interface import EntryUnavailableError
+from fedauc.rounds.archive import Archive
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.records import (
+    CertificatesRevoked,
+    DecodedRecord,
+    JobAborted,
+    JobStarted,
+    MembersEnrolled,
+    UpdateRecord,
+    VersionCommitted,
+)
+from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.worker_messages import (
+    ConfirmRead,
+    LoadJob,
+    Presence,
+    Publish,
+    SetPromotedModel,
+    SetRoster,
+    SetTerm,
+)
+
+
+@dataclass
+class _Worker:
+    has_roster: bool = False
+    job_id: int = 0
+    term: int = 0
+    subscribers: dict[str, Decline | None] = field(default_factory=dict)
+
+
+class WorkerDirectory:
+    def __init__(self, environment: Environment, state: ReplicatedState, archive: Archive) -> None:
+        self._environment, self._state, self._archive = environment, state, archive
+        self._workers = {index: _Worker() for index in range(environment.worker_count)}
+        # The updates accepted since the last `Publish`, or None if no `Publish` is due.
+        self._unpublished: list[UpdateRecord] | None = None
+        self._published_promotion = 0  # The promoted version that every worker holds.
+
+    def add_worker(self, worker_index: int) -> None:
+        """Register a process without state. It replaces any earlier one of that index."""
+        self._workers[worker_index] = _Worker()
+
+    def count_subscribers(self) -> int:
+        return sum(len(worker.subscribers) for worker in self._workers.values())
+
+    def list_subscribers(self) -> Iterator[tuple[str, Decline | None]]:
+        return itertools.chain(*(worker.subscribers.items() for worker in self._workers.values()))
+
+    def is_subscribed(self, name: str) -> bool:
+        return any(name in worker.subscribers for worker in self._workers.values())
+
+    def set_presence(self, worker_index: int, message: Presence) -> None:
+        subscribers = self._workers[worker_index].subscribers
+        if message.is_subscribed:
+            subscribers[message.name] = message.decline
+        else:
+            subscribers.pop(message.name, None)
+
+    def create_read_callback(self, worker_index: int, read_id: int) -> Callable[[], None]:
+        worker = self._workers[worker_index]
+
+        def confirm_read() -> None:
+            # A replacement worker counts its reads from 1 again, and would take this for its own.
+            if self._workers.get(worker_index) is worker:
+                self._environment.send([worker_index], ConfirmRead(read_id))
+
+        return confirm_read
+
+    def end_term(self) -> None:
+        self._environment.broadcast_message(SetTerm(0))
+        self._unpublished = None
+        for worker in self._workers.values():
+            worker.term, worker.subscribers = 0, {}
+
+    def observe_record(self, record: DecodedRecord | None, is_serving: bool) -> None:
+        if isinstance(record, MembersEnrolled | CertificatesRevoked):
+            for worker in self._workers.values():
+                worker.has_roster = False
+        elif is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
+            self._unpublished = self._unpublished or []
+            if isinstance(record, VersionCommitted):
+                self._unpublished += record.updates
+
+    def send_roster_and_job(self) -> None:
+        """Send what the workers of every replica hold, to those that lack it."""
+        state, environment, workers = self._state, self._environment, self._workers
+        if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
+            names = [member.name for member in state.roster]
+            environment.send(indexes, SetRoster(names, set(state.revoked_serials)))
+            for index in indexes:
+                workers[index].has_roster = True
+        for index, worker in workers.items():
+            if worker.job_id < len(state.jobs) and state.is_newest_job_loadable():
+                environment.send([index], self._create_load_message(state.jobs[-1], index))
+                worker.job_id = len(state.jobs)
+
+    def publish_state(self, term: int, list_deferred_members: Callable[[], set[int]]) -> None:
+        """Send what only the workers of the leader of `term` hold, to those that lack it."""
+        state, environment, workers = self._state, self._environment, self._workers
+        if indexes := [index for index, worker in workers.items() if worker.term != term]:
+            accepted = list(state.accepted.values())
+            publication = Publish(self._create_model(), accepted, list_deferred_members())
+            environment.send(indexes, SetTerm(term))
+            environment.send(indexes, publication)
+            self._published_promotion = 0
+            for index in indexes:
+                workers[index].term = term
+        if self._unpublished is not None:
+            environment.broadcast_message(
+                Publish(self._create_model(), self._unpublished, list_deferred_members())
+            )
+            self._unpublished = None
+        if self._published_promotion != state.promoted_version:
+            # An old version that waits for a repair must not stop the running job.
+            with suppress(EntryUnavailableError):
+                model = self._archive.read_model(state.promoted_version)
+                environment.broadcast_message(SetPromotedModel(model))
+                self._published_promotion = model.version
+
+    def _create_load_message(self, job: Job, worker_index: int) -> LoadJob:
+        record = self._archive.read_job(job)
+        digests = record.chunk_digests if job.state == "running" else []
+        digests = digests[worker_index :: self._environment.worker_count]
+        return LoadJob(
+            job.job_id,
+            job.attempt_id,
+            job.name,
+            record.spec.label,
+            record.feature_spec,
+            record.plan,
+            record.members,
+            [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
+        )
+
+    def _create_model(self) -> Model | None:
+        state = self._state
+        if not state.is_newest_job_loadable():
+            return None
+        job, snapshot = state.jobs[-1], None
+        if state.get_running_job():
+            snapshot = self._archive.read_snapshot(state.snapshot_index)
+        return Model(
+            job.job_id,
+            state.version,
+            state.digest,
+            state.parent_digest,
+            snapshot.broadcast if snapshot else None,
+            job.is_new_data_expected,
+            snapshot.gradient_norms if snapshot else (1.0, 1.0),
+        )
