@@ -1,0 +1,31 @@
+"""What a member reports about its files."""
+
+from typing import Annotated
+
+import msgspec
+
+from fedauc import __version__
+from fedauc.protocol.message import Message, Number
+
+MAX_FINDING_COUNT = 32
+MAX_FINDING_LENGTH = 500
+
+
+class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
+    kind: Annotated[str, msgspec.Meta(max_length=40)]
+    column: Annotated[str, msgspec.Meta(max_length=256)] = ""
+    text: Annotated[str, msgspec.Meta(max_length=MAX_FINDING_LENGTH)]  # Holds no cell value.
+    is_fault: bool = False  # Whether it keeps the member out of the job.
+
+
+class DataReport(Message, frozen=True, kw_only=True):
+    """Sent when the member has read its files, and stored in the job's record."""
+
+    job_id: Number
+    row_counts: tuple[Number, Number]  # Fraud rows, legitimate rows.
+    data_digest: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Keyed with a member's secret.
+    findings: Annotated[list[DataFinding], msgspec.Meta(max_length=MAX_FINDING_COUNT)] = (
+        msgspec.field(default_factory=list)
+    )
+    has_new_data: bool = False  # The member had a previous job, with other data.
+    software_version: Annotated[str, msgspec.Meta(max_length=40)] = __version__
