@@ -6,7 +6,7 @@ from functools import lru_cache
 from fedauc.protocol.job_report import JobReport
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import MembersReported, VersionCommitted, VersionRecord
+from fedauc.rounds.records import MembersReported, VersionRecord
 from fedauc.rounds.state import ReplicatedState
 from fedauc.screening.margin import describe_margin
 
@@ -31,8 +31,8 @@ class _JobReader:
             self.outcomes.add_reports(record)
         elif isinstance(record, VersionRecord):
             self.outcomes.add_version(record)
-        if isinstance(record, VersionCommitted) and (validation := record.snapshot.validation):
-            self.reference_fraud_row_count = validation.reference_positive_count
+            if validation := record.snapshot.validation:
+                self.reference_fraud_row_count = validation.reference_positive_count
 
 
 class JobReports:

@@ -112,8 +112,7 @@ class Archive:
         )
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
-        roster, snapshot = self._state.roster, record.snapshot
-        masking = record.masking if isinstance(record, VersionCommitted) else None
+        roster, snapshot, masking = self._state.roster, record.snapshot, record.masking
         return VersionSummary(
             version=record.version,
             job_id=record.job_id,

@@ -11,7 +11,6 @@ from fedauc.rounds.quorum import CLASS_NAMES
 from fedauc.rounds.records import (
     JobDescription,
     MembersReported,
-    VersionCommitted,
     VersionRecord,
 )
 
@@ -61,8 +60,7 @@ class MemberOutcomes:
         self._version_count += 1
         if self._is_waiting_round:
             self._last_waiting_version = version
-        if isinstance(record, VersionCommitted):
-            self._is_waiting_round = record.snapshot.is_waiting_round
+        self._is_waiting_round = snapshot.is_waiting_round
         for update in record.updates:
             member = self._members[update.member_index]
             member.update_count += 1

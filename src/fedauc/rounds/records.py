@@ -20,12 +20,13 @@ from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import DataReport
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
-from fedauc.rounds import records_format_1 as format_1
+from fedauc.rounds import records_archived as archived
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import Snapshot, TrainingPlan
 
-RECORD_FORMAT_VERSION = 2
+RECORD_FORMAT_VERSION = 3
 GENESIS_DIGEST = bytes(32)
+_FORMAT_1_PROMOTION = Promotion(True, "fedauc 0.1.0 exported the newest finished job")
 
 
 class RecordError(FedaucError):
@@ -89,7 +90,7 @@ class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
     """Has no effect if a job is running or `job_id` is not the next one."""
 
     plan: TrainingPlan
-    chunk_indexes: dict[bytes, int]  # The log index of each held-out or baseline chunk..
+    chunk_indexes: dict[bytes, int]  # The log index of each held-out or baseline chunk.
     chunk_digests: list[bytes]
     snapshot: Snapshot
     baseline: Baseline | None = None
@@ -128,20 +129,21 @@ class _VersionHeader(BaseRecord, frozen=True, kw_only=True):
     updates: list[UpdateRecord]  # By member index.
     metrics: Metrics
     phase_seconds: dict[str, float]
+    promotion: Promotion | None = None  # Set in a job's last version.
 
 
 class VersionCommitted(_VersionHeader, frozen=True, kw_only=True):
     refusals: list[Finding]  # Members whose update failed admission in this round.
     masking: Masking
     snapshot: Snapshot
-    promotion: Promotion | None = None  # Set in a job's last version.
 
 
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
     """A `VersionCommitted` of an earlier format, without its training state."""
 
-    refusals: list[format_1.Finding]
-    snapshot: format_1.Snapshot
+    refusals: list[archived.Finding]
+    masking: archived.Masking | None
+    snapshot: archived.Snapshot
 
 
 class JobAborted(BaseRecord, frozen=True):
@@ -191,38 +193,33 @@ def decode_record(entry: bytes) -> DecodedRecord | None:
                 f"record format {envelope.format_version} needs a newer fedauc; "
                 f"this release reads formats 1 to {RECORD_FORMAT_VERSION}"
             )
-        match envelope.format_version, envelope.type:
-            case 1, "JobStarted":
-                return _upgrade_job(msgspec.msgpack.decode(entry, type=format_1.JobStarted))
-            case 1, "VersionCommitted":
-                record = msgspec.msgpack.decode(entry, type=format_1.VersionCommitted)
-                return _upgrade_version(record)
+        if (format_version := envelope.format_version) < RECORD_FORMAT_VERSION:
+            if envelope.type == "JobStarted":
+                return _upgrade_job(entry, format_version)
+            if envelope.type == "VersionCommitted":
+                return _upgrade_version(entry, format_version)
         return _decoder.decode(entry)
     except msgspec.DecodeError as error:
         raise RecordError(f"cannot decode a log record: {error}") from error
 
 
-def _upgrade_job(record: format_1.JobStarted) -> JobDescription:
-    return JobDescription(
-        format_version=1,
-        job_id=record.job_id,
-        request_id=record.request_id,
-        submitted_at=record.submitted_at,
-        settings=record.spec,
-        round_count=record.spec["rounds"],
-        feature_spec=msgspec.convert(record.feature_spec, FeatureSpec),
-        model_settings=msgspec.convert(record.spec["model"], ModelSettings),
-        members=record.members,
-        row_ceilings=record.plan.row_ceilings,
-        software_version="0.1.0",
-    )
+def _upgrade_job(entry: bytes, format_version: int) -> JobDescription:
+    record = msgspec.msgpack.decode(entry, type=archived.JobStarted)
+    fields = msgspec.structs.asdict(record) | {
+        "format_version": format_version,
+        "round_count": record.round_count or record.spec["rounds"],
+        "model_settings": record.model_settings or record.spec["model"],
+        "row_ceilings": record.plan.row_ceilings,
+    }
+    return msgspec.convert(fields, JobDescription)
 
 
-def _upgrade_version(record: format_1.VersionCommitted) -> ArchivedVersion:
-    fields = msgspec.structs.asdict(record)
-    fields["updates"] = [UpdateRecord(*update) for update in record.updates]
-    fields["metrics"] = msgspec.convert(record.metrics, Metrics)
-    return ArchivedVersion(format_version=1, **fields)
+def _upgrade_version(entry: bytes, format_version: int) -> ArchivedVersion:
+    record = msgspec.msgpack.decode(entry, type=archived.VersionCommitted)
+    fields = msgspec.structs.asdict(record) | {"format_version": format_version}
+    if format_version == 1 and record.snapshot.is_final:
+        fields["promotion"] = _FORMAT_1_PROMOTION
+    return msgspec.convert(fields, ArchivedVersion)
 
 
 def compute_digest(data: bytes) -> bytes:

@@ -28,8 +28,6 @@ from fedauc.rounds.records import (
     compute_digest,
 )
 
-_UNCOMPARED_PROMOTION = Promotion(True, "fedauc 0.1.0 exported the newest finished job")
-
 
 class ReplicatedState(msgspec.Struct):
     applied_index: int = 0
@@ -153,13 +151,15 @@ class ReplicatedState(msgspec.Struct):
             self._finish_job(record)
 
     def _finish_job(self, record: VersionRecord) -> None:
-        promotion: Promotion | None = _UNCOMPARED_PROMOTION
-        if isinstance(record, VersionCommitted):
-            promotion = record.promotion
-            # Only the log's order shows whether an operator's promotion precedes this version.
-            if promotion and self.promoted_version != (promotion.baseline_version or 0):
-                reason = f"an operator promoted version {self.promoted_version} during the job"
-                promotion = Promotion(False, reason)
+        promotion = record.promotion
+        # Only the log's order shows whether an operator's promotion precedes this version.
+        if (
+            promotion
+            and record.format_version > 1
+            and self.promoted_version != (promotion.baseline_version or 0)
+        ):
+            reason = f"an operator promoted version {self.promoted_version} during the job"
+            promotion = Promotion(False, reason)
         self._update_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version = record.version

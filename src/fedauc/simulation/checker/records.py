@@ -2,7 +2,7 @@
 
 import msgspec
 
-RECORD_FORMAT_VERSION = 2
+RECORD_FORMAT_VERSION = 3
 GENESIS_DIGEST = bytes(32)
 
 

@@ -1,0 +1,88 @@
+"""Runs this release on a deployment that an earlier one wrote."""
+
+import json
+import subprocess
+import sys
+import tarfile
+import tomllib
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import tomli_w
+
+from fedauc.api import Cluster, JobError, load_model, predict_table, save_model
+from fedauc.coordinator.verification import verify_log
+from fedauc.simulation.local_cluster import reserve_port
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_members
+
+JOB_IDS = 1, 2, 3  # In every fixture. The last one was running.
+
+
+def extract_fixture(release, directory):
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
+        archive.extraction_filter = lambda entry, path: entry
+        archive.extractall(directory)
+    return directory
+
+
+def read_expected(root):
+    return json.loads((root / "expected.json").read_text())
+
+
+@contextmanager
+def run_fixture(root):
+    """Yield a client, once the job that was running has ended."""
+    directory = root / "deployment"
+    with ExitStack() as stack:
+        port_names = "member_port", "control_port", "dashboard_port"
+        ports = [{name: reserve_port(stack) for name in port_names} for _ in range(3)]
+        for path in set(directory.rglob("*.toml")) - set(directory.rglob("consent.toml")):
+            fields = tomllib.loads(path.read_text())
+            for address, free_ports in zip(fields["replicas"], ports, strict=True):
+                address.update(free_ports)
+            path.write_text(tomli_w.dumps(fields))
+        for replica_directory in (directory / "replicas").iterdir():
+            command = [sys.executable, "-m", "fedauc", "coordinator", replica_directory]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        member_files = {path.stem: path for path in (root / "data/members").iterdir()}
+        stack.enter_context(run_members(directory, member_files))
+        client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
+        with pytest.raises(JobError):
+            client.wait_for_job(JOB_IDS[-1])
+        yield client
+
+
+def select_fields(actual, expected):
+    """Return `actual` without the keys that `expected` lacks, at any depth."""
+    if isinstance(expected, dict):
+        return {key: select_fields(actual[key], value) for key, value in expected.items()}
+    if isinstance(expected, list):
+        return [select_fields(*pair) for pair in zip(actual, expected, strict=True)]
+    return actual
+
+
+def assert_log_verifies(root):
+    verification = verify_log(root / "deployment/replicas/0/log")
+    assert verification.problems == []
+    assert verification.digest == read_expected(root)["versions"][-1]["digest"]
+
+
+def assert_history_is_unchanged(cluster, root):
+    versions = [summary for job_id in JOB_IDS for summary in cluster.list_versions(job_id)]
+    expected = read_expected(root)["versions"]
+    assert select_fields(msgspec.to_builtins(versions), expected) == expected
+
+
+def assert_scores_are_unchanged(root, version, model_path):
+    scores = predict_table(load_model(model_path), root / "data/holdout.parquet")
+    np.testing.assert_allclose(scores[:200], read_expected(root)["scores"][str(version)], atol=1e-5)
+
+
+def assert_version_exports(cluster, root, version):
+    """Both the exported version and the earlier release's model file give that release's scores."""
+    save_model(cluster.get_model(version), root / "exported.safetensors")
+    for path in (root / "exported.safetensors", root / f"version-{version}.safetensors"):
+        assert_scores_are_unchanged(root, version, path)

@@ -1,0 +1,82 @@
+"""Runs this release on a deployment that fedauc 0.2.0 wrote. See write_fixture_0_2_0.py."""
+
+import pytest
+
+from fedauc.api import load_model
+from tests.support import wait_until
+from tests.upgrade import support
+from tests.upgrade.fixture_writing import MEMBER_NAMES
+from tests.upgrade.write_fixture_0_2_0 import LAST_VERSION, ROLLBACK_VERSION, write_day
+
+RELEASE = "0.2.0"
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return support.extract_fixture(RELEASE, tmp_path_factory.mktemp("upgrade"))
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    with support.run_fixture(root) as client:
+        yield client
+
+
+def test_stopped_log_verifies(tmp_path):
+    support.assert_log_verifies(support.extract_fixture(RELEASE, tmp_path))
+
+
+def test_history_is_unchanged(cluster, root):
+    support.assert_history_is_unchanged(cluster, root)
+
+
+def list_member_models(root):
+    return [root / "deployment/members" / name / "model.safetensors" for name in MEMBER_NAMES]
+
+
+def test_old_warm_start_has_its_report(cluster):
+    report = cluster.get_job_report(2)
+    assert (report.software_version, report.job.parent_version) == (RELEASE, 12)
+    assert (report.job.promotion.is_promoted, report.job.promotion.baseline_version) == (True, 12)
+    assert report.reference_fraud_row_count > 500
+    assert "merchant" in report.feature_columns
+    for member in report.members:
+        assert (member.status, sum(member.row_counts)) == ("participated", 1200)
+        assert (member.update_count, member.software_version) == (4, RELEASE)
+        assert member.data_digest
+
+
+def test_rollback_and_members_model_files_are_kept(cluster, root):
+    assert cluster.get_promoted_version() == ROLLBACK_VERSION
+    assert [item.version for item in cluster.get_job_report(1).manual_promotions] == [12]
+    for path in list_member_models(root):
+        support.assert_scores_are_unchanged(root, ROLLBACK_VERSION, path)
+
+
+def test_job_that_was_running_ends_with_a_reason(cluster):
+    job = cluster.get_job_status(3).job
+    assert (job.state, job.last_version) == ("failed", LAST_VERSION)
+    assert "upgraded during the job" in job.reason
+
+
+@pytest.mark.parametrize("version", [12, 16, 18])
+def test_exported_version_and_old_model_file_give_the_same_scores(cluster, root, version):
+    support.assert_version_exports(cluster, root, version)
+
+
+def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(cluster, root):
+    holdout = (root / "data/holdout.parquet").read_bytes()
+    write_day(root, 4)
+    job = cluster.wait_for_job(cluster.submit_job(root / "job-1.toml").job_id)
+    (root / "data/holdout.parquet").write_bytes(holdout)
+
+    assert (job.parent_version, job.promotion.is_promoted) == (ROLLBACK_VERSION, True)
+    for summary in cluster.list_versions(job.job_id):
+        assert summary.metrics.auc > job.promotion.baseline_auc - 0.01
+    for member in cluster.get_job_report(job.job_id).members:
+        assert (member.status, sum(member.row_counts)) == ("participated", 2400)
+        assert {finding.kind for finding in member.data_findings} == {"ceiling"}  # Set for one day.
+    weights = cluster.get_model().weights
+    wait_until(
+        lambda: all(load_model(path).weights == weights for path in list_member_models(root))
+    )
