@@ -14,6 +14,7 @@ from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 
 RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "runbook.md"
 REPLICA_COUNT = 3
+CEILING_FACTOR = 1.5
 CONNECT_TIMEOUT_SECONDS = 120
 
 

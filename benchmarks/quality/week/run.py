@@ -19,12 +19,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from benchmarks.quality.week.deployment import Deployment, read_code_block
+from benchmarks.quality.week.deployment import CEILING_FACTOR, Deployment, read_code_block
 from benchmarks.quality.week.next_day import NextDay
 from fedauc.data.loading import count_member_rows, list_member_files
 from fedauc.data.synthetic.traffic import NEW_COLUMN, NEW_COLUMN_DAY
 
-CEILING_FACTOR = 1.5
 # By day: the column that one bank multiplies and the factor, or None for yesterday's file.
 BAD_UPLOADS = {3: ("amount", 100), 5: ("label", 0), 7: None}
 

@@ -15,7 +15,10 @@ class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
     kind: Annotated[str, msgspec.Meta(max_length=40)]
     column: Annotated[str, msgspec.Meta(max_length=256)] = ""
     text: Annotated[str, msgspec.Meta(max_length=MAX_FINDING_LENGTH)]  # Holds no cell value.
-    is_fault: bool = False  # Whether it keeps the member out of the job.
+    is_fault: bool = False  # Whether the affected partitions are left out of the job.
+    # The sign of the difference from the held-out table, or 0 if that table was not compared.
+    direction: Annotated[int, msgspec.Meta(ge=-1, le=1)] = 0
+    is_steady: bool = False  # Whether the member's earlier jobs had the same condition.
 
 
 class DataReport(Message, frozen=True, kw_only=True):
