@@ -98,8 +98,8 @@ class SystemWorkload:
             if isinstance(record, VersionCommitted):
                 has_two_replicas = record.masking.helper == record.masking.screener
                 self._cluster.counts["version without a screener"] += has_two_replicas
-                liar_index = len(self._members) - 1
-                if any(refusal.member_index != liar_index for refusal in record.refusals):
+                hostile_member_index = len(self._members) - 1
+                if any(refusal.member_index != hostile_member_index for refusal in record.refusals):
                     raise ViolationError(f"version {record.version} refuses an honest update")
                 if not uses_real_engine:
                     check_aggregate(record)

@@ -161,7 +161,7 @@ class Coordinator:
             case MemberReport(name, report):
                 self._collect_report(name, report)
                 if self._leader:
-                    self._leader.attendance.record_rows_loaded(name, report.job_id)
+                    self._leader.participation.record_rows_loaded(name, report.job_id)
             case RequestRead(read_id):
                 self.request_read(self._workers.create_read_callback(worker_index, read_id))
             case Failure():
@@ -243,7 +243,7 @@ class Coordinator:
     def _observe_record(self, record: DecodedRecord | None) -> None:
         self._workers.observe_record(record, bool(self.serving_term))
         if self._leader and isinstance(record, MembersEnrolled | CertificatesRevoked):
-            self._leader.attendance.update_members()
+            self._leader.participation.update_members()
         is_idle = self.state.get_running_job() is None
         if is_idle and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._roles.end_job(record.job_id)
@@ -267,7 +267,7 @@ class Coordinator:
             callback()
 
     def _list_deferred_members(self) -> set[int]:
-        return self._leader.attendance.list_deferred_members() if self._leader else set()
+        return self._leader.participation.list_deferred_members() if self._leader else set()
 
     def _lead_job(self) -> None:
         record, self._committed_version = self._committed_version, None
@@ -294,7 +294,7 @@ class Coordinator:
             self.propose_record,
         )
         for name, decline in self._workers.list_subscribers():
-            leader.attendance.set_presence(name, True, decline)
+            leader.participation.set_presence(name, True, decline)
         return leader
 
     def _run_rounds(self, job: Job) -> None:
@@ -347,6 +347,6 @@ class Coordinator:
         if self._leader and (
             message.is_subscribed or not self._workers.is_subscribed(message.name)
         ):
-            self._leader.attendance.set_presence(
+            self._leader.participation.set_presence(
                 message.name, message.is_subscribed, message.decline
             )

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.masking.plan import Integers
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import JobStatus
 from fedauc.screening.admission import (
@@ -59,10 +60,12 @@ class Quorum:
         self.required_count = max(1, math.ceil(fraction * self.member_count))
         self._weights = None
 
-    def declare_row_counts(self, member_index: int, row_counts: tuple[int, int]) -> None:
-        self._row_counts[member_index] = row_counts
-        self._has_declared[member_index] = True
-        self._weights = self._depleted_weights = None
+    def declare_row_counts(self, member_indexes: Integers, row_counts: Integers) -> None:
+        is_known = self._has_declared[member_indexes].all()
+        if not (is_known and np.array_equal(self._row_counts[member_indexes], row_counts)):
+            self._row_counts[member_indexes] = row_counts
+            self._has_declared[member_indexes] = True
+            self._weights = self._depleted_weights = None
 
     def find_shortfall(self, has_reported: NDArray[np.bool_]) -> str | None:
         """Return why the members in `has_reported` are not a quorum, or None if they are."""

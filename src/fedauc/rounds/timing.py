@@ -63,11 +63,11 @@ class RoundTimer:
         self.open_time, self._quorum_seconds, self._tail_seconds = now, None, math.inf
         self._record_models(~self._is_busy & ~self.is_deferred, now)
 
-    def get_invitation_time(self) -> float:
-        """Return when a round without a quorum must call `invite_deferred_members`."""
+    def get_deferral_deadline(self) -> float:
+        """Return when a round without a quorum must call `send_deferred_models`."""
         return self.open_time + self._prompt_seconds if self.is_deferred.any() else math.inf
 
-    def invite_deferred_members(self, now: float) -> None:
+    def send_deferred_models(self, now: float) -> None:
         self._record_models(self.is_deferred & ~self._is_busy, now)
         self.is_deferred[:] = False
 

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from fedauc.masking.plan import Integers
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.environment import Environment
@@ -11,14 +12,14 @@ from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum
 from fedauc.rounds.records import JobStarted, UpdateRecord
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.timing import RoundTimer
-from fedauc.rounds.worker_messages import InviteMembers
+from fedauc.rounds.worker_messages import SendDeferredModels
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import TrainingError
 
 OVERDUE_SECONDS = 1.0  # The status explains a round that has been open for longer.
 
 
-class Attendance:
+class ParticipationTracker:
     """Arrays are indexed by member index."""
 
     def __init__(self, environment: Environment, state: ReplicatedState, job: JobStarted) -> None:
@@ -28,18 +29,21 @@ class Attendance:
         now = self._get_time()
         job_start_time = now - max(0, environment.get_wall_time() - job.submitted_at)
         self._timer = RoundTimer(job.spec, self.quorum, job_start_time, now)
-        self._row_counts: dict[int, tuple[int, int]] = {}
         self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
         self._is_excluded = np.zeros_like(self._is_connected)
         self._has_reported = np.zeros_like(self._is_connected)
         self._declines: dict[int, str] = {}
         self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
         self.update_members()
-        for update in state.accepted.values():
-            if update.job_id == job.job_id:
-                self.record_report(update)
-                self._timer.record_rows_loaded(update.member_index, now)
-        environment.broadcast_message(InviteMembers())  # A previous leader may have deferred some.
+        updates = [update for update in state.accepted.values() if update.job_id == job.job_id]
+        self.record_reports(
+            np.array([update.member_index for update in updates], np.int64),
+            np.array([update.row_counts for update in updates], np.int64).reshape(-1, 2),
+        )
+        for update in updates:
+            self._timer.record_rows_loaded(update.member_index, now)
+        # A previous leader may have deferred some models.
+        environment.broadcast_message(SendDeferredModels())
 
     def update_members(self) -> None:
         active_members, members = self._state.list_active_members(), self._job.members
@@ -70,10 +74,12 @@ class Attendance:
 
     def record_report(self, update: UpdateRecord) -> None:
         """`update` counts for the open round's quorum."""
-        self._has_reported[update.member_index] = True
-        if self._row_counts.get(update.member_index) != update.row_counts:
-            self._row_counts[update.member_index] = update.row_counts
-            self.quorum.declare_row_counts(update.member_index, update.row_counts)
+        self.record_reports(np.array([update.member_index]), np.array([update.row_counts]))
+
+    def record_reports(self, member_indexes: Integers, row_counts: Integers) -> None:
+        """The members' updates count for the open round's quorum. `row_counts` is [count, 2]."""
+        self._has_reported[member_indexes] = True
+        self.quorum.declare_row_counts(member_indexes, row_counts)
 
     def open_round(self, is_waiting_round: bool, previous_findings: list[Finding]) -> None:
         self._is_excluded[:] = self._has_reported[:] = False
@@ -91,10 +97,10 @@ class Attendance:
         close_time = self._compute_close_time(now)
         if close_time < math.inf:
             return close_time if close_time > now else None
-        if self._timer.get_invitation_time() <= now:  # The quorum may need the slow members.
-            self._timer.invite_deferred_members(now)
-            self._environment.broadcast_message(InviteMembers())
-        return self._timer.get_invitation_time()
+        if self._timer.get_deferral_deadline() <= now:  # The quorum may need the slow members.
+            self._timer.send_deferred_models(now)
+            self._environment.broadcast_message(SendDeferredModels())
+        return self._timer.get_deferral_deadline()
 
     def select_deferred_members(self, is_waiting_round: bool) -> None:
         self._timer.select_deferred_members(is_waiting_round, self._is_connected, self._get_time())
