@@ -15,6 +15,7 @@ from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import OpenedSum, Snapshot, Trainer
 from fedauc.training.payload import PayloadView
 from fedauc.training.summaries import Summary, add_group_scores, combine_summaries
+from fedauc.training.trainer import ProposedStep
 
 
 class SumTrace(NamedTuple):
@@ -26,6 +27,7 @@ class SumTrace(NamedTuple):
     levels: NDArray[np.uint8]
     products: Integers  # [update_count, 2, vector_count], without noise.
     opened: OpenedSum
+    step: ProposedStep
 
 
 def sum_updates(
@@ -36,11 +38,14 @@ def sum_updates(
     min_sum_rows: int,
     has_screener: bool = True,
 ) -> SumTrace:
-    """Run a round up to `Trainer.apply_step`. `updates` is by ascending member index."""
-    vectors, norms = trainer.prepare_round(generator), snapshot.gradient_norms
+    """Run a round up to `Trainer.create_snapshot`. `updates` is by ascending member index."""
+    problem = trainer.create_problem()
+    prepared = trainer.prepare_round(problem, generator)
+    vectors, norms = prepared.vectors, snapshot.gradient_norms
     summaries = {index: summarize_update(update) for index, update in updates.items()}
     combined = combine_summaries(summaries)
-    plan, request = trainer.plan_sum(combined, combined.member_indexes, has_screener, generator)
+    planned = trainer.plan_sum(prepared, combined, combined.member_indexes, has_screener, generator)
+    plan, request = planned.plan, planned.screening_request
 
     matrix, is_present = vectors.get_matrix().astype(np.float32), plan.batch_sizes > 0
     terms, views = np.argwhere(is_present).tolist(), list(updates.values())
@@ -69,7 +74,9 @@ def sum_updates(
     if np.abs(sums).max() >= 2**31:
         aggregate = opening.create_empty_aggregate(aggregate, norms)
     scores = add_group_scores(summaries, plan, histograms, generator)
-    return SumTrace(vectors, norms, plan, levels, products, OpenedSum(aggregate, scores, reply))
+    opened = OpenedSum(aggregate, scores, reply)
+    step = trainer.apply_step(planned, trainer.prepare_step(problem), opened)
+    return SumTrace(vectors, norms, plan, levels, products, opened, step)
 
 
 def summarize_update(update: PayloadView) -> Summary:

@@ -33,9 +33,11 @@ def sum_exactly(trainer, snapshot, updates, generator, min_sum_rows, has_screene
         np.array([list(map(len, view.score_codes)) for view in views]),
         np.concatenate([codes for view in views for codes in view.score_codes]),
     )
-    vectors = trainer.prepare_round(generator)
-    _, request = trainer.plan_sum(summaries, member_indexes, True, generator)
-    gradients = np.zeros((2, len(views), len(snapshot.weights) // 4), np.float32)
+    problem = trainer.create_problem()
+    prepared = trainer.prepare_round(problem, generator)
+    planned = trainer.plan_sum(prepared, summaries, member_indexes, True, generator)
+    vectors, request = prepared.vectors, planned.screening_request
+    gradients = np.zeros((2, len(views), snapshot.gradient_length), np.float32)
     for position, class_index in np.argwhere(summaries.batch_sizes):
         gradients[class_index, position] = views[position].get_gradient(class_index)
     products = gradients @ vectors.get_matrix().astype(np.float32).T / vectors.scales
@@ -43,9 +45,8 @@ def sum_exactly(trainer, snapshot, updates, generator, min_sum_rows, has_screene
     weights = summaries.row_counts * multipliers[:, None]
     coefficients = (weights / weights.sum(axis=0)).astype(np.float32)
     sums = (coefficients.T[:, None] @ gradients)[:, 0]
-    return SimpleNamespace(
-        opened=OpenedSum(Aggregate(sums, coefficients, (1.0, 1.0)), summaries, reply)
-    )
+    opened = OpenedSum(Aggregate(sums, coefficients, (1.0, 1.0)), summaries, reply)
+    return SimpleNamespace(step=trainer.apply_step(planned, trainer.prepare_step(problem), opened))
 
 
 def run_job(directory, mode, seed):

@@ -20,7 +20,7 @@ from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.masked_sum import MaskedSum
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.roles import _Epoch
-from fedauc.training import trainer
+from fedauc.training import planner
 from testing.deterministic.schedule import WorkloadName
 
 
@@ -152,6 +152,6 @@ MUTATIONS = {
         "system", Epochs, "_break_epoch", lambda original, epochs, reason: None
     ),
     "wrong-pool-tag": Mutation(
-        "training", trainer, "_create_segment", _tag_scores_with_previous_version
+        "training", planner, "_create_segment", _tag_scores_with_previous_version
     ),
 }

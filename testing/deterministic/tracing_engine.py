@@ -6,13 +6,15 @@ twice or not at all shows exactly.
 
 import hashlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.masking.plan import SumPlan, create_plan
-from fedauc.masking.quantization import Vectors, quantize_vectors
+from fedauc.masking.plan import create_plan
+from fedauc.masking.quantization import quantize_vectors
 from fedauc.rounds.records import VersionCommitted
 from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.payload import Update, encode_update
@@ -61,35 +63,41 @@ class _Trainer:
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         return [self._weights] * max_task_count
 
-    def prepare_curvature(self) -> None:
-        pass
+    def create_problem(self) -> Any:
+        return self._weights
 
-    def prepare_step(self) -> None:
-        pass
+    def prepare_step(self, problem: object) -> Any:
+        return problem
 
     def prepare_round(
-        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
-    ) -> Vectors:
+        self,
+        problem: object,
+        generator: np.random.Generator,
+        reference_results: Sequence[bytes] = (),
+    ) -> Any:
         if set(reference_results) != {self._weights}:
             raise ViolationError(f"version {self._version} got another version's reference")
         values = generator.standard_normal((_VECTOR_COUNT, _PARAMETER_COUNT), np.float32)
-        return quantize_vectors(values, _VECTOR_COUNT, generator)
+        return SimpleNamespace(vectors=quantize_vectors(values, _VECTOR_COUNT, generator))
 
     def plan_sum(
         self,
+        prepared: object,
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
         generator: np.random.Generator,
-    ) -> tuple[SumPlan, bytes]:
+    ) -> Any:
         counts = summaries.batch_sizes, summaries.row_counts.astype(np.float64)
         is_distrusted = np.zeros(len(key_indexes), np.bool_)
         plan = create_plan(
             summaries.member_indexes, key_indexes, *counts, is_distrusted, has_screener, generator
         )
-        return plan, self._weights
+        return SimpleNamespace(plan=plan, screening_request=self._weights)
 
-    def apply_step(self, opened: OpenedSum) -> bytes:
+    def apply_step(self, planned: object, solver: object, opened: OpenedSum) -> Any:
+        if solver != self._weights:
+            raise ViolationError(f"version {self._version} got another version's solver")
         if opened.screening_reply != self._weights:
             raise ViolationError(f"the screener did not answer version {self._version}'s request")
         self._version += 1
@@ -97,9 +105,9 @@ class _Trainer:
         self._coefficients = opened.aggregate.coefficients.tobytes()
         # Hexadecimal text, because the history checker requires finite float32 values.
         self._weights = hashlib.sha256(self._weights + self._aggregate).hexdigest().encode()
-        return self._weights
+        return SimpleNamespace(weights=self._weights)
 
-    def create_snapshot(self) -> Snapshot:
+    def create_snapshot(self, step: object = None) -> Snapshot:
         start_version = self._plan.start_version
         versions = list(range(start_version + 1, self._version + 1))[-_POOL_VERSION_COUNT:]
         return Snapshot(

@@ -79,14 +79,13 @@ class Job:
     def apply_payloads(self, payloads):
         snapshot, generator = self.snapshots[self.version], np.random.default_rng(self.version)
         updates = {
-            index: admit_payload(payload, len(snapshot.weights) // 4)
+            index: admit_payload(payload, snapshot.gradient_length)
             for index, (_, payload) in payloads.items()
         }
         min_sum_rows = self.plan.settings.min_sum_rows
         self.trace = sum_updates(self.trainer, snapshot, updates, generator, min_sum_rows)
-        self.trainer.apply_step(self.trace.opened)
         self.version += 1
-        self.snapshots[self.version] = self.trainer.create_snapshot()
+        self.snapshots[self.version] = self.trainer.create_snapshot(self.trace.step)
         return self.snapshots[self.version]
 
     def run_round(self):

@@ -104,14 +104,15 @@ class OneStep:
         trainer = self._engine.create_trainer(self._plan, 0, snapshot, {}, chunks)
         generator = np.random.default_rng(self._plan.settings.seed)
         while not snapshot.is_final:
-            vector_count = len(trainer.prepare_round(generator).scales)
-            trainer.prepare_step()
+            problem = trainer.create_problem()
+            prepared = trainer.prepare_round(problem, generator)
+            vector_count, solver = len(prepared.vectors.scales), trainer.prepare_step(problem)
             summaries, aggregate = connection.recv()
             indexes = summaries.member_indexes
-            _, request = trainer.plan_sum(summaries, indexes, True, generator)
+            planned = trainer.plan_sum(prepared, summaries, indexes, True, generator)
             _, reply = self._engine.screen_products(
-                request, np.zeros((len(indexes), 2, vector_count))
+                planned.screening_request, np.zeros((len(indexes), 2, vector_count))
             )
-            trainer.apply_step(OpenedSum(aggregate, summaries, reply))
-            snapshot = trainer.create_snapshot()
+            step = trainer.apply_step(planned, solver, OpenedSum(aggregate, summaries, reply))
+            snapshot = trainer.create_snapshot(step)
             connection.send((snapshot.weights, snapshot.broadcast, snapshot.is_final))

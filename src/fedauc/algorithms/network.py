@@ -9,17 +9,21 @@ legitimate rows. The score is nearly linear in most weights, so a Gauss-Newton s
 well. See journal/gauss-newton.md.
 """
 
+import copy
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import product
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.model import (
     Dropout,
     FloatArray,
     LayerJacobian,
     Model,
+    ModelError,
     ModelSettings,
     split_blocks,
     split_matrices,
@@ -36,6 +40,8 @@ MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions.
 _INITIAL_BASIS_SCALE = 0.2
 _INITIAL_OUTPUT_SCALE = 0.85
 _MIN_EXPONENT = -25  # Avoids subnormal numbers, which are slow.
+
+Terms = NDArray[np.intp]  # Ascending indexes into the full embedding e.
 
 
 def list_continuous_inputs(spec: FeatureSpec) -> tuple[int, ...]:
@@ -59,26 +65,30 @@ class BasisNetwork(Model):
         self.input_scales[self.continuous_inputs] = 1
         max_basis_count = (MAX_EMBEDDING_WIDTH - input_width) // max(len(continuous_inputs), 1)
         self.basis_count = min(1 + len(COSINE_TERMS), max(max_basis_count, 0))
-        cosine_terms = np.array(COSINE_TERMS, np.float32)[: max(self.basis_count - 1, 0)]
-        self._amplitudes, self._frequencies = cosine_terms.T[..., None]
+        groups = [np.arange(input_width), *[self.continuous_inputs] * self.basis_count]
         size, end = settings.head_size, 1 + settings.head_count * settings.head_size
         output_count = end + settings.negative_head_size
         self.heads = [(slice(start, start + size), 1) for start in range(1, end, size)]
         self.heads.append((slice(end, output_count), -1))
-        self._unit_count = unit_count = settings.unit_count
-        width = input_width + self.basis_count * len(continuous_inputs)
-        self.parameter_shapes = {
-            "hidden.weight": (width, unit_count),
-            "hidden.bias": (unit_count,),
-            "output.weight": (unit_count, output_count),
-            "skip.weight": (width, output_count),
-            "output.bias": (output_count,),
-        }
-        self.matrix_shapes = [(width + 1, unit_count), (unit_count + width + 1, output_count)]
-        self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
-        self.input_indexes = np.full(self.parameter_count, -1)
-        for matrix in split_matrices(self.input_indexes, self.matrix_shapes):
+        self._unit_count, self._output_count = settings.unit_count, output_count
+        orders = np.repeat(np.arange(len(groups)), list(map(len, groups)))
+        self._set_terms(np.concatenate(groups), orders)
+
+    def select_terms(self, terms: Terms) -> "BasisNetwork":
+        """Return the network whose embedding has only `terms`."""
+        if len(terms) and terms[-1] >= len(self.term_inputs):
+            raise ModelError(f"term {terms[-1]} exceeds the model's {len(self.term_inputs)} terms")
+        network = copy.copy(self)
+        vars(network).pop("input_indexes", None)
+        network._set_terms(self.term_inputs[terms], self.term_orders[terms])
+        return network
+
+    @cached_property
+    def input_indexes(self) -> NDArray[np.int64]:  # type: ignore[override]
+        indexes, width = np.full(self.parameter_count, -1), len(self.term_inputs)
+        for matrix in split_matrices(indexes, self.matrix_shapes):
             matrix[-1 - width : -1] = np.arange(width)[:, None]
+        return indexes
 
     def initialize_weights(self, seed: int) -> FloatArray:
         generator, input_width = np.random.default_rng(seed), len(self.input_scales)
@@ -121,17 +131,33 @@ class BasisNetwork(Model):
         slopes *= split_matrices(weights, self.matrix_shapes)[1][:unit_count] @ output_deltas
         return LayerJacobian(scores, [inputs[unit_count:], inputs], [slopes, output_deltas])
 
+    def _set_terms(self, inputs: NDArray[np.intp], orders: NDArray[np.intp]) -> None:
+        """A term's order is 0 for an input, 1 for its square, and from 2 for its cosines."""
+        self.term_inputs, self.term_orders = inputs, orders
+        self._square_start, self._cosine_start = np.searchsorted(orders, (1, 2)).tolist()
+        self._term_scales = self.input_scales[inputs[: self._square_start], None]
+        cosine_terms = np.array(COSINE_TERMS, np.float32)[orders[self._cosine_start :] - 2]
+        self._amplitudes, self._frequencies = cosine_terms.T[..., None]
+        width, unit_count, output_count = len(inputs), self._unit_count, self._output_count
+        self.parameter_shapes = {
+            "hidden.weight": (width, unit_count),
+            "hidden.bias": (unit_count,),
+            "output.weight": (unit_count, output_count),
+            "skip.weight": (width, output_count),
+            "output.bias": (output_count,),
+        }
+        self.matrix_shapes = [(width + 1, unit_count), (unit_count + width + 1, output_count)]
+        self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
+
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
-        input_width = len(self.input_scales)
-        np.multiply(rows.T, self.input_scales[:, None], out=embedding[:input_width])
+        embedding[:-1] = rows.T[self.term_inputs]
+        embedding[: self._square_start] *= self._term_scales
         embedding[-1] = 1
-        if not self.basis_count:
-            return
-        values = embedding.take(self.continuous_inputs, axis=0).ravel()
-        bases = embedding[input_width:-1].reshape(self.basis_count, len(values))
-        np.multiply(values * values - 1, SQUARE_SCALE, out=bases[0])
-        values += COSINE_OFFSET
-        cosines = np.multiply(self._frequencies, values, out=bases[1:])
+        squares = embedding[self._square_start : self._cosine_start]
+        np.multiply(squares * squares - 1, SQUARE_SCALE, out=squares)
+        cosines = embedding[self._cosine_start : -1]
+        cosines += COSINE_OFFSET
+        cosines *= self._frequencies
         np.cos(cosines, out=cosines, dtype=np.float32)  # The float64 loop is much slower.
         cosines *= self._amplitudes
 

@@ -13,7 +13,6 @@ from fedauc.masking.opening import (
     has_sum_wrapped,
 )
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.quantization import Vectors
 from fedauc.masking.shares import ProductShares, add_partial_sums
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.records import Masking
@@ -28,6 +27,7 @@ from fedauc.rounds.role_messages import (
     StartRound,
 )
 from fedauc.training.interface import OpenedSum, Snapshot, Trainer, TrainingPlan
+from fedauc.training.planner import PlannedSum, PreparedRound
 from fedauc.training.summaries import Summary, add_group_scores, combine_summaries
 
 
@@ -64,9 +64,10 @@ class MaskedSum:
         training_plan: TrainingPlan,
         version: int,
         snapshot: Snapshot,
-        vectors: Vectors,
+        prepared: PreparedRound,
     ) -> None:
         """`snapshot` is that of `version`, the base version of the round's updates."""
+        self._prepared, vectors = prepared, prepared.vectors
         self._epochs, self._keys, self._version, self.vectors = epochs, keys, version, vectors
         self._min_sum_rows = training_plan.settings.min_sum_rows
         self._gradient_norms = snapshot.gradient_norms
@@ -92,15 +93,17 @@ class MaskedSum:
         summaries: dict[int, Summary],
         screener_id: int,
         generator: np.random.Generator,
-    ) -> None:
+    ) -> PlannedSum:
         """`summaries` is by ascending member index, for the updates that passed the check."""
         epochs, member_indexes = self._epochs, list(summaries)
-        self.plan, request = trainer.plan_sum(
+        planned = trainer.plan_sum(
+            self._prepared,
             combine_summaries(summaries),
             np.array(self._keys.list_key_indexes(member_indexes)),
             epochs.can_screen_small_groups(screener_id),
             generator,
         )
+        self.plan = planned.plan
         products = self.range_check.get_noisy_products(self.plan.member_indexes)
         assert epochs.helper_id is not None
         message = ScreenGroups(
@@ -111,10 +114,11 @@ class MaskedSum:
             self.plan.data,
             self.plan.sum_groups(products).tobytes(),
             compute_product_units(self.vectors, self._gradient_norms).tobytes(),
-            request,
+            planned.screening_request,
         )
         self._screener_id = epochs.awaited_screener_id = screener_id
         epochs.send_request(screener_id, message)
+        return planned
 
     def handle_result(self, message: RoleResult) -> None:
         epochs = self._epochs

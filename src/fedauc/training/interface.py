@@ -1,5 +1,6 @@
 """The boundary between the round state machine and the learning code.
 
+    Trainer.create_problem         leader    the base version -> curvature
     Trainer.prepare_round          leader    curvature, reference gradients -> screening vectors
     LocalTrainer.compute_update    member    broadcast -> payload, which its session masks
     Trainer.plan_sum               leader    summaries -> the sum's terms, a screening request
@@ -13,7 +14,7 @@ its roster index. Wherever a value is given per class, fraud (positive) comes fi
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -22,11 +23,15 @@ from numpy.typing import NDArray
 from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
 from fedauc.masking.opening import Aggregate
-from fedauc.masking.plan import SumPlan
-from fedauc.masking.quantization import Vectors
 from fedauc.screening.interface import Finding
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.summaries import Summaries
+
+if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
+    from fedauc.training.learner import StepSolver
+    from fedauc.training.planner import PlannedSum, PreparedRound
+    from fedauc.training.problem import RoundProblem
+    from fedauc.training.trainer import ProposedStep
 
 
 class MalformedUpdateError(FedaucError):
@@ -74,16 +79,17 @@ class Validation(msgspec.Struct, frozen=True, kw_only=True):
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """The learning state of one version. Followers store it without interpreting it."""
 
-    weights: bytes  # float32
+    weights: bytes  # float32, of the full model: 0 outside the working set.
     broadcast: bytes  # What members need for the next update.
     gradient_norms: tuple[float, float]  # The next aggregate's expected norms; they set its scale.
+    gradient_length: int = 0  # Of the next round's updates. Earlier releases did not record it.
     state: bytes  # An encoded `TrainerState`: the optimizer, dual variables and screening.
     pool_entries: bytes  # The score pool entries that this version added.
     pool_versions: list[int]  # The versions whose `pool_entries` form this version's pool.
     pool_size: int
     pool_mean_age: float  # In versions.
     coefficients: bytes  # float32 [update_count, 2]: each update's class weights in `aggregate`.
-    aggregate: bytes  # float32 [2, parameter_count]: the weighted sum of the class gradients.
+    aggregate: bytes  # float32 [2, the parent's gradient_length]: the weighted class sums.
     findings: list[Finding]
     is_final: bool  # True for the last version of the job.
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
@@ -103,35 +109,44 @@ class OpenedSum(NamedTuple):
 
 
 class Trainer(Protocol):
-    """Computes one version per sequence of the methods below. `generator` must be secret."""
+    """Computes one version per sequence of the phases below. `generator` must be secret.
+
+    Each phase returns an immutable value, which the later phases of the same round take.
+    """
 
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         """Optional. Return the inputs of the function from `Engine.create_reference_runner`."""
 
-    def prepare_curvature(self) -> object:
-        """Optional. Do the part of `prepare_round` that needs no reference gradient."""
+    def create_problem(self) -> "RoundProblem":
+        """Do the work that needs neither an update nor a reference gradient."""
 
     def prepare_round(
-        self, generator: np.random.Generator, reference_results: Sequence[bytes] = ()
-    ) -> Vectors:
-        """Do the work that needs no update, and the reference tasks unless they have results."""
+        self,
+        problem: "RoundProblem",
+        generator: np.random.Generator,
+        reference_results: Sequence[bytes] = (),
+    ) -> "PreparedRound":
+        """Create the screening vectors. Run the reference tasks unless they have results."""
 
-    def prepare_step(self) -> object:
-        """Optional. Do the part of `apply_step` that needs no sum. It may run beside `plan_sum`."""
+    def prepare_step(self, problem: "RoundProblem") -> "StepSolver":
+        """Do the part of the step that needs no sum. It may run beside `plan_sum`."""
 
     def plan_sum(
         self,
+        prepared: "PreparedRound",
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
         generator: np.random.Generator,
-    ) -> tuple[SumPlan, bytes]:
-        """Return the plan, and the request for `Engine.screen_products`."""
+    ) -> "PlannedSum":
+        """Return the sum's plan, and the request for `Engine.screen_products`."""
 
-    def apply_step(self, opened: OpenedSum) -> bytes:
-        """Apply the optimizer and return finite weights. `Snapshot.weights` may still differ."""
+    def apply_step(
+        self, planned: "PlannedSum", solver: "StepSolver", opened: OpenedSum
+    ) -> "ProposedStep":
+        """Apply the optimizer. The weights are finite, but `Snapshot.weights` may still differ."""
 
-    def create_snapshot(self) -> Snapshot:
+    def create_snapshot(self, step: "ProposedStep") -> Snapshot:
         """Validate the step and update the pool and the tables while the weights are evaluated."""
 
 
