@@ -90,13 +90,30 @@ class BasisNetwork(Model):
             matrix[-1 - width : -1] = np.arange(width)[:, None]
         return indexes
 
+    def list_term_coordinates(self) -> NDArray[np.intp]:
+        """Return indexes into the weights: one row per term, and a last row for the biases."""
+        hidden, output = split_matrices(np.arange(self.parameter_count), self.matrix_shapes)
+        return np.hstack([hidden, output[self._unit_count :]])
+
+    def find_used_terms(self, weights: FloatArray) -> Terms:
+        """Return the terms that have a nonzero weight."""
+        hidden, output = split_matrices(weights != 0, self.matrix_shapes)
+        return np.flatnonzero(hidden[:-1].any(axis=1) | output[self._unit_count : -1].any(axis=1))
+
+    def compute_embedding(self, rows: FloatArray) -> FloatArray:
+        """Return one row per term, and a last row of ones."""
+        embedding = np.empty((len(self.term_inputs) + 1, len(rows)), np.float32)
+        self._embed_rows(rows, embedding)
+        return embedding
+
     def initialize_weights(self, seed: int) -> FloatArray:
-        generator, input_width = np.random.default_rng(seed), len(self.input_scales)
+        generator, input_width = np.random.default_rng(seed), self._square_start
         weights = np.zeros(self.parameter_count, np.float32)
         hidden, output = split_matrices(weights, self.matrix_shapes)
+        continuous_count = np.isin(self.term_inputs[:input_width], self.continuous_inputs).sum()
         # About the square root of the indicator count is nonzero in one row.
-        active_count = math.sqrt(input_width - len(self.continuous_inputs))
-        input_norm = math.sqrt(len(self.continuous_inputs) + INDICATOR_SCALE**2 * active_count)
+        active_count = math.sqrt(input_width - continuous_count)
+        input_norm = math.sqrt(continuous_count + INDICATOR_SCALE**2 * active_count) or 1
         hidden[:-1] = generator.normal(0, 1 / input_norm, hidden[:-1].shape)
         hidden[input_width:] *= _INITIAL_BASIS_SCALE
         linear = output[: self._unit_count + input_width]
@@ -111,9 +128,10 @@ class BasisNetwork(Model):
         return [indexes.get(key, -1) for key in product(range(self.basis_count), inputs)]
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
+        network, weights = self._omit_unused_terms(weights)
         scores = np.empty(len(rows), np.float32)
         for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
-            output[:] = self._run_forward(weights, block, None)[0]
+            output[:] = network._run_forward(weights, block, None)[0]
         return scores
 
     def compute_jacobian(
@@ -130,6 +148,14 @@ class BasisNetwork(Model):
         slopes += gates
         slopes *= split_matrices(weights, self.matrix_shapes)[1][:unit_count] @ output_deltas
         return LayerJacobian(scores, [inputs[unit_count:], inputs], [slopes, output_deltas])
+
+    def _omit_unused_terms(self, weights: FloatArray) -> tuple["BasisNetwork", FloatArray]:
+        terms, unit_count = self.find_used_terms(weights), self._unit_count
+        if len(terms) == len(self.term_inputs):
+            return self, weights
+        (hidden, output), rows = split_matrices(weights, self.matrix_shapes), np.append(terms, -1)
+        parts = hidden[rows], output[:unit_count], output[unit_count:][rows]
+        return self.select_terms(terms), np.concatenate(parts, axis=None)
 
     def _set_terms(self, inputs: NDArray[np.intp], orders: NDArray[np.intp]) -> None:
         """A term's order is 0 for an input, 1 for its square, and from 2 for its cosines."""

@@ -10,12 +10,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.lookup import LookupModel
-from fedauc.algorithms.model import Model, ModelError
+from fedauc.algorithms.model import FloatArray, Model, ModelError
 from fedauc.algorithms.network import BasisNetwork, Terms
 
 Coordinates = slice | NDArray[np.intp]  # An index into the full model's weights.
 ALL_COORDINATES = slice(None)
 _Scalar = TypeVar("_Scalar", bound=np.generic)
+
+
+def get_basis_network(model: Model) -> BasisNetwork | None:
+    """Return None unless `model` is the default model, with or without lookup weights."""
+    network = model.network if isinstance(model, LookupModel) else model
+    return network if isinstance(network, BasisNetwork) else None
+
+
+def find_used_terms(model: Model, weights: FloatArray) -> Terms | None:
+    """Return the terms that have a nonzero weight, or None if `model` has no terms."""
+    network = get_basis_network(model)
+    return network.find_used_terms(weights) if network else None
 
 
 def restrict_model(model: Model, terms: Terms | None) -> Model:
