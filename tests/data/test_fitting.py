@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data import fitting
+from fedauc.data import categories, fitting
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
@@ -107,8 +107,9 @@ def test_rare_categories_are_not_in_the_spec_and_the_count_is_limited(tmp_path, 
     assert (len(feature.categories), len(feature.lookup_values)) == (16, 150 - 16)
     feature = fit_column(tmp_path, "shop", values[:4] + ["a", "b"] * 998)
     assert feature.categories == ("a", "b")
-    monkeypatch.setattr(fitting, "MAX_CATEGORIES", 30)
-    assert fit_column(tmp_path, "shop", [f"shop{i % 99}" for i in INDEXES]).width == 30 - 4 - 3
+    monkeypatch.setattr(categories, "MAX_CATEGORIES", 30)
+    feature = fit_column(tmp_path, "shop", [f"shop{i % 99}" for i in INDEXES])
+    assert (len(feature.categories), len(feature.lookup_values)) == (30 - 4 - 3, 99 - 23)
 
 
 def test_heavy_tail_is_encoded_close_to_a_standard_normal(tmp_path):

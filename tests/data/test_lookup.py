@@ -101,7 +101,7 @@ def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
     parent = create_basis_model(holdout.spec)
     path = write_parquet(tmp_path / "next.parquet", create_table(range(500, 1500)))
     spec = read_holdout(path, "label", FeatureSettings(), parent_spec=holdout.spec).spec
-    assert "M01499" in get_feature(spec, "merchant_id").lookup_values
+    assert get_feature(spec, "merchant_id").get_matcher().find_index("M01499") >= 0
     weights = transfer_weights(parent.model_settings, holdout.spec, spec, parent.weights)
     actual = predict_table(replace(parent, feature_spec=spec, weights=weights), TABLE)
     np.testing.assert_allclose(actual, predict_table(parent, TABLE), atol=1e-5)
@@ -114,7 +114,4 @@ def test_new_merchants_replace_those_that_no_longer_occur(tmp_path):
         spec = read_holdout(path, "label", FeatureSettings(), parent_spec=spec).spec
     feature = get_feature(spec, "merchant_id")
     assert len(feature.lookup_values) <= MAX_LOOKUP_VALUES
-    assert {f"M{index}" for index in range(10_000, 15_000)} < {
-        *feature.categories,
-        *feature.lookup_values,
-    }
+    assert all(feature.get_matcher().find_index(f"M{i}") >= 0 for i in range(10_000, 15_000))

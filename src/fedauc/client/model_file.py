@@ -23,8 +23,8 @@ from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
 
-# Version 2 only adds fields with defaults, so the same structs decode version 1.
-FORMAT_VERSION = 2
+# Each version only adds fields with defaults or value types, so the same structs decode them all.
+FORMAT_VERSION = 3
 _METADATA_KEY = "fedauc"
 
 

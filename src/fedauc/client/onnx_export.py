@@ -10,13 +10,7 @@ from onnx import TensorProto, helper
 
 from fedauc.algorithms.calibration import Calibration
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.onnx_graph import (
-    IR_VERSION,
-    ML_DOMAIN,
-    ML_OPSET_VERSION,
-    OPSET_VERSION,
-    GraphBuilder,
-)
+from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx_inputs import add_encoded_inputs
 from fedauc.client.onnx_network import add_network
 from fedauc.files import replace_file
@@ -55,10 +49,7 @@ def export_onnx(
         outputs.append(helper.make_tensor_value_info(name, element_type, ["row_count"]))
     exported = helper.make_model(
         helper.make_graph(builder.nodes, "fedauc", builder.inputs, outputs, builder.constants),
-        opset_imports=[
-            helper.make_opsetid("", OPSET_VERSION),
-            helper.make_opsetid(ML_DOMAIN, ML_OPSET_VERSION),
-        ],
+        opset_imports=builder.list_opsets(),
         ir_version=IR_VERSION,
         producer_name="fedauc",
         model_version=model.version,

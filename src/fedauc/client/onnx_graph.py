@@ -8,9 +8,10 @@ from numpy.typing import ArrayLike, DTypeLike
 from onnx import TensorProto, helper, numpy_helper
 
 OPSET_VERSION = 20  # The first with RegexFullMatch.
-ML_OPSET_VERSION = 3
 IR_VERSION = 9
 ML_DOMAIN = "ai.onnx.ml"
+RUNTIME_DOMAIN = "com.microsoft"  # The operators that ONNX Runtime adds to the standard.
+_DOMAIN_VERSIONS = {"": OPSET_VERSION, ML_DOMAIN: 3, RUNTIME_DOMAIN: 1}
 
 
 class GraphBuilder:
@@ -19,10 +20,35 @@ class GraphBuilder:
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[TensorProto] = []
 
-    def add_input(self, column: str, element_type: int) -> str:
-        """Declare the input and return it as a [row_count, 1] matrix."""
+    def add_input(self, column: str, element_type: int) -> None:
         self.inputs.append(helper.make_tensor_value_info(column, element_type, ["row_count"]))
-        return self.add_node("Unsqueeze", column, self.add_constant([1], np.int64))
+
+    def stack_vectors(self, vectors: list[str]) -> str:
+        """Return the matrix [len(vectors), row_count]."""
+        shape = self.add_integers([len(vectors), -1])
+        return self.add_node("Reshape", self.add_node("Concat", *vectors, axis=0), shape)
+
+    def add_integers(self, value: ArrayLike) -> str:
+        return self.add_constant(value, np.int64)
+
+    def map_integers(self, value: str, mapping: dict[int, int]) -> str:
+        """The result is -1 for an integer that `mapping` lacks."""
+        return self.add_node(
+            "LabelEncoder",
+            value,
+            domain=ML_DOMAIN,
+            keys_int64s=list(mapping),
+            values_int64s=list(mapping.values()),
+            default_int64=-1,
+        )
+
+    def replace_negative(self, value: str, replacement: str) -> str:
+        is_negative = self.add_node("Less", value, self.add_integers(0))
+        return self.add_node("Where", is_negative, replacement, value)
+
+    def list_opsets(self) -> list[onnx.OperatorSetIdProto]:
+        domains = sorted({node.domain for node in self.nodes})
+        return [helper.make_opsetid(domain, _DOMAIN_VERSIONS[domain]) for domain in domains]
 
     def add_constant(self, value: ArrayLike, data_type: DTypeLike = np.float64) -> str:
         name = f"fedauc/constant_{len(self.constants)}"

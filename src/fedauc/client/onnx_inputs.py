@@ -2,78 +2,168 @@
 
 Each feature column is one input of shape [row_count], under the column's name: float32 with NaN
 for a missing number, or string with "" for a missing category.
+
+A node costs microseconds whatever its size, so each step takes all columns at once. Matrices have
+one column per table row.
 """
+
+from itertools import accumulate
 
 import numpy as np
 from onnx import TensorProto
 
+from fedauc.client.onnx_digests import add_digest_indexes, add_value_hashes
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, build_pattern, compute_key
+from fedauc.data.spellings import (
+    CODE_NUMBER,
+    MISSING_CATEGORY,
+    MISSING_SPELLINGS,
+    build_pattern,
+    compute_key,
+)
 
 _CASE_CHANGES = str, str.lower, str.upper, str.title
+
+Blocks = dict[str, list[int]]  # Float32 matrices, each with the input index of every row.
 
 
 def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     """Declare the columns, and return the float32 matrix [row_count, spec.input_width]."""
-    parts: list[str] = []
-    for feature in spec.features:
+    numeric: dict[int, NumericFeature] = {}  # These three are by the feature's first input.
+    numbers: dict[int, str] = {}
+    categorical: dict[int, CategoricalFeature] = {}
+    offsets = accumulate((feature.width for feature in spec.features), initial=0)
+    for feature, offset in zip(spec.features, offsets, strict=False):
         if isinstance(feature, NumericFeature):
-            parts += _add_numeric_feature(builder, feature)
-        else:
-            parts += _add_categorical_feature(builder, feature)
-    return builder.add_node("Concat", *parts, axis=1)
+            builder.add_input(feature.column, TensorProto.FLOAT)
+            numeric[offset], numbers[offset] = feature, feature.column
+            continue
+        builder.add_input(feature.column, TensorProto.STRING)
+        categorical[offset + bool(feature.quantity)] = feature
+        if feature.quantity:
+            numeric[offset], numbers[offset] = feature.quantity, _add_codes(builder, feature.column)
+
+    blocks = _add_numeric_features(builder, numeric, list(numbers.values())) if numeric else {}
+    hashed_columns = [f.column for f in categorical.values() if f.get_matcher().indexes_by_digest]
+    hashes = add_value_hashes(builder, hashed_columns) if hashed_columns else {}
+    for offset, feature in categorical.items():
+        indexes = _add_listed_indexes(builder, feature)
+        if digests := feature.get_matcher().indexes_by_digest:
+            indexes = add_digest_indexes(builder, indexes, hashes[feature.column], digests)
+        blocks |= _add_categorical_feature(builder, feature, offset, indexes)
+    order = np.argsort(np.concatenate(list(blocks.values())))
+    matrix = builder.add_node("Concat", *blocks, axis=0)
+    matrix = builder.add_node("Gather", matrix, builder.add_integers(order))
+    return builder.add_node("Transpose", matrix, perm=[1, 0])
 
 
-def _add_numeric_feature(builder: GraphBuilder, feature: NumericFeature) -> list[str]:
-    """Interpolation is the first output plus a sum of ramps, one per pair of knots."""
-    add_node, add_constant = builder.add_node, builder.add_constant
-    numbers = builder.add_input(feature.column, TensorProto.FLOAT)
+def _add_codes(builder: GraphBuilder, text: str) -> str:
+    pattern = rf" *{CODE_NUMBER}(?:[.,]00?)? *"
+    is_code = builder.add_node("RegexFullMatch", text, pattern=pattern)
+    missing = builder.add_constant("NaN", object)
+    return builder.add_cast(builder.add_node("Where", is_code, text, missing))
+
+
+def _add_numeric_features(
+    builder: GraphBuilder, features: dict[int, NumericFeature], columns: list[str]
+) -> Blocks:
+    add_node = builder.add_node
+    numbers = builder.stack_vectors(columns)
     is_missing = add_node("IsNaN", numbers)
-    ramps = builder.add_cast(numbers, TensorProto.DOUBLE)
-    ramps = add_node("Sub", ramps, add_constant(feature.get_knots()[:-1]))
-    ramps = add_node("Div", ramps, add_constant(np.diff(feature.get_knots())))
-    ramps = add_node("Clip", ramps, add_constant(0), add_constant(1))
-    value = add_node("MatMul", ramps, add_constant(np.diff(feature.outputs)[:, None]))
-    value = builder.add_cast(add_node("Add", value, add_constant(feature.outputs[:1])))
-    parts = [add_node("Where", is_missing, add_constant(0, np.float32), value)]
-    if feature.levels:
-        levels = add_constant(feature.levels, np.float32)
-        parts.append(builder.add_cast(add_node("Equal", numbers, levels)))
-    if feature.has_missing_indicator:
-        parts.append(builder.add_cast(is_missing))
-    return parts
+    values = _add_interpolation(builder, list(features.values()), numbers)
+    values = add_node("Where", is_missing, builder.add_constant(0, np.float32), values)
+    blocks = {values: list(features)}
+    levels: list[list[float]] = []
+    level_rows: dict[int, int] = {}  # These two are rows of `numbers`, by input index.
+    missing_rows: dict[int, int] = {}
+    for row, (offset, feature) in enumerate(features.items()):
+        levels += [[level] for level in feature.levels]
+        level_rows |= dict.fromkeys(range(offset + 1, offset + 1 + len(feature.levels)), row)
+        if feature.has_missing_indicator:
+            missing_rows[offset + feature.width - 1] = row
+    if levels:
+        rows = add_node("Gather", numbers, builder.add_integers(list(level_rows.values())))
+        is_level = add_node("Equal", rows, builder.add_constant(levels, np.float32))
+        blocks[builder.add_cast(is_level)] = list(level_rows)
+    if missing_rows:
+        rows = add_node("Gather", is_missing, builder.add_integers(list(missing_rows.values())))
+        blocks[builder.add_cast(rows)] = list(missing_rows)
+    return blocks
 
 
-def _add_categorical_feature(builder: GraphBuilder, feature: CategoricalFeature) -> list[str]:
-    """Text in the table of spellings takes its index; other text takes that of its key."""
+def _add_interpolation(builder: GraphBuilder, features: list[NumericFeature], numbers: str) -> str:
+    """Find each number's segment by binary search in a table with one row per feature."""
     add_node, add_constant = builder.add_node, builder.add_constant
-    text = builder.add_input(feature.column, TensorProto.STRING)
-    matcher, category_count = feature.get_matcher(), len(feature.categories)
+    step_count = (max(len(feature.knots) for feature in features) - 1).bit_length()
+    knots = np.full((len(features), 1 << step_count), np.inf)
+    outputs, slopes = np.zeros_like(knots), np.zeros_like(knots)
+    for row, feature in enumerate(features):
+        knot_count = len(feature.knots)
+        knots[row, :knot_count], outputs[row, :knot_count] = feature.get_knots(), feature.outputs
+        slopes[row, : knot_count - 1] = np.diff(feature.outputs) / np.diff(feature.get_knots())
+    numbers = add_node(
+        "Max", builder.add_cast(numbers, TensorProto.DOUBLE), add_constant(knots[:, :1])
+    )
+    numbers = add_node("Min", numbers, add_constant([f.get_knots()[-1:] for f in features]))
+    knot_table = add_constant(knots)
+    segments = add_node("Expand", add_constant(0, np.int32), add_node("Shape", numbers))
+
+    def gather_values(table: str, indexes: str) -> str:
+        return add_node("GatherElements", table, indexes, axis=1)
+
+    for exponent in reversed(range(step_count)):
+        step = add_constant(1 << exponent, np.int32)
+        bounds = gather_values(knot_table, add_node("Add", segments, step))
+        is_above = builder.add_cast(add_node("GreaterOrEqual", numbers, bounds), TensorProto.INT32)
+        segments = add_node("Add", segments, add_node("Mul", is_above, step))
+    values = add_node("Sub", numbers, gather_values(knot_table, segments))
+    values = add_node("Mul", values, gather_values(add_constant(slopes), segments))
+    return builder.add_cast(add_node("Add", values, gather_values(add_constant(outputs), segments)))
+
+
+def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature) -> str:
+    """Mirror `CategoryMatcher.find_index`."""
+    add_node, text = builder.add_node, feature.column
+    matcher, category_count = feature.get_matcher().listed, len(feature.categories)
     # One pattern per lookup value would take milliseconds per row, so their spellings are listed.
-    spellings = sorted(set(feature.categories).union(*map(_list_spellings, feature.lookup_values)))
+    spellings = {MISSING_CATEGORY, *(v for v in feature.categories if isinstance(v, str))}
+    spellings.update(*(_list_spellings(v) for v in feature.lookup_values if isinstance(v, str)))
     indexes = add_node(
         "LabelEncoder",
         text,
         domain=ML_DOMAIN,
-        keys_strings=spellings,
-        values_int64s=list(map(matcher.find_index, spellings)),
+        keys_strings=sorted(spellings),
+        values_int64s=list(map(matcher.find_index, sorted(spellings))),
         default_int64=-1,
     )
-    is_exact = add_node("Equal", indexes, add_constant(np.arange(category_count), np.int64))
-    is_inexact = add_node("Equal", indexes, add_constant(-1, np.int64))
-    keys: list[list[str]] = [[] for _ in feature.categories]
+    keys: dict[int, list[str]] = {}
     for key, index in matcher.indexes_by_key.items():
         if index < category_count:
-            keys[index].append(key)
-    matches = [add_node("RegexFullMatch", text, pattern=build_pattern(own)) for own in keys]
-    is_match = add_node("And", is_inexact, add_node("Concat", *matches, axis=1))
-    parts = [builder.add_cast(add_node("Or", is_exact, is_match))]
+            keys.setdefault(index, []).append(key)
+    if not keys:
+        return indexes
+    matches = [add_node("RegexFullMatch", text, pattern=build_pattern(k)) for k in keys.values()]
+    positions = builder.add_constant([index + 1 for index in keys], np.float32)
+    positions = add_node("MatMul", positions, builder.add_cast(builder.stack_vectors(matches)))
+    positions = builder.add_cast(positions, TensorProto.INT64)
+    return builder.replace_negative(indexes, add_node("Sub", positions, builder.add_integers(1)))
+
+
+def _add_categorical_feature(
+    builder: GraphBuilder, feature: CategoricalFeature, offset: int, indexes: str
+) -> Blocks:
+    add_node, category_count = builder.add_node, len(feature.categories)
+    is_category = add_node(
+        "Equal", indexes, builder.add_integers(np.arange(category_count)[:, None])
+    )
+    blocks = {builder.add_cast(is_category): list(range(offset, offset + category_count))}
     if feature.lookup_values:
-        positions = add_node("Sub", indexes, add_constant(category_count - 1, np.int64))
+        positions = add_node("Sub", indexes, builder.add_integers([[category_count - 1]]))
         positions = add_node("Relu", builder.add_cast(positions))
-        parts.append(add_node("Mul", positions, add_constant(LOOKUP_INPUT_UNIT, np.float32)))
-    return parts
+        unit = builder.add_constant(LOOKUP_INPUT_UNIT, np.float32)
+        blocks[add_node("Mul", positions, unit)] = [offset + category_count]
+    return blocks
 
 
 def _list_spellings(value: str) -> list[str]:

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import CategoryMatcher
+from fedauc.data.spellings import parse_code
+from fedauc.data.value_digests import ValueMatcher
 
 _BLOCK_CELL_COUNT = 1 << 14  # The temporary arrays of this many cells stay in the L2 cache.
 
@@ -85,9 +86,13 @@ class _Interpolator:
 
 
 def _encode_categories(
-    batch: Batch, feature: CategoricalFeature, matcher: CategoryMatcher, output: NDArray[np.float32]
+    batch: Batch, feature: CategoricalFeature, matcher: ValueMatcher, output: NDArray[np.float32]
 ) -> None:
     spellings, spelling_indexes = batch.read_categories(feature.column)
+    if quantity := feature.quantity:
+        codes = np.fromiter(map(parse_code, spellings), np.float32)
+        values = np.interp(codes, quantity.get_knots(), quantity.outputs)
+        output[0], output = np.nan_to_num(values)[spelling_indexes], output[1:]
     category_count = len(feature.categories)
     indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]
     known_rows = np.flatnonzero((indexes >= 0) & (indexes < category_count))

@@ -3,8 +3,10 @@
 - A number is mapped to the normal score of its rank, so units, heavy tails and outliers have no
   effect on the scale of the inputs.
 - The spec is sent to every member, so it lists no value that could identify a row or a customer:
-  identifier and timestamp columns and rare categories are ignored, and rare numbers are rounded.
+  identifier and timestamp columns are ignored, rare text is hidden, and rare numbers are rounded.
 - Features are sorted by name, so the order of the columns does not change the model.
+- In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
+  gives the parent's scores. `map_input_indexes` and `map_lookup_indexes` locate them.
 
 The alternatives and their measurements are in journal/feature-encoding.md.
 """
@@ -18,20 +20,23 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
+from fedauc.data.categories import (
+    CategoricalColumn,
+    compute_min_listed_rows,
+    create_categorical_features,
+)
 from fedauc.data.errors import DataError
-from fedauc.data.extension import extend_features
 from fedauc.data.inference import (
-    MAX_CATEGORIES,
     MIN_CATEGORY_ROWS,
     Column,
     UnusableColumnError,
+    count_inherited_categories,
     infer_column,
+    may_be_quantity,
 )
 from fedauc.data.spec import (
     MAX_INPUT_WIDTH,
-    MAX_LOOKUP_VALUES,
     MAX_MAGNITUDE,
-    MAX_TEXT_LENGTH,
     CategoricalFeature,
     Feature,
     FeatureSettings,
@@ -39,15 +44,12 @@ from fedauc.data.spec import (
     NumericFeature,
     normalize_column_name,
 )
-from fedauc.data.spellings import compute_canonical_key, merge_spellings
 from fedauc.data.threads import create_array_executor
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS = 512  # Over all columns.
-MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
-# A column with more values has LARGE_COLUMN_CATEGORIES indicators, and lookup values for the rest.
-MAX_CATEGORIES_PER_COLUMN = 128
-LARGE_COLUMN_CATEGORIES = 16
+# Daily warm starts accumulate indicators that no longer occur. Past this count, they are dropped.
+MAX_STALE_INPUT_COUNT = 384
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
 
 
@@ -57,43 +59,55 @@ def fit_spec(
     settings: FeatureSettings,
     parent: FeatureSpec | None = None,
 ) -> FeatureSpec:
-    """Fit `columns`. With `parent`, return that spec, extended by the fitted one."""
-    numeric_keys = set(map(normalize_column_name, settings.numeric))
-    categorical_keys = set(map(normalize_column_name, settings.categorical))
-    parent_types = {f.column: type(f) for f in parent.features} if parent else {}
+    """Fit `columns`. Each of them that `parent` has keeps its inputs, and may gain more."""
+    numeric_keys, categorical_keys, public_keys = (
+        set(map(normalize_column_name, names))
+        for names in (settings.numeric, settings.categorical, settings.public)
+    )
+    inherited = {feature.column: feature for feature in parent.features} if parent else {}
+    quantities: dict[str, NumericFeature] = {}
 
-    def fit_column(name: str) -> NumericFeature | Counter[str]:
-        column, key = Column(batches, name), normalize_column_name(name)
-        if parent_types.get(name) is CategoricalFeature:
-            return merge_spellings(column.spelling_counts)
-        if key in categorical_keys:
-            return column.count_categories()
-        if key in numeric_keys or (name in parent_types and not column.count_text_cells()):
-            return _fit_numeric(name, column.require_numbers())
-        values = infer_column(column)
-        return values if isinstance(values, Counter) else _fit_numeric(name, values)
+    def fit_column(name: str) -> NumericFeature | CategoricalColumn:
+        column, key, old = Column(batches, name), normalize_column_name(name), inherited.get(name)
+        is_public, is_declared = key in public_keys, key in categorical_keys
+        if isinstance(old, CategoricalFeature):
+            if old.quantity:
+                quantities[name] = old.quantity
+            counts = count_inherited_categories(column, is_declared)
+            return CategoricalColumn(counts, old, is_public)
+        if is_declared:
+            return CategoricalColumn(column.count_categories(), None, is_public)
+        try:
+            if key in numeric_keys or (old and not column.count_text_cells()):
+                return _fit_numeric(name, column.require_numbers())
+            values = infer_column(column)
+            if not isinstance(values, Counter):
+                return _fit_numeric(name, values)
+        except UnusableColumnError:
+            if old is None:
+                raise
+            return old
+        if may_be_quantity(column):
+            fitted = _fit_numeric(name, column.numbers, compute_min_listed_rows(values.total()))
+            quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
+        return CategoricalColumn(values, None, is_public)
 
     with create_array_executor() as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
-    numeric: list[NumericFeature] = []
-    counts_by_column: dict[str, Counter[str]] = {}
+    fitted: dict[str, NumericFeature | CategoricalColumn] = {}
     reasons = dict.fromkeys(settings.ignore, "listed in features.ignore")
-    for column in sorted(columns, key=normalize_column_name):
+    added_columns = sorted(futures.keys() - inherited.keys(), key=normalize_column_name)
+    for column in [name for name in inherited if name in futures] + added_columns:
         try:
-            if isinstance(result := futures[column].result(), Counter):
-                counts_by_column[column], reasons[column] = result, "every category is rare"
-            else:
-                numeric.append(result)
+            fitted[column], reasons[column] = futures[column].result(), "every category is rare"
         except UnusableColumnError as error:
             reasons[column] = str(error)
 
-    # A numeric column is usable without its indicators, so categories have priority over them.
-    categorical = _select_categories(counts_by_column, MAX_INPUT_WIDTH - len(numeric))
-    numeric = _limit_indicators(numeric, MAX_INPUT_WIDTH - sum(f.width for f in categorical))
-    features: list[Feature] = [*categorical, *numeric]
-    features.sort(key=lambda feature: normalize_column_name(feature.column))
+    features = _create_features(fitted, quantities, inherited, keeps_stale_inputs=False)
     if parent:
-        features = extend_features(parent.features, features)
+        extended = _create_features(fitted, quantities, inherited, keeps_stale_inputs=True)
+        width_limit = min(sum(f.width for f in features) + MAX_STALE_INPUT_COUNT, MAX_INPUT_WIDTH)
+        features = extended if sum(f.width for f in extended) <= width_limit else features
     for feature in features:
         reasons.pop(feature.column, None)
     if not features:
@@ -104,41 +118,33 @@ def fit_spec(
         raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
 
 
-def _select_categories(
-    counts_by_column: dict[str, Counter[str]], max_width: int
-) -> list[CategoricalFeature]:
-    ranked = [_rank_values(counts) for counts in counts_by_column.values()]
-    is_large = [len(values) > MAX_CATEGORIES_PER_COLUMN for values in ranked]
-    limit = min(max(MAX_CATEGORIES, MIN_CATEGORIES_PER_COLUMN * len(ranked)), max_width)
-    sizes = np.array(list(map(len, ranked)), np.intp)
-    widths = _share_limit(
-        np.where(is_large, LARGE_COLUMN_CATEGORIES, sizes), max(limit, len(ranked))
-    )
-    ends = widths + _share_limit(np.where(is_large, sizes - widths, 0), MAX_LOOKUP_VALUES)
-    return [
-        CategoricalFeature(
-            column,
-            tuple(sorted(values[:width], key=lambda value: (compute_canonical_key(value), value))),
-            tuple(values[width:end]),
-        )
-        for column, values, width, end in zip(counts_by_column, ranked, widths, ends, strict=True)
-        if width
-    ]
-
-
-def _rank_values(counts: Counter[str]) -> list[str]:
-    """Return the values that the spec may list, the most frequent first."""
-    values = [v for v in counts if counts[v] >= MIN_CATEGORY_ROWS and len(v) <= MAX_TEXT_LENGTH]
-    return sorted(values, key=lambda value: (-counts[value], compute_canonical_key(value), value))
-
-
-def _share_limit(requests: NDArray[np.intp], limit: int) -> NDArray[np.intp]:
-    """Return max-min fair shares, so that no column loses all its values to other columns."""
-    shares = np.zeros_like(requests)
-    for rank, index in enumerate(np.argsort(requests, kind="stable")):
-        shares[index] = min(requests[index], limit // (len(requests) - rank))
-        limit -= shares[index]
-    return shares
+def _create_features(
+    fitted: dict[str, NumericFeature | CategoricalColumn],
+    quantities: dict[str, NumericFeature],
+    inherited: dict[str, Feature],
+    keeps_stale_inputs: bool,
+) -> list[Feature]:
+    """Share the inputs among the columns, and return the features in the order of `fitted`."""
+    numeric = [item for item in fitted.values() if isinstance(item, NumericFeature)]
+    columns = {name: item for name, item in fitted.items() if isinstance(item, CategoricalColumn)}
+    # A numeric column is usable without its indicators, so categories have priority over them.
+    max_width = MAX_INPUT_WIDTH - len(fitted) - len(quantities)
+    features: dict[str, Feature] = {
+        feature.column: replace(feature, quantity=quantities.get(feature.column))
+        for feature in create_categorical_features(columns, max_width, keeps_stale_inputs)
+    }
+    for new in _limit_indicators(
+        numeric, MAX_INPUT_WIDTH - sum(f.width for f in features.values())
+    ):
+        if isinstance(old := inherited.get(new.column), NumericFeature):
+            levels = [level for level in old.levels if keeps_stale_inputs or level in new.levels]
+            new = replace(
+                old if any(old.outputs) else new,  # All outputs are 0 if the column had one value.
+                levels=tuple(dict.fromkeys([*levels, *new.levels])),
+                has_missing_indicator=old.has_missing_indicator or new.has_missing_indicator,
+            )
+        features[new.column] = new
+    return [features[name] for name in fitted if name in features]
 
 
 def _limit_indicators(features: list[NumericFeature], max_width: int) -> list[NumericFeature]:
@@ -155,7 +161,9 @@ def _limit_indicators(features: list[NumericFeature], max_width: int) -> list[Nu
     return limited
 
 
-def _fit_numeric(column: str, numbers: NDArray[np.floating]) -> NumericFeature:
+def _fit_numeric(
+    column: str, numbers: NDArray[np.floating], min_listed_rows: float = MIN_CATEGORY_ROWS
+) -> NumericFeature:
     present = numbers[~np.isnan(numbers)].clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
     has_missing = len(present) < len(numbers)
     values, counts = np.unique(present, return_counts=True)
@@ -170,7 +178,7 @@ def _fit_numeric(column: str, numbers: NDArray[np.floating]) -> NumericFeature:
         knot_indexes = np.arange(len(values))
     elif len(knot_indexes) == 1:  # One value fills nearly all rows; its neighbours are the signal.
         knot_indexes = np.unique((knot_indexes + np.arange(-1, 2)).clip(0, len(values) - 1))
-    knots = _round_rare_knots(values[knot_indexes], counts[knot_indexes])
+    knots = _round_rare_knots(values[knot_indexes], counts[knot_indexes] < min_listed_rows)
     middle_ranks = np.interp(knots, values, upper_ranks - counts / (2 * len(present)))
     has_levels = 2 < len(values) <= MAX_LEVEL_COUNT and np.all(values == np.round(values))
     return NumericFeature(
@@ -182,7 +190,9 @@ def _fit_numeric(column: str, numbers: NDArray[np.floating]) -> NumericFeature:
     )
 
 
-def _round_rare_knots(knots: NDArray[np.float32], counts: NDArray[np.intp]) -> NDArray[np.float32]:
+def _round_rare_knots(
+    knots: NDArray[np.float32], is_rare: NDArray[np.bool_]
+) -> NDArray[np.float32]:
     """Drop the digits that the spacing of the knots does not need, unless many rows share them.
 
     The step is a power of ten of at most a quarter of the gap to the nearest knot, so the knots
@@ -191,4 +201,4 @@ def _round_rare_knots(knots: NDArray[np.float32], counts: NDArray[np.intp]) -> N
     gaps = np.diff(knots.astype(np.float64), prepend=-np.inf, append=np.inf)
     steps = 10 ** np.floor(np.log10(np.minimum(gaps[:-1], gaps[1:]) / 4))
     rounded = (np.round(knots / steps) * steps).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE)
-    return np.where(counts < MIN_CATEGORY_ROWS, rounded, knots).astype(np.float32)
+    return np.where(is_rare, rounded, knots).astype(np.float32)

@@ -33,13 +33,16 @@ _PERSONAL_NAME = re.compile(
     r"|^(first|last|name|card|account|customer|client|user|card_?holder)$"
 )
 _CODE_NAME = re.compile(r"(^|_)(code|mcc)$")
-# Businesses and places are not personal data, so the spec may list thousands of them.
+# Businesses and places are not people, so thousands of them may each have a trained weight.
 _BUSINESS_NAME = re.compile(
     r"(^|_)(merchant|terminal|store|shop|vendor|acquirer|issuer|atm|branch|bank|product|zip|post"
     r"|postal|sort)_?(id|name|code|number|num|no)$"
     r"|(^|_)(mcc|zip|card_bin)$|^(merchant|terminal|store|shop|vendor|acquirer|issuer)$"
 )
-_AGGREGATE_NAME = re.compile(r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same|distance)_")
+_AGGREGATE_NAME = re.compile(
+    r"(^|_)(count|cnt|num|n|sum|days|since|per|by|same|distance|distinct|nunique|median|mean|avg"
+    r"|average|min|max|std|total)_"
+)
 _TIME_NAME = re.compile(
     r"(^|_)(timestamp|datetime|date|time|ts|dt|at|epoch|booked|posted|created)(_|$)"
 )
@@ -107,6 +110,24 @@ def is_named_as_code(column: str) -> bool:
     return bool(_IDENTIFIER_NAME.search(name)) or _is_code_name(name)
 
 
+def may_be_quantity(column: Column) -> bool:
+    """Return whether only its name makes an inferred categorical column of many values a code."""
+    if not _is_code_name(_split_words(column.name)) or column.count_text_cells():
+        return False
+    return len(np.unique(column.numbers)) > MAX_CODE_COUNT
+
+
+def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str]:
+    """A column that was redacted in the parent's table may now hold identifiers: count none."""
+    counts = merge_spellings(column.spelling_counts)
+    if not is_declared and len(counts) > MAX_CODE_COUNT:
+        name = _split_words(column.name)
+        is_identifier = _IDENTIFIER_NAME.search(name) or _PERSONAL_NAME.search(name)
+        if is_identifier and not _BUSINESS_NAME.search(name):
+            return Counter()
+    return counts
+
+
 def infer_column(column: Column) -> ColumnValues:
     for data_type in {batch.get_column(column.name).type for batch in column.batches}:
         if pa.types.is_temporal(data_type) and not pa.types.is_duration(data_type):
@@ -128,7 +149,8 @@ def infer_column(column: Column) -> ColumnValues:
     if is_code and _BUSINESS_NAME.search(name):
         return column.count_categories()
     is_personal = _PERSONAL_NAME.search(name) and text_count > len(present)
-    if is_personal or (_IDENTIFIER_NAME.search(name) and is_discrete):
+    is_aggregate = _AGGREGATE_NAME.search(name) and not text_count
+    if is_personal or (_IDENTIFIER_NAME.search(name) and is_discrete and not is_aggregate):
         return _infer_identifier_column(column)
     if is_code:
         return _require_concentration(column.count_categories())

@@ -7,7 +7,7 @@
 
 import operator
 import re
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import lru_cache
 from itertools import accumulate, repeat
 
@@ -16,7 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.column_statistics import TableStatistics
-from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, CategoryMatcher, compute_key
+from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
+from fedauc.data.value_digests import Value, ValueMatcher
 
 MAX_INPUT_WIDTH = 2048
 MAX_KNOT_COUNT = 256
@@ -28,7 +29,7 @@ MAX_LOOKUP_VALUES = 8192  # Over all columns.
 # A lookup input is an index times this: exact in float32, and too small to affect a dense layer.
 LOOKUP_INPUT_UNIT = 2.0**-40
 
-_get_matcher = lru_cache(maxsize=32)(CategoryMatcher)
+_get_matcher = lru_cache(maxsize=32)(ValueMatcher)
 
 
 @lru_cache(maxsize=4 * MAX_INPUT_WIDTH)
@@ -76,30 +77,34 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
 
 
 class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_defaults=True):
-    """Encodes to [one indicator per category, lookup input]. Any other value encodes to zeros.
+    """Encodes to [quantity, one indicator per category, lookup input].
 
-    The lookup input is the value's position in `lookup_values`, from 1. The model has one weight
-    per position (`algorithms/lookup.py`).
+    The lookup input is the value's position in `lookup_values`, from 1, and 0 for any other value.
+    The model has one weight per position (`algorithms/lookup.py`).
     """
 
     column: str
-    categories: tuple[str, ...]
-    lookup_values: tuple[str, ...] = ()
+    categories: tuple[Value, ...]
+    lookup_values: tuple[Value, ...] = ()
+    # Integers that are codes only by their column's name may be a quantity, so they are both.
+    quantity: NumericFeature | None = None
 
     def __post_init__(self) -> None:
         values = self.categories + self.lookup_values
         if not self.categories or len(values) != len(set(values)):
             raise ValueError(f"feature {self.column!r}: categories must be distinct and not empty")
-        if max(map(len, values)) > MAX_TEXT_LENGTH:
+        if any(isinstance(value, str) and len(value) > MAX_TEXT_LENGTH for value in values):
             raise ValueError(
                 f"feature {self.column!r}: a category exceeds {MAX_TEXT_LENGTH} characters"
             )
+        if self.quantity and self.quantity.width > 1:
+            raise ValueError(f"feature {self.column!r}: quantity must have no indicators")
 
     @property
     def width(self) -> int:
-        return len(self.categories) + bool(self.lookup_values)
+        return bool(self.quantity) + len(self.categories) + bool(self.lookup_values)
 
-    def get_matcher(self) -> CategoryMatcher:
+    def get_matcher(self) -> ValueMatcher:
         """Its indexes are those of `categories`, followed by those of `lookup_values`."""
         return _get_matcher(self.categories + self.lookup_values)
 
@@ -176,6 +181,7 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     ignore: tuple[str, ...] = ()
     numeric: tuple[str, ...] = ()
     categorical: tuple[str, ...] = ()
+    public: tuple[str, ...] = ()  # Columns whose rare values the spec may list as text.
     spec: tuple[Feature, ...] = ()  # `[[features.spec]]` tables. If given, nothing is fitted.
     optional: tuple[str, ...] = ()
     labels: LabelValues = LabelValues()
@@ -187,6 +193,9 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
             if listed_columns:
                 raise ValueError("spec cannot be combined with ignore, numeric or categorical")
             FeatureSpec(self.spec)
+        for feature in self.spec:
+            if isinstance(feature, CategoricalFeature) and feature.get_matcher().indexes_by_digest:
+                raise ValueError(f"feature {feature.column!r}: write each category as a string")
 
     def create_spec(
         self, features: Sequence[Feature], ignored_columns: dict[str, str]
@@ -195,13 +204,13 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
         optional = tuple(f.column for f in features if normalize_column_name(f.column) in keys)
         return FeatureSpec(tuple(features), ignored_columns, optional, self.labels)
 
-    def find_conflict(self, spec: FeatureSpec) -> str | None:
+    def find_conflict(self, spec: FeatureSpec, can_drop_columns: bool) -> str | None:
         """Return the setting that `spec`, which was fitted for an earlier job, does not satisfy."""
         if self.spec and -1 in map_input_indexes(spec, FeatureSpec(self.spec)):
             return "features.spec"
         types = {normalize_column_name(feature.column): type(feature) for feature in spec.features}
         for key, columns, expected_type in (
-            ("ignore", self.ignore, None),
+            ("ignore", () if can_drop_columns else self.ignore, None),
             ("numeric", self.numeric, NumericFeature),
             ("categorical", self.categorical, CategoricalFeature),
         ):
@@ -214,38 +223,45 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
 
 def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
     """Return the index in `new_spec` of each input of `old_spec`, or -1 if it was dropped."""
-    return _map_keys(_list_input_keys(old_spec), _list_input_keys(new_spec))
+    return _map_keys(old_spec, new_spec, _list_input_keys)
 
 
 def map_lookup_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
     """Do the same as `map_input_indexes` for the values of all lookup inputs."""
-    return _map_keys(_list_lookup_keys(old_spec), _list_lookup_keys(new_spec))
+    return _map_keys(old_spec, new_spec, _list_lookup_keys)
 
 
-def _map_keys(old_keys: list[Hashable], new_keys: list[Hashable]) -> list[int]:
-    new_indexes = {key: index for index, key in enumerate(new_keys)}
-    return [new_indexes.get(key, -1) for key in old_keys]
+def _map_keys(
+    old_spec: FeatureSpec, new_spec: FeatureSpec, list_keys: Callable[[Feature], list[Hashable]]
+) -> list[int]:
+    new_features = {normalize_column_name(feature.column): feature for feature in new_spec.features}
+    new_keys = [(name, key) for name, feature in new_features.items() for key in list_keys(feature)]
+    new_indexes, indexes = {key: index for index, key in enumerate(new_keys)}, []
+    for old in old_spec.features:
+        name, keys = normalize_column_name(old.column), list_keys(old)
+        if isinstance(new := new_features.get(name), CategoricalFeature):
+            # `new` may hide a text that `old` lists.
+            matcher, values = new.get_matcher(), (*new.categories, *new.lookup_values, None)
+            keys = [values[matcher.find_index(k)] if isinstance(k, str) else k for k in keys]
+        indexes += [new_indexes.pop((name, key), -1) for key in keys]
+    return indexes
 
 
-def _list_lookup_keys(spec: FeatureSpec) -> list[Hashable]:
-    return [
-        (normalize_column_name(feature.column), value)
-        for feature in spec.features
-        if isinstance(feature, CategoricalFeature) and feature.lookup_values
-        for value in (None, *feature.lookup_values)
-    ]
+def _list_lookup_keys(feature: Feature) -> list[Hashable]:
+    if isinstance(feature, CategoricalFeature) and feature.lookup_values:
+        return [("other",), *feature.lookup_values]
+    return []
 
 
-def _list_input_keys(spec: FeatureSpec) -> list[Hashable]:
-    keys: list[Hashable] = []
-    for feature in spec.features:
-        own_keys: Sequence[Hashable]
-        if isinstance(feature, NumericFeature):
-            own_keys = [(feature.knots, feature.outputs), *feature.levels, None][: feature.width]
-        else:
-            own_keys = [*feature.categories, ("lookup",)][: feature.width]
-        keys += [(normalize_column_name(feature.column), key) for key in own_keys]
-    return keys
+def _list_input_keys(feature: Feature) -> list[Hashable]:
+    keys: list[Hashable]
+    if isinstance(feature, NumericFeature):
+        levels = [("level", level) for level in feature.levels]
+        keys = [(feature.knots, feature.outputs), *levels, ("missing",)]
+    else:
+        keys = _list_input_keys(feature.quantity) if feature.quantity else []
+        keys += [*feature.categories, ("lookup",)]
+    return keys[: feature.width]
 
 
 def _require_distinct_columns(column_names: list[str]) -> None:

@@ -14,14 +14,14 @@ import unicodedata
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
 
 MISSING_CATEGORY = ""
 MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
 TRUE_SPELLINGS = ("true", "t", "yes", "y")
 FALSE_SPELLINGS = ("false", "f", "no", "n")
-_LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
-_TRAILING_CHARACTERS = _LEADING_CHARACTERS + "\0.,;:!\u3001\u3002"
+LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
+TRAILING_CHARACTERS = LEADING_CHARACTERS + "\0.,;:!\u3001\u3002"
 _PLAIN_PUNCTUATION = {
     **dict.fromkeys("\u2018\u2019\u02bc", "'"),
     **dict.fromkeys("\u201c\u201d\u201e", '"'),
@@ -29,9 +29,12 @@ _PLAIN_PUNCTUATION = {
 }
 _FOLDED_CODE_POINTS = range(0x30000)  # No later character has a case or a compatibility form.
 # A comma before exactly three digits separates groups, and any other comma is a decimal mark.
+POINT_NUMBER = r"-?(?:\d+|[1-9]\d{0,2}(?:[,' ]\d{3})+)(?:\.\d+)?"
+COMMA_NUMBER = r"-?\d+,\d+"
+CODE_NUMBER = r"-?0*\d{1,30}"
+_CODE = re.compile(CODE_NUMBER, re.ASCII)
 _NUMBER = re.compile(
-    r"-?(?:\d+(?:\.\d+)?|[1-9]\d{0,2}(?:[,' ]\d{3})+(?:\.\d+)?|(?P<comma>\d+,\d+)"
-    r"|(?:[1-9](?:\.\d+)?|0)e[+-]0*\d\d?)",
+    rf"{POINT_NUMBER}|(?P<comma>{COMMA_NUMBER})|-?(?:[1-9](?:\.\d+)?|0)e[+-]0*\d\d?",
     re.ASCII,
 )
 
@@ -39,20 +42,22 @@ _NUMBER = re.compile(
 class CategoryMatcher:
     """Finds the category that a text equals, or else the first one that has the text's key."""
 
-    def __init__(self, categories: Sequence[str]) -> None:
-        self._indexes = {category: index for index, category in enumerate(categories)}
-        self._categories = categories
+    def __init__(self, values: Sequence[object]) -> None:
+        self._indexes = {v: index for index, v in enumerate(values) if isinstance(v, str)}
+        self._value_count = len(values)
 
     @cached_property
     def indexes_by_key(self) -> dict[str, int]:
         indexes: dict[str, int] = {}
-        for index, category in enumerate(self._categories):
-            for key in _list_keys(category):
-                indexes.setdefault(key, index)
+        # A category such as `None` has priority over that spelling of a missing value.
+        for category in sorted(self._indexes, key=lambda text: text == MISSING_CATEGORY):
+            for key in list_keys(category):
+                indexes.setdefault(key, self._indexes[category])
         # A boolean column is `true` in one file and `1` in the next.
         classes = ("1", *TRUE_SPELLINGS), ("0", *FALSE_SPELLINGS)
         keys = indexes.keys() - set(MISSING_SPELLINGS)
-        if len(keys) == 2 and all(keys & set(spellings) for spellings in classes):
+        is_boolean = len(keys) == 2 and all(keys & set(spellings) for spellings in classes)
+        if is_boolean and len(self._indexes) == self._value_count:
             for spellings in classes:
                 indexes |= dict.fromkeys(spellings, indexes[min(keys & set(spellings))])
         return indexes
@@ -63,12 +68,19 @@ class CategoryMatcher:
         return self.indexes_by_key.get(compute_key(text), -1) if index is None else index
 
 
+@lru_cache(maxsize=1 << 16)  # Each batch has most of the merchants again.
 def compute_key(text: str) -> str:
-    key = _fold_text(text)
+    key = fold_text(text)
     if (match := _NUMBER.fullmatch(key)) is None:
         return key
     key = format(Decimal(re.sub("[,' ]", "." if match["comma"] else "", key)), "f")
     return key.rstrip("0").rstrip(".") if "." in key else key
+
+
+def parse_code(text: str) -> float:
+    """Return the integer that `text` spells, or NaN."""
+    key = compute_key(text)
+    return float(key) if _CODE.fullmatch(key) else float("nan")
 
 
 def compute_canonical_key(text: str) -> str:
@@ -85,7 +97,7 @@ def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
             # Punctuation alone, such as `*`, can be a category.
             key = spelling = text if text.strip() and not key else MISSING_CATEGORY
         elif _NUMBER.fullmatch(key):
-            key = _fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
+            key = fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
             spelling = key if text == text.strip() else text  # ONNX cannot trim a lookup value.
         groups.setdefault(key, Counter())[spelling] += count
     # R and Python write a missing value as `NA` and `None`. Either is a category (North America)
@@ -104,13 +116,18 @@ def build_pattern(keys: list[str]) -> str:
         _build_number_pattern(key) if _NUMBER.fullmatch(key) else _build_text_pattern(key)
         for key in keys
     )
-    leading, trailing = map(_build_character_class, (_LEADING_CHARACTERS, _TRAILING_CHARACTERS))
-    return f"{leading}*(?:{alternatives}){trailing}*"
+    return build_padded_pattern(alternatives)
+
+
+def build_padded_pattern(pattern: str) -> str:
+    """Extend `pattern` by the surrounding characters that a key ignores."""
+    leading, trailing = map(_build_character_class, (LEADING_CHARACTERS, TRAILING_CHARACTERS))
+    return f"{leading}*(?:{pattern}){trailing}*"
 
 
 def _select_spelling(counts: Counter[str]) -> str:
     def count_matches(spelling: str) -> tuple[int, int, str]:
-        keys = _list_keys(spelling)
+        keys = list_keys(spelling)
         match_count = sum(counts[text] for text in counts if compute_key(text) in keys)
         return match_count, counts[spelling], spelling
 
@@ -118,7 +135,7 @@ def _select_spelling(counts: Counter[str]) -> str:
     return max(candidates, key=count_matches) if len(candidates) > 1 else candidates[0]
 
 
-def _list_keys(category: str) -> list[str]:
+def list_keys(category: str) -> list[str]:
     """Return the keys of `category` and of its spellings that have other lengths."""
     key = compute_key(category)
     if key == MISSING_CATEGORY:
@@ -166,9 +183,9 @@ def _build_text_pattern(key: str) -> str:
     return "".join(map(_build_character_class, key))
 
 
-def _fold_text(text: str) -> str:
+def fold_text(text: str) -> str:
     folded = text.lower() if text.isascii() else "".join(map(_fold_character, text))
-    return folded.lstrip(_LEADING_CHARACTERS).rstrip(_TRAILING_CHARACTERS)
+    return folded.lstrip(LEADING_CHARACTERS).rstrip(TRAILING_CHARACTERS)
 
 
 def _fold_character(character: str) -> str:
@@ -179,13 +196,13 @@ def _fold_character(character: str) -> str:
 
 
 def _build_character_class(folded_characters: str) -> str:
-    sources = _invert_folding()
+    sources = invert_folding()
     characters = "".join(sources.get(folded, folded) for folded in folded_characters)
     return "[" + "".join(f"\\x{{{ord(character):x}}}" for character in characters) + "]"
 
 
 @cache
-def _invert_folding() -> dict[str, str]:
+def invert_folding() -> dict[str, str]:
     """Map each folded character to all characters that fold to it, unless that is only itself."""
     sources: dict[str, str] = {}
     for character in map(chr, _FOLDED_CODE_POINTS):

@@ -1,0 +1,84 @@
+"""Short digests that replace rare text values in a feature spec.
+
+A spec goes to every member, and a rare value may name a person. A full hash would not hide it,
+because anyone can hash a list of names. So a column's digests are only long enough that about one
+in `CHANCE_MATCH_RATIO` of all texts matches one of them. See journal/hidden-values.md.
+
+Stored models depend on `hash_value`, and `client/onnx_digests.py` builds it as a graph.
+"""
+
+import operator
+import unicodedata
+from collections import Counter
+from collections.abc import Collection, Sequence
+from functools import cache, lru_cache
+
+import mmh3
+
+from fedauc.data.spellings import MISSING_SPELLINGS, CategoryMatcher, compute_key, fold_text
+
+CHANCE_MATCH_RATIO = 64
+HASH_MODULUS = 2**31 - 1
+POSITION_FACTORS = tuple(mmh3.hash(str(index), signed=False) % HASH_MODULUS for index in range(256))
+
+Value = str | int  # A listed text, or the digest of a hidden one.
+
+
+class ValueMatcher:
+    """Finds the listed value that a text spells, or else the hidden one with its digest."""
+
+    def __init__(self, values: Sequence[Value]) -> None:
+        self.listed = CategoryMatcher(values)
+        self.indexes_by_digest = {v: index for index, v in enumerate(values) if isinstance(v, int)}
+        self._bit_counts = list_bit_counts(self.indexes_by_digest)
+
+    def find_index(self, text: str) -> int:
+        """Return -1 if no value matches."""
+        index = self.listed.find_index(text)
+        if index < 0 and self._bit_counts and (value_hash := hash_value(text)) is not None:
+            for bit_count in self._bit_counts:
+                if (digest := truncate_hash(value_hash, bit_count)) in self.indexes_by_digest:
+                    return self.indexes_by_digest[digest]
+        return index
+
+
+@cache
+def hash_character(character: str) -> int:
+    return mmh3.hash(character, signed=False)
+
+
+@lru_cache(maxsize=1 << 16)  # Each batch has most of the merchants again.
+def hash_value(text: str) -> int | None:
+    """Return a hash of the text's key, or None for a missing value."""
+    key = fold_text(unicodedata.normalize("NFC", text))
+    if key in MISSING_SPELLINGS:
+        return None
+    if "e" not in key or "e+" in key:  # `3E07` is an alphanumeric code, and `3E+07` a number.
+        key = compute_key(key)
+    return int(sum(map(operator.mul, map(hash_character, key), POSITION_FACTORS))) % HASH_MODULUS
+
+
+def truncate_hash(value_hash: int, bit_count: int) -> int:
+    """Return a digest: the hash's lowest `bit_count` bits, after a leading 1."""
+    return value_hash % (1 << bit_count) + (1 << bit_count)
+
+
+def list_bit_counts(digests: Collection[int]) -> list[int]:
+    """Return the digests' lengths in matching order: the longest match wins."""
+    return sorted({digest.bit_length() - 1 for digest in digests}, reverse=True)
+
+
+def assign_digests(
+    new_hashes: set[int], known_hashes: set[int], used_digests: Collection[int]
+) -> dict[int, int]:
+    """Give each of `new_hashes` an unused digest that no other of `known_hashes` matches."""
+    digests: dict[int, int] = {}
+    bit_count = (CHANCE_MATCH_RATIO * (len(new_hashes) + len(used_digests)) - 1).bit_length()
+    while pending_hashes := new_hashes - digests.keys():
+        match_counts = Counter(truncate_hash(h, bit_count) for h in new_hashes | known_hashes)
+        for value_hash in pending_hashes:
+            digest = truncate_hash(value_hash, bit_count)
+            if match_counts[digest] == 1 and digest not in used_digests:
+                digests[value_hash] = digest
+        bit_count += 1
+    return digests
