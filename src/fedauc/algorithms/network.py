@@ -48,7 +48,8 @@ def list_continuous_inputs(spec: FeatureSpec) -> tuple[int, ...]:
     """Return the indexes of the inputs that interpolate between more than two knots."""
     indexes, start = [], 0
     for feature in spec.features:
-        if isinstance(feature, NumericFeature) and len(feature.knots) > 2:
+        numeric = feature if isinstance(feature, NumericFeature) else feature.quantity
+        if numeric and len(numeric.knots) > 2:
             indexes.append(start)
         start += feature.width
     return tuple(indexes)
