@@ -1,10 +1,12 @@
 """Runs a job on separate machines, and records what its clients send and receive.
 
-    provision   once; then copy DEPLOYMENT to every machine
-    replica     on each replica machine
-    members     on each member machine, until SIGTERM
-    job         on the operator's machine
+    provision          once; then copy DEPLOYMENT to every machine
+    replica            on each replica machine
+    members            on each member machine, until SIGTERM: simulated members that record
+    member-processes   instead of `members`: one `fedauc member` process per member
+    job                on the operator's machine
 
+Every process runs the `fedauc` that PYTHONPATH selects, so two releases can be compared.
 `distributed_faults.py` injects faults meanwhile. `distributed_check.py` and `disk_audit.py` judge
 the run.
 """
@@ -12,10 +14,11 @@ the run.
 import asyncio
 import itertools
 import json
+import signal
 import subprocess
 import sys
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -37,6 +40,8 @@ from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import assign_behaviors, load_scenario
 
 REQUEST_TIMEOUT_SECONDS = 120.0
+POLL_SECONDS = 0.5
+SETTLE_SECONDS = 3.0  # For the members' connections to the followers.
 
 DataDirectory = Annotated[Path, typer.Option("--data")]
 OutputDirectory = Annotated[Path, typer.Option("--output")]
@@ -96,6 +101,37 @@ def run_members(
     )
 
 
+@app.command("member-processes")
+def run_member_processes(
+    deployment: Path, machine_index: int, machine_count: int, data_directory: DataDirectory
+) -> None:
+    """Run this machine's share of the members, each as its own `fedauc member`."""
+    files = list_member_files(data_directory)
+    batch_rows = estimate_batch_rows(load_operator_config(deployment / "operator").read_roster())
+    shares = balance_members({name: batch_rows.get(name, 0) for name in files}, machine_count)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    with ExitStack() as stack:
+        for name in shares[machine_index]:
+            arguments = [deployment / "members" / name, "--data", files[name]]
+            process = subprocess.Popen([sys.executable, "-m", "fedauc", "member", *arguments])
+            stack.callback(process.kill)
+        signal.pause()
+
+
+async def wait_for_members(client: AsyncCluster, member_count: int) -> None:
+    while not any(
+        not isinstance(status, str) and status.connected_member_count >= member_count
+        for status in await client.get_replica_statuses()
+    ):
+        await asyncio.sleep(POLL_SECONDS)
+    await asyncio.sleep(SETTLE_SECONDS)
+
+
+async def get_term(client: AsyncCluster) -> int:
+    statuses = await client.get_replica_statuses()
+    return max(status.log.term for status in statuses if not isinstance(status, str))
+
+
 @app.command("job")
 def run_job(
     deployment: Path,
@@ -105,32 +141,38 @@ def run_job(
     rounds: int | None = None,
     target_auc: float = 1.0,
     timeout_seconds: Annotated[float, typer.Option(help="Then the job is cancelled.")] = 3600,
+    member_count: Annotated[int, typer.Option(help="First wait until so many are connected.")] = 0,
 ) -> None:
     """Submit a job, follow it, and print its figures."""
     spec = load_job_spec(job_path) if job_path else JobSpec()
     holdout = str(find_holdout(data_directory))
     spec = msgspec.structs.replace(spec, holdout=holdout, rounds=rounds or spec.rounds)
 
-    async def follow_job() -> JobObserver:
+    async def follow_job() -> tuple[JobObserver, int]:
         with (
             closing(AsyncCluster(deployment / "operator", REQUEST_TIMEOUT_SECONDS)) as client,
             open_recorder(output_directory / f"operator-{time.time():.0f}.jsonl") as recorder,
         ):
+            await wait_for_members(client, member_count)
+            initial_term = await get_term(client)
             observer = JobObserver(client, recorder)
             await observer.submit_job(spec)
             with suppress(TimeoutError):
                 await asyncio.wait_for(observer.follow_job(lambda _: None), timeout_seconds)
             await client.cancel_job(observer.status.job.job_id)
             await observer.follow_job(lambda _: None)
-            return observer
+            return observer, await get_term(client) - initial_term
 
-    observer = asyncio.run(follow_job())
+    observer, election_count = asyncio.run(follow_job())
     versions = observer.versions
+    if len(versions) < 2:
+        sys.exit(f"{len(versions)} versions, {election_count} elections: {observer.status.job}")
     seconds = np.array(list(observer.version_times.values())) - observer.start_time
     target_index = find_target_index([item.metrics.auc for item in versions], target_auc)
     summary = {
         "state": f"{observer.status.job.state} {observer.status.job.reason}".strip(),
         "version_count": len(versions),
+        "election_count": election_count,
         "first_version_seconds": seconds[0],
         "target_seconds": None if target_index is None else seconds[target_index],
         "total_seconds": seconds[-1],
@@ -143,6 +185,12 @@ def run_job(
             for name in versions[-1].phase_seconds
         },
     }
+    timeline = [
+        {"seconds": time_, "participant_count": item.participant_count, "auc": item.metrics.auc}
+        | item.phase_seconds
+        for time_, item in zip(seconds, versions, strict=True)
+    ]
+    (output_directory / "versions.json").write_text(json.dumps(timeline))
     print(json.dumps(summary))
 
 
