@@ -13,11 +13,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from fedauc.masking.opening import Aggregate
+from fedauc.masking.codec import Aggregate
+from fedauc.masking.summaries import Summaries
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import OpenedSum
 from fedauc.training.settings import TrainingSettings
-from fedauc.training.summaries import Summaries
 from testing.in_process import load_consortium, run_rounds
 
 MODES = "exact", "masked", "two replicas"

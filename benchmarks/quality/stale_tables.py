@@ -23,15 +23,14 @@ from fedauc.algorithms.scores import compute_histograms, dequantize_scores
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.interface import LocalTrainer, MemberPlan
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import decode_update
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 
 def compute_fresh_histograms(members: list[LocalTrainer], broadcast: bytes) -> np.ndarray:
-    histograms, parameter_count = 0, len(decode_broadcast(broadcast).weights)
+    histograms = 0
     for member in members:
-        update = decode_update(member.compute_update(broadcast, 0), parameter_count)
+        update = member.compute_update(broadcast, 0)
         for class_index, codes in enumerate(update.score_codes):
             weights = np.full(len(codes), update.row_counts[class_index] / max(len(codes), 1))
             histograms += compute_histograms(

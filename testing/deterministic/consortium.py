@@ -16,7 +16,8 @@ from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
 from fedauc.training.interface import Engine
 from fedauc.training.local import create_local_trainer
-from testing.deterministic.tracing_engine import TracingEngine, create_payload
+from fedauc.training.payload import Update
+from testing.deterministic.tracing_engine import TracingEngine, create_update
 
 _INPUT_WIDTH = 3
 _FEATURE_SPEC = FeatureSpec(
@@ -64,11 +65,11 @@ class Consortium:
         digests = [compute_digest(chunk) for chunk in self.chunks]
         return SubmitJob(f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests)
 
-    def compute_payload(self, assignment: Assignment, model: Model) -> bytes:
+    def compute_update(self, assignment: Assignment, model: Model) -> Update:
         member_index = assignment.plan.member_index
         rows = self._rows[member_index]
         if not self.uses_real_engine:
-            return create_payload(member_index, model.version, rows.row_counts)
+            return create_update(member_index, model.version, rows.row_counts)
         assert model.broadcast is not None
         trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
         return trainer.compute_update(model.broadcast, model.version)

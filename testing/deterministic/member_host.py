@@ -19,6 +19,7 @@ from fedauc.protocol.member_messages import (
 from fedauc.rounds.ingest import MemberLink
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.simulated_member import create_conflicting_update
+from fedauc.training import payload
 from testing.deterministic.coordinator_host import WorkerProcess
 from testing.deterministic.privacy_checker import PrivacyChecker
 from testing.deterministic.scheduler import Channel, Process, Scheduler
@@ -66,7 +67,7 @@ class MemberHost:
         recorder: Recorder,
         replica_count: int,
         find_worker: Callable[[int], WorkerProcess | None],
-        compute_payload: Callable[[Assignment, Model], bytes],
+        compute_update: Callable[[Assignment, Model], payload.Update],
         privacy_checker: PrivacyChecker,
         counts: Counter[str],
     ) -> None:
@@ -80,7 +81,7 @@ class MemberHost:
         self._recorder = recorder
         self._replica_count = replica_count
         self._find_worker = find_worker
-        self._compute_payload = compute_payload
+        self._compute_update = compute_update
         self._privacy_checker = privacy_checker
         self._counts = counts
         self._max_compute_seconds = scheduler.draw_duration(0.01, 0.4)
@@ -167,4 +168,4 @@ class MemberHost:
         if assignment is not self.session.assignment:
             self._start_task()
             return
-        self.session.submit_update(model, self._compute_payload(assignment, model))
+        self.session.submit_update(model, self._compute_update(assignment, model))

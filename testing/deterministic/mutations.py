@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from fedauc.masking.opening import RangeCheck
+from fedauc.masking.leader import LeaderAggregator
 from fedauc.member.session import MemberSession
 from fedauc.replication import records, startup
 from fedauc.replication.election import Election
@@ -86,9 +86,8 @@ def _resend_masked_payload(original: Any, session: Any, leader_id: int, key: obj
     original(session, leader_id, key)
 
 
-def _skip_range_check(original: Any, check: RangeCheck) -> object:
-    passed, failed = original(check)
-    return passed + failed, []
+def _skip_range_check(original: Any, aggregator: LeaderAggregator, indexes: object) -> object:
+    return original(aggregator, indexes) | True
 
 
 def _offer_update_of_any_epoch(original: Any, ingest: Any, key: Any) -> None:
@@ -99,8 +98,8 @@ def _offer_update_of_any_epoch(original: Any, ingest: Any, key: Any) -> None:
 
 
 def _open_sum_again(original: Any, helper: Any, message: object) -> None:
-    if len(helper._partial_sums) == helper._environment.worker_count:
-        helper._opening, helper._partial_sums = None, []
+    if len(helper._partial_sums) == len(helper._worker_indexes):
+        helper._aggregator._opening = None
     original(helper, message)
 
 
@@ -145,8 +144,8 @@ MUTATIONS = {
     "small-groups-at-helper": Mutation(
         "system", Epochs, "can_screen_small_groups", lambda original, epochs, screener_id: True
     ),
-    "second-opening": Mutation("system", Helper, "_open_sum", _open_sum_again),
-    "no-range-check": Mutation("system", RangeCheck, "check_updates", _skip_range_check),
+    "second-opening": Mutation("system", Helper, "handle_request", _open_sum_again),
+    "no-range-check": Mutation("system", LeaderAggregator, "_check_range", _skip_range_check),
     "update-of-old-epoch": Mutation("system", Ingest, "_start_epoch", _offer_update_of_any_epoch),
     "no-helper-replacement": Mutation(
         "system", Epochs, "_break_epoch", lambda original, epochs, reason: None

@@ -50,7 +50,7 @@ class SystemWorkload:
                 self._recorder,
                 cluster.replica_count,
                 self._find_worker,
-                self._consortium.compute_payload,
+                self._consortium.compute_update,
                 self._network.checker,
                 cluster.counts,
             )

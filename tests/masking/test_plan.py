@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedauc.masking.opening import assign_group_scores, compute_aggregate, compute_histogram
+from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.plan import (
     FULL_LEVEL,
     MIN_GROUP_ROWS,
@@ -10,6 +10,7 @@ from fedauc.masking.plan import (
     SumPlan,
     create_plan,
 )
+from fedauc.masking.summaries import assign_group_scores, compute_histogram
 
 MIN_SUM_ROWS = 32
 
@@ -68,7 +69,9 @@ def test_honest_terms_have_the_full_level_and_their_share_of_the_rows():
         plan = create_test_plan(sizes)
         levels = compute_full_levels(plan)
         assert (levels == FULL_LEVEL).all()
-        aggregate = compute_aggregate(np.zeros((2, 1)), plan, plan.compute_weights(levels), (1, 1))
+        aggregate = UpdateCodec(1, (1, 1)).decode_sum(
+            np.zeros((2, 1)), plan, plan.compute_weights(levels)
+        )
         np.testing.assert_allclose(aggregate.coefficients, sizes / sizes.sum(axis=0), rtol=0.02)
 
 

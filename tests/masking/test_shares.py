@@ -1,28 +1,32 @@
 import numpy as np
 import pytest
 
-from fedauc.masking.helper import MaskHolder, MemberKey
-from fedauc.masking.opening import RangeCheck
+from fedauc.masking.codec import UpdateCodec
+from fedauc.masking.helper import MaskHolder
+from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.masking.plan import create_plan
-from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_gradient, quantize_vectors
-from fedauc.masking.shares import ProductShares, ShareReducer, TermKind
+from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_vectors
+from fedauc.masking.shares import ShareReducer, TermKind
 from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
+from fedauc.masking.summaries import HEADER_DTYPE
 
 RANDOM_COUNT = 14
-TERM_KINDS = TermKind.GRADIENT, TermKind.ABSENT
 
 
-class SingleShare:
-    def __init__(self, share):
-        self.share = share
+class GradientShare:
+    def __init__(self, *gradients):
+        self.term_kinds = [TermKind.GRADIENT * (index < len(gradients)) for index in (0, 1)]
+        self.get_gradient = gradients.__getitem__
 
-    def get_gradient_share(self, member_index, class_index):
-        return self.share
 
-    def compute_products(self, vectors):
-        reducer = ShareReducer(self)
-        reducer.open_round(vectors)
-        return reducer.add_members([0], [TERM_KINDS])
+def compute_products(gradient, vectors):
+    reducer = ShareReducer()
+    reducer.open_round(vectors)
+    return reducer.add_shares({0: GradientShare(gradient)})
+
+
+def encode_gradient(gradient, expected_norm):
+    return UpdateCodec(len(gradient), (expected_norm, 1)).encode_gradient(gradient, 0, 256, 0)
 
 
 def draw_vectors(generator, parameter_count):
@@ -38,12 +42,12 @@ def check_range(values, generator):
     masked = values.astype(np.uint32) + stream.expand_gradient_mask(5, 0, len(values))
     vectors, holder = draw_vectors(generator, len(values)), MaskHolder(secret, generator.bytes(32))
     holder.open_round(5, vectors)
-    check = RangeCheck(1, vectors)
-    products = SingleShare(masked).compute_products(vectors)
-    check.add_leader_shares(ProductShares([0], [9], products.tobytes()))
-    assert check.check_updates() == ([], [])
-    check.add_helper_shares(holder.add_keys([MemberKey(0, 9, member.public_key, TERM_KINDS)]))
-    return check.check_updates() == ([0], [])
+    leader = LeaderAggregator(EpochMembers(1), 5, UpdateCodec(len(values), (1, 1)), vectors)
+    headers = np.array([(0, (64, 0), (64, 0), (1, 0), member.public_key)], HEADER_DTYPE)
+    keys = leader.add_updates(np.arange(1), headers, None, compute_products(masked, vectors))
+    assert not any(map(len, leader.check_updates()))
+    leader.add_helper_products(holder.add_keys(keys))
+    return len(leader.check_updates()[0]) == 1
 
 
 @pytest.mark.parametrize("parameter_count", [1, 300, 2**19])
@@ -52,29 +56,29 @@ def test_products_are_exact_modulo_the_ring(parameter_count):
     vectors = draw_vectors(generator, parameter_count)
     matrix = vectors.get_matrix().astype(np.int32).view(np.uint32)
     share = np.where(vectors.get_matrix()[0] > 0, 2**31 - 1, 2**31 + 1).astype(np.uint32)
-    assert (SingleShare(share).compute_products(vectors)[0, 0] == matrix @ share).all()
+    assert (compute_products(share, vectors)[0, 0] == matrix @ share).all()
 
 
-def test_sum_is_exact_when_weights_members_and_keys_change_between_rounds():
+def test_sum_is_exact_when_weights_members_and_shares_change_between_rounds():
     generator = np.random.default_rng(0)
-    holder = MaskHolder(generator.bytes(32), generator.bytes(32))
+    reducer, gradients = ShareReducer(), np.empty((5, 2, 50), np.uint32)
     for version in range(20):
-        holder.open_round(version, draw_vectors(generator, 50))
-        new_members = [version % 5] if version else range(5)
-        kinds = TermKind.GRADIENT, TermKind.GRADIENT
-        holder.add_keys([MemberKey(index, 0, generator.bytes(32), kinds) for index in new_members])
+        reducer.open_round(draw_vectors(generator, 50))
+        for indexes in (range(5), [version % 5]):
+            gradients[indexes] = generator.integers(2**32, size=(len(indexes), 2, 50))
+            reducer.add_shares({i: GradientShare(*gradients[i].copy()) for i in indexes})
         members, sizes = np.sort(generator.permutation(5)[:4]), np.full((4, 2), 64)
         plan = create_plan(members, members, sizes, 1.0 * sizes, members < 0, True, generator)
         levels = generator.choice(np.uint8([0, 3, 16, 16]), plan.group_count)
-        masks = [[holder.get_gradient_share(index, side) for side in (0, 1)] for index in members]
-        expected = np.einsum("ic,icp->cp", plan.compute_weights(levels), masks).astype(np.uint32)
-        assert holder.sum_masks(plan, levels) == expected.tobytes()
+        expected = np.einsum("ic,icp->cp", plan.compute_weights(levels), gradients[members])
+        actual = reducer.sum_shares(range(5), plan, levels).get_gradients()
+        assert (actual == expected.astype(np.uint32)).all()
 
 
 def test_rounding_has_no_bias_and_a_large_gradient_is_clipped():
     gradient = np.full(20_000, 0.3 / TYPICAL_NORM, np.float32)
-    assert quantize_gradient(gradient, 256, 1, 0).mean() == pytest.approx(0.3, abs=0.01)
-    clipped = quantize_gradient(1e9 * gradient, 256, 1, 0)
+    assert encode_gradient(gradient, 1).mean() == pytest.approx(0.3, abs=0.01)
+    clipped = encode_gradient(1e9 * gradient, 1)
     assert np.linalg.norm(clipped) == pytest.approx(MAX_NORM, rel=1e-3)
 
 
@@ -90,7 +94,7 @@ def test_largest_honest_gradient_passes_the_range_check():
     for nonzero_count in (1, 10, 500) * 20:
         gradient = np.zeros(500, np.float32)
         gradient[-nonzero_count:] = generator.standard_normal(nonzero_count)
-        assert check_range(quantize_gradient(gradient, 256, 1e-9, 0), generator)
+        assert check_range(encode_gradient(gradient, 1e-9), generator)
 
 
 @pytest.mark.parametrize("values", [[2**31], [2**31, 2**31], [2**30], [2**32 // 3], [2**24] * 50])

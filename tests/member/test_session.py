@@ -1,3 +1,5 @@
+import math
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -16,10 +18,10 @@ from fedauc.protocol.member_messages import (
     Update,
     compute_payload_digest,
 )
-from testing.deterministic.tracing_engine import create_payload
+from testing.deterministic.tracing_engine import create_update
 
 ASSIGNMENT = Assignment(1, "job", "label", None, SimpleNamespace(member_index=0))
-PAYLOAD = create_payload(0, 5, (40, 40))
+UPDATE = create_update(0, 5, (40, 40))
 
 
 def create_model(version, digest=None, parent_digest=None):
@@ -28,7 +30,7 @@ def create_model(version, digest=None, parent_digest=None):
 
 
 def create_helper_key(helper_id):
-    return HelperKey(1, 16, KeyPair(bytes([helper_id]) * 32).public_key, bytes([helper_id]))
+    return HelperKey(1, KeyPair(bytes([helper_id]) * 32).public_key, bytes([helper_id]))
 
 
 @pytest.fixture
@@ -52,7 +54,7 @@ def test_first_subscription_asks_for_a_linearizable_read(session, sent):
 
 
 def test_update_waits_for_a_helper_key_and_is_repeated_in_its_epoch(session, sent):
-    session.submit_update(session.get_task(), PAYLOAD)
+    session.submit_update(session.get_task(), UPDATE)
     assert len(sent) == 1
     session.handle_message(0, create_helper_key(1))
     session.handle_disconnect(0)
@@ -63,12 +65,12 @@ def test_update_waits_for_a_helper_key_and_is_repeated_in_its_epoch(session, sen
 
 def test_new_leader_is_asked_for_the_receipt_and_never_gets_the_old_payload(session, sent):
     session.handle_message(0, create_helper_key(1))
-    session.submit_update(session.get_task(), PAYLOAD)
+    session.submit_update(session.get_task(), UPDATE)
     session.handle_message(1, Leadership(2))
     session.handle_message(1, create_helper_key(2))
     digest = compute_payload_digest(sent[1][1].payload)
     assert sent[2:] == [(1, Subscribe((1, 5, False), (1, 5, digest)))]
-    session.submit_update(session.get_task(), PAYLOAD)
+    session.submit_update(session.get_task(), UPDATE)
     assert sent[3][1].payload != sent[1][1].payload
     session.handle_message(1, Reply(Receipt(1, 5, "accepted", b""), None, None))
     session.handle_message(2, Leadership(3))
@@ -79,20 +81,22 @@ def test_new_leader_is_asked_for_the_receipt_and_never_gets_the_old_payload(sess
 def test_previous_leaders_helper_key_is_not_used(session, sent):
     session.handle_message(1, Leadership(2))
     session.handle_message(0, create_helper_key(1))
-    session.submit_update(session.get_task(), PAYLOAD)
+    session.submit_update(session.get_task(), UPDATE)
     assert all(isinstance(message, Subscribe) for _, message in sent)
 
 
 def test_leader_that_is_its_own_helper_is_declined(session, sent):
     session.handle_message(0, create_helper_key(0))
-    session.submit_update(session.get_task(), PAYLOAD)
+    session.submit_update(session.get_task(), UPDATE)
     ((_, decline),) = sent[1:]
     assert isinstance(decline, Decline) and "allow_single_replica" in decline.reason
 
 
 def test_invalid_payload_does_not_leave_the_member(session, sent):
     session.handle_message(0, create_helper_key(1))
-    session.submit_update(session.get_task(), PAYLOAD + b"x")
+    session.submit_update(
+        session.get_task(), replace(UPDATE, gradients=UPDATE.gradients * math.nan)
+    )
     assert sent[-1][1].payload == b""
 
 

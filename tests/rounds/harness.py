@@ -120,7 +120,7 @@ class ManualMember:
                 self.helper_key = message
             self.session.handle_message(0, message)
 
-    def compute_payload(self, model=None):
+    def compute_update(self, model=None):
         model = model or self.session.model
         trainer = create_local_trainer(self.session.assignment.plan, self.rows, noise_seed=0)
         return trainer.compute_update(model.broadcast, model.version)
@@ -128,13 +128,13 @@ class ManualMember:
     def create_update(self, model=None):
         """Return an update under a new mask key, without the session."""
         model, key = model or self.session.model, self.helper_key
-        payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_payload(
-            self.compute_payload(model), model.version, key.parameter_count, model.gradient_norms
+        payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_update(
+            self.compute_update(model), model.version, model.gradient_norms
         )
         return Update(model.job_id, model.version, payload, key.public_key)
 
     def send_update(self):
-        self.session.submit_update(self.session.get_task(), self.compute_payload())
+        self.session.submit_update(self.session.get_task(), self.compute_update())
 
 
 class Peer:

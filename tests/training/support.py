@@ -6,9 +6,8 @@ from msgspec.structs import replace
 from fedauc.data.rows import MemberRows
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import admit_payload
+from testing.aggregation import InProcessEpoch
 from testing.in_process import Consortium
-from testing.unmasked_sum import sum_updates
 
 INPUT_WIDTH = 6
 # Unequal sizes, a fraud-only member, a fraud-free member and an empty member.
@@ -68,25 +67,21 @@ class Job:
             self.plan, self.version, snapshot, pool, self.chunks
         )
 
-    def compute_payloads(self):
-        """Return (base_version, payload) by member index."""
+    def compute_updates(self):
         broadcast = self.snapshots[self.version].broadcast
         return {
-            index: (self.version, member.compute_update(broadcast, self.version))
+            index: member.compute_update(broadcast, self.version)
             for index, member in enumerate(self.members)
         }
 
-    def apply_payloads(self, payloads):
+    def apply_updates(self, updates):
+        """`updates` is by member index."""
         snapshot, generator = self.snapshots[self.version], np.random.default_rng(self.version)
-        updates = {
-            index: admit_payload(payload, snapshot.gradient_length)
-            for index, (_, payload) in payloads.items()
-        }
-        min_sum_rows = self.plan.settings.min_sum_rows
-        self.trace = sum_updates(self.trainer, snapshot, updates, generator, min_sum_rows)
+        epoch = InProcessEpoch(self.plan, self.version)
+        self.trace = epoch.run_round(self.trainer, self.version, snapshot, updates, generator)
         self.version += 1
         self.snapshots[self.version] = self.trainer.create_snapshot(self.trace.step)
         return self.snapshots[self.version]
 
     def run_round(self):
-        return self.apply_payloads(self.compute_payloads())
+        return self.apply_updates(self.compute_updates())

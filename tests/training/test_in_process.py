@@ -1,14 +1,16 @@
-from dataclasses import replace
+from dataclasses import astuple, replace
 
 import numpy as np
 import pytest
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
+from fedauc.masking.quantization import MAX_NORM
 from fedauc.training.interface import TrainingError
+from fedauc.training.payload import Update
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
-from tests.training.support import INPUT_WIDTH, create_consortium
+from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
 MODEL = ModelSettings(hidden_sizes=(16, 16))
 
@@ -80,3 +82,21 @@ def test_scores_stay_on_the_grid_after_a_start_near_its_edge():
     weights[-1] = 20  # The output bias.
     *_, final = run_rounds(create_consortium(), settings, initial_weights=weights.tobytes())
     assert final.metrics.score_range[0] < 8
+
+
+@pytest.mark.parametrize(("value", "refused_members"), [(2 * int(MAX_NORM), []), (2**30, [3])])
+def test_integers_beyond_the_honest_norm_meet_the_range_check(value, refused_members):
+    class OffsetUpdate(Update):
+        def encode_gradients(self, codec, rounding_seed):
+            values = super().encode_gradients(codec, rounding_seed)
+            values[0, 0] = value
+            return values
+
+    job = Job(create_consortium(), TrainingSettings())
+    updates = job.compute_updates()
+    updates[3] = OffsetUpdate(*astuple(updates[3]))
+    job.apply_updates(updates)
+    assert job.trace.refused_members == refused_members
+    if not refused_members:
+        expected = value * job.trace.vectors.get_matrix()[:, 0].astype(int)
+        assert np.linalg.norm(job.trace.products[3, 0] - expected) < 0.5 * np.linalg.norm(expected)

@@ -5,8 +5,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.training.interface import MalformedUpdateError
-from fedauc.training.payload import MAX_GRADIENT_VALUE, Update, decode_update, encode_update
+from fedauc.training.payload import (
+    MAX_GRADIENT_VALUE,
+    MalformedUpdateError,
+    Update,
+    decode_update,
+    encode_update,
+)
 
 CODES = np.array([-5, 0, 0, 700], np.int16)
 NO_CODES = CODES[:0]

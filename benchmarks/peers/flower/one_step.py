@@ -20,15 +20,15 @@ import numpy as np
 from benchmarks.peers.flower.interface import Federation, MemberTask
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.parallel import start_threads
-from fedauc.masking.opening import Aggregate
+from fedauc.masking.codec import Aggregate
+from fedauc.masking.summaries import Summaries
 from fedauc.protocol.job import convert_settings
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import admit_payload
+from fedauc.training.payload import FORMAT_VERSION, HEADER, admit_header, encode_update
 from fedauc.training.settings import TrainingSettings
-from fedauc.training.summaries import Summaries
 
 CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.
 DEFAULT_OVERRIDES = {"screening": {"enabled": False}}
@@ -76,23 +76,23 @@ class OneStep:
             negative_batch_rows=math.ceil(plan.settings.negative_batch_rows / rate),
         )
         plan = msgspec.structs.replace(plan, settings=settings)
-        return MemberTask(plan.row_limits, partial(create_local_trainer, plan, min_class_rows=1))
+        return MemberTask(plan.row_limits, partial(_EncodingTrainer, plan))
 
     def apply_updates(self, member_indexes: Sequence[int], payloads: Sequence[bytes]) -> None:
-        views = [admit_payload(payload, self.model.parameter_count) for payload in payloads]
-        indexes = np.array(member_indexes, np.int64)
-        summaries = Summaries(
-            indexes,
-            np.array([view.row_counts for view in views]),
-            np.array([view.batch_sizes for view in views]),
-            np.array([list(map(len, view.score_codes)) for view in views]),
-            np.concatenate([codes for view in views for codes in view.score_codes]),
-        )
+        indexes, length = np.array(member_indexes, np.int64), self.model.parameter_count
+        counts = np.array([admit_header(payload, FORMAT_VERSION) for payload in payloads])
+        fields = [
+            np.split(np.frombuffer(payload, np.uint16, offset=HEADER.size), [class_count * length])
+            for payload, class_count in zip(payloads, (counts[:, 1] > 0).sum(axis=1), strict=True)
+        ]
+        codes = np.concatenate([codes for _, codes in fields]).view(np.int16)
+        summaries = Summaries(indexes, *counts.swapaxes(0, 1), codes)
         weights = summaries.row_counts / self._rates[indexes, None]
         coefficients = (weights / np.maximum(weights.sum(axis=0), 1e-30)).astype(np.float32)
         gradients = np.zeros((2, self.model.parameter_count), np.float32)
         for position, class_index in np.argwhere(coefficients):
-            gradient = views[position].get_gradient(class_index)
+            bits = fields[position][0].reshape(-1, length)[-class_index]
+            gradient = np.left_shift(bits, 16, dtype=np.uint32).view(np.float32)
             gradients[class_index] += coefficients[position, class_index] * gradient
         self._connection.send((summaries, Aggregate(gradients, coefficients, (1.0, 1.0))))
         self.weights, self.broadcast, self.is_final = self._connection.recv()
@@ -116,3 +116,13 @@ class OneStep:
             step = trainer.apply_step(planned, solver, OpenedSum(aggregate, summaries, reply))
             snapshot = trainer.create_snapshot(step)
             connection.send((snapshot.weights, snapshot.broadcast, snapshot.is_final))
+
+
+class _EncodingTrainer:
+    """Returns unmasked payloads, whose gradients are bfloat16."""
+
+    def __init__(self, plan, rows) -> None:
+        self._trainer = create_local_trainer(plan, rows, min_class_rows=1)
+
+    def compute_update(self, broadcast: bytes, base_version: int) -> bytes:
+        return encode_update(self._trainer.compute_update(broadcast, base_version))

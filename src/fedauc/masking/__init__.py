@@ -1,1 +1,5 @@
-"""The arithmetic and the keys of the masked sum. docs/privacy.md specifies the protocol."""
+"""The masked sum without I/O. docs/masking.md specifies the protocol.
+
+A member encodes its gradients (`codec`) and adds masks (`streams`). Workers reduce their shares
+(`shares`). The three roles (`leader`, `screener`, `helper`) then open one sum of a `plan`.
+"""

@@ -224,8 +224,14 @@ class Coordinator:
         self._stop_rounds()
 
     def _stop_rounds(self) -> None:
-        self._leader = self._committed_version = None
+        self._close_leader()
+        self._committed_version = None
         self._barrier_index = self._log.get_status().last_index
+
+    def _close_leader(self) -> None:
+        if self._leader:
+            self._leader.close()
+        self._leader = None
 
     def _apply_entries(self, commit_index: int) -> None:
         state = self.state
@@ -252,7 +258,7 @@ class Coordinator:
             self._committed_version = record
             self._epochs.record_commit()
             if record.snapshot.is_final:
-                self._leader = None
+                self._close_leader()
 
     def _update_workers(self) -> None:
         state = self.state

@@ -1,21 +1,18 @@
-"""The leader's side of one round's masked sum: the range check, screening, and the opening."""
+"""The leader's messages for one round's sum. Its `LeaderAggregator` does the arithmetic."""
 
 from collections.abc import Sequence
+from itertools import chain, repeat
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedauc.masking.helper import MemberKey
-from fedauc.masking.opening import (
-    RangeCheck,
-    compute_aggregate,
-    compute_product_units,
-    create_empty_aggregate,
-    has_sum_wrapped,
-)
-from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import ProductShares, add_partial_sums
+from fedauc.masking.leader import LeaderAggregator
+from fedauc.masking.plan import Integers, SumPlan
+from fedauc.masking.screener import ScreeningResult
+from fedauc.masking.shares import SumShare
+from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.epochs import Epochs
-from fedauc.rounds.records import Masking
+from fedauc.rounds.records import Masking, UpdateRecord
 from fedauc.rounds.role_messages import (
     AddKeys,
     GroupsScreened,
@@ -26,140 +23,104 @@ from fedauc.rounds.role_messages import (
     ScreenGroups,
     StartRound,
 )
-from fedauc.training.interface import OpenedSum, Snapshot, Trainer, TrainingPlan
-from fedauc.training.planner import PlannedSum, PreparedRound
-from fedauc.training.summaries import Summary, add_group_scores, combine_summaries
-
-
-class MemberKeys:
-    """The newest key of each member that the helper has received in this epoch."""
-
-    def __init__(self) -> None:
-        self._keys: dict[int, MemberKey] = {}
-        self._key_count = 0
-
-    def add_keys(self, summaries: dict[int, Summary]) -> list[MemberKey]:
-        """Return the keys that are new."""
-        new_keys = []
-        for member_index, summary in summaries.items():
-            fields = summary.public_key, summary.term_kinds
-            key = self._keys.get(member_index)
-            if key is None or (key.public_key, key.term_kinds) != fields:
-                key = self._keys[member_index] = MemberKey(member_index, self._key_count, *fields)
-                self._key_count += 1
-                new_keys.append(key)
-        return new_keys
-
-    def list_key_indexes(self, member_indexes: list[int]) -> list[int]:
-        return [self._keys[member_index].key_index for member_index in member_indexes]
+from fedauc.rounds.worker_messages import Arrivals, SumUpdates
+from fedauc.training.interface import OpenedSum
 
 
 class MaskedSum:
-    """Call `add_updates` and `request_screening`, then `open_sum` once `is_openable`."""
+    """Call `add_arrivals` and `request_screening`, then `open_sum` once `is_openable`."""
 
     def __init__(
-        self,
-        epochs: Epochs,
-        keys: MemberKeys,
-        training_plan: TrainingPlan,
-        version: int,
-        snapshot: Snapshot,
-        prepared: PreparedRound,
+        self, epochs: Epochs, aggregator: LeaderAggregator, member_count: int, min_sum_rows: int
     ) -> None:
-        """`snapshot` is that of `version`, the base version of the round's updates."""
-        self._prepared, vectors = prepared, prepared.vectors
-        self._epochs, self._keys, self._version, self.vectors = epochs, keys, version, vectors
-        self._min_sum_rows = training_plan.settings.min_sum_rows
-        self._gradient_norms = snapshot.gradient_norms
-        self.range_check = RangeCheck(len(training_plan.row_ceilings), vectors)
-        self.plan = SumPlan(b"")
-        self.screening: GroupsScreened | None = None
+        self._epochs, self.aggregator, self._min_sum_rows = epochs, aggregator, min_sum_rows
+        # By member index, for its first update:
+        self.worker_indexes = np.full(member_count, -1)
+        self.digests = np.empty(member_count, object)
+        self.screening: ScreeningResult | None = None
+        self._plan = SumPlan(b"")
         self._screener_id = 0
-        self._mask_sum: bytes | None = None
-        message = StartRound(epochs.epoch_id, version, vectors, self._min_sum_rows)
+        self._helper_sum: SumShare | None = None
+        message = StartRound(epochs.epoch_id, aggregator.version, aggregator.vectors, min_sum_rows)
         epochs.send_request(epochs.helper_id, message)
 
-    def add_updates(self, summaries: dict[int, Summary], products: bytes) -> None:
-        """Each member may be added once. `products` is as in `ProductShares`."""
-        if keys := self._keys.add_keys(summaries):
+    def add_arrivals(self, batches: Sequence[tuple[int, Arrivals]]) -> Integers:
+        """Take each member's first update. `batches` has worker indexes. Return all senders."""
+        messages = [message for _, message in batches]
+        senders = np.fromiter(chain(*(item.member_indexes for item in messages)), np.int64)
+        _, positions = np.unique(senders, return_index=True)
+        positions = positions[self.worker_indexes[senders[positions]] < 0]
+        member_indexes = senders[positions]
+        counts = [len(message.member_indexes) for message in messages]
+        worker_indexes = np.repeat([worker_index for worker_index, _ in batches], counts)
+        self.worker_indexes[member_indexes] = worker_indexes[positions]
+        self.digests[member_indexes] = _join_lists([item.digests for item in messages])[positions]
+        headers = np.frombuffer(b"".join([item.headers for item in messages]), HEADER_DTYPE)
+        products = np.frombuffer(b"".join([item.products for item in messages]), np.uint32)
+        if keys := self.aggregator.add_updates(
+            member_indexes,
+            headers[positions],
+            _join_lists([item.score_codes for item in messages])[positions],
+            products.reshape(len(senders), 2, -1)[positions],
+        ):
             self._epochs.send_request(self._epochs.helper_id, AddKeys(self._epochs.epoch_id, keys))
-        member_indexes = list(summaries)
-        key_indexes = self._keys.list_key_indexes(member_indexes)
-        self.range_check.add_leader_shares(ProductShares(member_indexes, key_indexes, products))
+        return senders
 
-    def request_screening(
-        self,
-        trainer: Trainer,
-        summaries: dict[int, Summary],
-        screener_id: int,
-        generator: np.random.Generator,
-    ) -> PlannedSum:
-        """`summaries` is by ascending member index, for the updates that passed the check."""
-        epochs, member_indexes = self._epochs, list(summaries)
-        planned = trainer.plan_sum(
-            self._prepared,
-            combine_summaries(summaries),
-            np.array(self._keys.list_key_indexes(member_indexes)),
-            epochs.can_screen_small_groups(screener_id),
-            generator,
-        )
-        self.plan = planned.plan
-        products = self.range_check.get_noisy_products(self.plan.member_indexes)
+    def request_screening(self, plan: SumPlan, context: bytes, screener_id: int) -> None:
+        epochs, self._plan = self._epochs, plan
         assert epochs.helper_id is not None
-        message = ScreenGroups(
-            epochs.epoch_id,
-            self._version,
-            epochs.helper_id,
-            self._min_sum_rows,
-            self.plan.data,
-            self.plan.sum_groups(products).tobytes(),
-            compute_product_units(self.vectors, self._gradient_norms).tobytes(),
-            planned.screening_request,
-        )
+        request = self.aggregator.create_screening_request(plan, self._min_sum_rows, context)
         self._screener_id = epochs.awaited_screener_id = screener_id
-        epochs.send_request(screener_id, message)
-        return planned
+        epochs.send_request(screener_id, ScreenGroups(epochs.epoch_id, epochs.helper_id, request))
+
+    def list_updates(self) -> list[UpdateRecord]:
+        """Return the log's record of each update in the plan."""
+        indexes, aggregator = self._plan.member_indexes, self.aggregator
+        row_counts = zip(*aggregator.get_row_counts(indexes).T.tolist(), strict=True)
+        update_ids = indexes.tolist(), repeat(self._epochs.job_id), repeat(aggregator.version)
+        return list(map(UpdateRecord, *update_ids, self.digests[indexes].tolist(), row_counts))
 
     def handle_result(self, message: RoleResult) -> None:
         epochs = self._epochs
-        if message.version != self._version:
+        if message.version != self.aggregator.version:
             return
         match message:
             case NoisyProducts():
-                self.range_check.add_helper_shares(message.shares)
-            case GroupsScreened():
-                self.screening, epochs.awaited_screener_id = message, None
-                opening = OpenSum(epochs.epoch_id, self._version, self.plan.data, message.levels)
+                self.aggregator.add_helper_products(message.shares)
+            case GroupsScreened(result=result):
+                self.screening, epochs.awaited_screener_id = result, None
+                opening = OpenSum(epochs.epoch_id, message.version, self._plan.data, result.levels)
                 epochs.send_request(epochs.helper_id, opening)
             case MaskSum():
-                self._mask_sum = message.partial_sum
+                self._helper_sum = message.partial_sum
+
+    def create_sum_requests(self) -> dict[int, SumUpdates]:
+        """Return the message for each worker that holds an update of the plan."""
+        assert self.screening is not None
+        plan, levels = self._plan, self.screening.levels
+        workers = self.worker_indexes[plan.member_indexes]
+        return {
+            index: SumUpdates(
+                set(plan.member_indexes[workers == index].tolist()), plan.data, levels
+            )
+            for index in np.unique(workers).tolist()
+        }
 
     def is_openable(self) -> bool:
-        return self.screening is not None and self._mask_sum is not None
+        return self.screening is not None and self._helper_sum is not None
 
     def open_sum(
-        self,
-        partial_sums: Sequence[bytes],
-        summaries: dict[int, Summary],
-        generator: np.random.Generator,
+        self, partial_sums: Sequence[SumShare], generator: np.random.Generator
     ) -> tuple[OpenedSum, Masking]:
-        assert self.screening is not None and self._mask_sum is not None
-        plan, parameter_count = self.plan, self.vectors.get_matrix().shape[1]
-        sums, histograms = add_partial_sums(partial_sums, plan, parameter_count)
-        masks, histogram_masks = add_partial_sums([self._mask_sum], plan, parameter_count)
-        values = (sums - masks).view(np.int32)
-        levels = np.frombuffer(self.screening.levels, np.uint8)
-        weights = plan.compute_weights(levels)
-        aggregate = compute_aggregate(values, plan, weights, self._gradient_norms)
-        checksums = np.frombuffer(self.screening.checksums, np.int64).reshape(2, -1)
-        if has_wrapped := has_sum_wrapped(values, checksums, self.vectors, weights):
-            aggregate = create_empty_aggregate(aggregate, self._gradient_norms)
-        assert self._epochs.helper_id is not None
-        masking = Masking(
-            self._epochs.helper_id,
-            self._screener_id,
-            plan.get_term_levels(levels).tobytes(),
-            has_wrapped,
+        screening, helper_id = self.screening, self._epochs.helper_id
+        assert screening is not None and self._helper_sum is not None and helper_id is not None
+        aggregate, summaries, has_wrapped = self.aggregator.open_sum(
+            partial_sums, self._helper_sum, self._plan, screening, generator
         )
-        scores = add_group_scores(summaries, plan, histograms - histogram_masks, generator)
-        return OpenedSum(aggregate, scores, self.screening.reply), masking
+        levels = self._plan.get_term_levels(np.frombuffer(screening.levels, np.uint8))
+        masking = Masking(helper_id, self._screener_id, levels.tobytes(), has_wrapped)
+        return OpenedSum(aggregate, summaries, screening.reply), masking
+
+
+def _join_lists(lists: Sequence[list[bytes]]) -> NDArray[np.object_]:
+    return np.fromiter(chain.from_iterable(lists), object)

@@ -9,7 +9,7 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum
-from fedauc.rounds.records import JobStarted, UpdateRecord
+from fedauc.rounds.records import JobStarted
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.timing import RoundTimer
 from fedauc.rounds.worker_messages import SendDeferredModels
@@ -71,10 +71,6 @@ class ParticipationTracker:
 
     def record_model_request(self, member_index: int) -> None:
         self._timer.record_model_request(member_index, self._get_time())
-
-    def record_report(self, update: UpdateRecord) -> None:
-        """`update` counts for the open round's quorum."""
-        self.record_reports(np.array([update.member_index]), np.array([update.row_counts]))
 
     def record_reports(self, member_indexes: Integers, row_counts: Integers) -> None:
         """The members' updates count for the open round's quorum. `row_counts` is [count, 2]."""

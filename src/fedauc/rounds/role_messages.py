@@ -1,4 +1,4 @@
-"""Messages between the leader, the helper and the screener. docs/privacy.md explains them.
+"""Messages between the leader, the helper and the screener. docs/masking.md explains them.
 
 Delivery is best effort. `Ping` and `Pong` count the other messages between the leader and each
 peer, so a loss is noticed within one interval, and ends the epoch.
@@ -8,7 +8,8 @@ import msgspec
 
 from fedauc.masking.helper import MemberKey
 from fedauc.masking.quantization import Vectors
-from fedauc.masking.shares import ProductShares
+from fedauc.masking.screener import ScreeningRequest, ScreeningResult
+from fedauc.masking.shares import ProductShares, SumShare
 
 EpochId = tuple[int, int]  # The leader's term, and a number that ascends within it.
 
@@ -65,22 +66,15 @@ class NoisyProducts(Message, frozen=True):
 class ScreenGroups(Message, frozen=True):
     """Leader to screener."""
 
-    version: int
     helper_id: int
-    min_sum_rows: int
-    plan: bytes
-    noisy_products: bytes  # int64 [group_count, vector_count]
-    product_units: bytes  # float64 [2, vector_count]
-    request: bytes
+    request: ScreeningRequest
 
 
 class GroupsScreened(Message, frozen=True):
     """Screener to leader."""
 
     version: int
-    levels: bytes  # uint8 [group_count]
-    checksums: bytes  # int64 [2, vector_count]
-    reply: bytes
+    result: ScreeningResult
 
 
 class OpenSum(Message, frozen=True):
@@ -95,7 +89,7 @@ class MaskSum(Message, frozen=True):
     """Helper to leader."""
 
     version: int
-    partial_sum: bytes
+    partial_sum: SumShare
 
 
 class RoleFailure(Message, frozen=True):

@@ -5,12 +5,9 @@ Its secrets exist only in memory, and end with the epoch. A single replica is it
 
 import logging
 
-import numpy as np
-
 from fedauc.errors import FedaucError, describe_error
-from fedauc.masking.opening import compute_checksums, compute_mean_products
-from fedauc.masking.plan import SumPlan
-from fedauc.masking.streams import KEY_BYTES, KeyPair, expand_product_noise
+from fedauc.masking.screener import Screener
+from fedauc.masking.streams import KEY_BYTES, KeyPair
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.role_messages import (
@@ -102,8 +99,10 @@ class _Epoch:
             self._send_reply(RoleFailure(self.epoch_id, reason))
 
     def handle_worker_message(self, message: HelperResult) -> None:
-        if self._helper and message.epoch_id == self.epoch_id:
-            self._helper.handle_worker_message(message)
+        if self._helper is None or message.epoch_id != self.epoch_id:
+            return
+        if result := self._helper.handle_worker_message(message):
+            self._send_reply(result)
 
     def stop_helper(self) -> None:
         """Erase the workers' keys. If this replica was the helper, the epoch cannot continue."""
@@ -118,9 +117,8 @@ class _Epoch:
         self._is_intact &= not is_helper or ping.helper_key == self._public_key
         if self._is_intact and is_helper:
             if self._helper is None:
-                self._helper = Helper(environment, self._send_reply)
                 self._noise_seed = environment.draw_secret(KEY_BYTES)
-                environment.broadcast_message(SetHelperSecrets((self._secret, self._noise_seed)))
+                self._helper = Helper(environment, self._secret, self._noise_seed)
             for peer_id in self._list_possible_screeners():
                 environment.send_to_peer(peer_id, NoiseSeed(self.epoch_id, self._noise_seed))
         self._send_pong()
@@ -133,27 +131,14 @@ class _Epoch:
         if not self._noise_seed:
             self._is_intact = False
             return
-        plan = SumPlan(message.plan)
-        units = np.frombuffer(message.product_units).reshape(2, -1)
-        vector_count = units.shape[1]
-        noise = expand_product_noise(
-            self._noise_seed, message.version, plan.key_indexes.tolist(), vector_count
-        )
-        noisy_products = np.frombuffer(message.noisy_products, np.int64).reshape(-1, vector_count)
-        products = noisy_products + plan.sum_groups(noise)
-        multipliers, reply = self._environment.engine.screen_products(
-            message.request, compute_mean_products(plan, products, units)
-        )
-        levels = plan.compute_levels(multipliers, message.min_sum_rows)
-        opening = OpenSum(self.epoch_id, message.version, message.plan, levels.tobytes())
+        request, engine = message.request, self._environment.engine
+        result = Screener(self._noise_seed, engine.screen_products).screen_groups(request)
+        opening = OpenSum(self.epoch_id, request.version, request.plan, result.levels)
         if self._helper:
             self._helper.handle_request(opening)
         else:
             self._environment.send_to_peer(message.helper_id, opening)
-        checksums = compute_checksums(plan, products, levels).tobytes()
-        self._send_reply(
-            GroupsScreened(self.epoch_id, message.version, opening.levels, checksums, reply)
-        )
+        self._send_reply(GroupsScreened(self.epoch_id, request.version, result))
 
     def _send_reply(self, message: RoleReply) -> None:
         self._sent_count += 1

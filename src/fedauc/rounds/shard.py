@@ -2,14 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedauc.masking.plan import SumPlan
 from fedauc.masking.shares import ShareReducer
-from fedauc.masking.streams import Ring
-from fedauc.rounds.records import UpdateRecord
 from fedauc.rounds.worker_messages import (
     Arrivals,
     ComputeReference,
@@ -24,7 +22,7 @@ from fedauc.rounds.worker_messages import (
     SumUpdates,
     WorkerMessage,
 )
-from fedauc.training.interface import Engine
+from fedauc.training.interface import Engine, Evaluator
 from fedauc.training.masked_payload import MaskedUpdate, admit_masked_payload
 
 
@@ -42,12 +40,21 @@ class Shard:
         self.job = job
         self.is_open = False
         self._send = send
-        self._evaluator = engine.create_evaluator(job.plan, job.chunks)
-        self._run_reference_task = engine.create_reference_runner(job.plan)
+        self._engine = engine
         self._round_id = 0
-        self._reducer = ShareReducer(self)
-        self._updates: dict[int, MaskedUpdate] = {}
-        self._unreported: list[UpdateRecord] = []
+        self._reducer = ShareReducer()
+        self._unreported: dict[int, tuple[bytes, MaskedUpdate]] = {}  # With digests, by member.
+        # A worker host gets no chunks and no tasks, and may lack the module of the job's model.
+        if job.chunks:
+            _ = self._evaluator, self._run_reference_task
+
+    @cached_property
+    def _evaluator(self) -> Evaluator:
+        return self._engine.create_evaluator(self.job.plan, self.job.chunks)
+
+    @cached_property
+    def _run_reference_task(self) -> Callable[[bytes], bytes]:
+        return self._engine.create_reference_runner(self.job.plan)
 
     def handle_message(self, message: CoordinatorMessage) -> None:
         match message:
@@ -66,37 +73,32 @@ class Shard:
                 )
 
     def end_round(self) -> None:
-        self.is_open, self._updates, self._unreported = False, {}, []
+        self.is_open, self._unreported = False, {}
+        self._reducer.end_round()
 
     def offer_update(self, member_index: int, update: HeldUpdate) -> None:
         """Add `update` to the open round, unless the member already has one in it."""
-        if member_index in self._updates or update.payload is None:
-            return
-        admitted = admit_masked_payload(update.payload, self._reducer.parameter_count)
-        self._updates[member_index] = admitted
-        update_id = member_index, update.job_id, update.base_version
-        self._unreported.append(
-            UpdateRecord(*update_id, update.digest, admitted.summary.row_counts)
-        )
+        is_repeated = member_index in self._reducer.shares or member_index in self._unreported
+        if not is_repeated and update.payload is not None:
+            admitted = admit_masked_payload(update.payload, self._reducer.encoded_length)
+            self._unreported[member_index] = update.digest, admitted
 
     def report_arrivals(self) -> None:
-        records, self._unreported = self._unreported, []
-        if records:
-            member_indexes = [record.member_index for record in records]
-            summaries = [self._updates[index].summary for index in member_indexes]
-            term_kinds = [summary.term_kinds for summary in summaries]
-            products = self._reducer.add_members(member_indexes, term_kinds)
-            self._send(Arrivals(self._round_id, records, summaries, list(map(bytes, products))))
+        unreported, self._unreported = self._unreported, {}
+        if updates := {index: update for index, (_, update) in unreported.items()}:
+            arrivals = Arrivals(
+                self._round_id,
+                list(updates),
+                [digest for digest, _ in unreported.values()],
+                b"".join([update.header for update in updates.values()]),
+                [update.score_codes for update in updates.values()],
+                self._reducer.add_shares(updates).tobytes(),
+            )
+            self._send(arrivals)
 
     def report_refusal(self, name: str, reason: str | None) -> None:
         if name in self.job.members:
             self._send(Refusal(self._round_id, self.job.members[name], reason))
-
-    def get_gradient_share(self, member_index: int, class_index: int) -> Ring:
-        return self._updates[member_index].gradients[class_index]
-
-    def get_histogram_share(self, member_index: int, class_index: int) -> NDArray[np.uint8]:
-        return self._updates[member_index].histograms[class_index]
 
     def _sum_updates(self, message: SumUpdates) -> None:
         self.is_open = False

@@ -2,7 +2,7 @@
 
     Trainer.create_problem         leader    the base version -> curvature
     Trainer.prepare_round          leader    curvature, reference gradients -> screening vectors
-    LocalTrainer.compute_update    member    broadcast -> payload, which its session masks
+    LocalTrainer.compute_update    member    broadcast -> update, which its session masks
     Trainer.plan_sum               leader    summaries -> the sum's terms, a screening request
     Engine.screen_products         screener  request, products -> multipliers
     Trainer.apply_step             leader    the opened sum -> weights
@@ -22,20 +22,17 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
-from fedauc.masking.opening import Aggregate
+from fedauc.masking.codec import Aggregate
+from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding
+from fedauc.training.payload import Update
 from fedauc.training.settings import TrainingSettings
-from fedauc.training.summaries import Summaries
 
 if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
     from fedauc.training.learner import StepSolver
     from fedauc.training.planner import PlannedSum, PreparedRound
     from fedauc.training.problem import RoundProblem
     from fedauc.training.trainer import ProposedStep
-
-
-class MalformedUpdateError(FedaucError):
-    """A payload failed admission. The result depends only on the payload and the plan."""
 
 
 class TrainingError(FedaucError):
@@ -98,8 +95,8 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class LocalTrainer(Protocol):
-    def compute_update(self, broadcast: bytes, base_version: int) -> bytes:
-        """Return the payload for the model in `broadcast`."""
+    def compute_update(self, broadcast: bytes, base_version: int) -> Update:
+        """Return the update for the model in `broadcast`."""
 
 
 class OpenedSum(NamedTuple):

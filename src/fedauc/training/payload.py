@@ -1,7 +1,7 @@
-"""A member's update before it is masked, specified in docs/formats-training.md.
+"""A member's update before it is masked, and the rules for its counts and scores.
 
-`admit_payload` is the admission check for shapes and ranges. Whatever it accepts is finite and
-small enough that no weighted sum or square of it overflows float32.
+A member masks an `Update` directly. The byte format here serves only the `change_payload` hook of
+attacks. docs/formats-training.md specifies both.
 """
 
 import struct
@@ -12,13 +12,17 @@ from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
-from fedauc.training.interface import MalformedUpdateError
+from fedauc.errors import FedaucError
+from fedauc.masking.codec import UpdateCodec
 
 FORMAT_VERSION = 1
 MAX_BATCH_ROWS = 4096  # Per member and class.
 MAX_GRADIENT_VALUE = 65536.0
 HEADER = struct.Struct("<I2I2H2H")  # Format version, row counts, batch sizes, score counts.
-_MAX_GRADIENT_BITS = int(np.array(MAX_GRADIENT_VALUE, bfloat16).view(np.uint16))
+
+
+class MalformedUpdateError(FedaucError):
+    """An update failed admission. The result depends only on the update and its length."""
 
 
 @dataclass(slots=True)
@@ -27,45 +31,25 @@ class Update:
 
     row_counts: tuple[int, int]
     batch_sizes: tuple[int, int]
-    gradients: NDArray[np.float32]  # [2, parameter_count]: each class's mean loss gradient.
+    gradients: NDArray[np.float32]  # [2, encoded_length]: each class's mean loss gradient.
     score_codes: tuple[NDArray[np.int16], NDArray[np.int16]]  # See `quantize_scores`.
 
+    def encode_header(self, format_version: int) -> bytes:
+        score_counts = map(len, self.score_codes)
+        return HEADER.pack(format_version, *self.row_counts, *self.batch_sizes, *score_counts)
 
-@dataclass(slots=True)
-class PayloadView:
-    """An `Update` whose gradients stay in the payload, at a quarter to half of the memory."""
-
-    row_counts: tuple[int, int]
-    batch_sizes: tuple[int, int]
-    gradient_bits: NDArray[np.uint16]  # One row per present class.
-    score_codes: tuple[NDArray[np.int16], NDArray[np.int16]]
-
-    def get_gradient(self, class_index: int) -> NDArray[np.float32]:
-        """The class must be present."""
-        return widen_bfloat16(self.gradient_bits[-class_index])
-
-
-def encode_update(update: Update) -> bytes:
-    """Return the payload of `update`, which is not validated."""
-    positive, negative = update.score_codes
-    header = HEADER.pack(
-        FORMAT_VERSION, *update.row_counts, *update.batch_sizes, len(positive), len(negative)
-    )
-    gradients = update.gradients[_slice_present_classes(update.batch_sizes)].astype(bfloat16)
-    return b"".join([header, gradients.tobytes(), positive.tobytes(), negative.tobytes()])
-
-
-def widen_bfloat16(bits: NDArray[np.uint16]) -> NDArray[np.float32]:
-    """Return the values with these bfloat16 bit patterns, in half the time of `astype`."""
-    return np.left_shift(bits, 16, dtype=np.uint32).view(np.float32)
-
-
-def decode_update(payload: bytes, parameter_count: int) -> Update:
-    """Return the update in `payload`, or raise `MalformedUpdateError`."""
-    view = admit_payload(payload, parameter_count)
-    gradients = np.zeros((2, parameter_count), np.float32)
-    gradients[_slice_present_classes(view.batch_sizes)] = widen_bfloat16(view.gradient_bits)
-    return Update(view.row_counts, view.batch_sizes, gradients, view.score_codes)
+    def encode_gradients(self, codec: UpdateCodec, rounding_seed: int) -> NDArray[np.int32]:
+        """Return [2, encoded_length]: the integers to mask. Raises `MalformedUpdateError`."""
+        values = np.zeros(self.gradients.shape, np.int32)
+        for class_index, batch_size in enumerate(self.batch_sizes):
+            try:
+                if batch_size:
+                    values[class_index] = codec.encode_gradient(
+                        self.gradients[class_index], class_index, batch_size, rounding_seed
+                    )
+            except ValueError as error:
+                raise MalformedUpdateError(str(error)) from error
+        return values
 
 
 def admit_header(payload: bytes, format_version: int) -> list[tuple[int, int]]:
@@ -97,26 +81,30 @@ def admit_score_codes(codes: NDArray[np.int16]) -> None:
         )
 
 
-def admit_payload(payload: bytes, parameter_count: int) -> PayloadView:
-    """Validate `payload` without copying it, or raise `MalformedUpdateError`."""
+def encode_update(update: Update) -> bytes:
+    """Return the unmasked payload of `update`, which is not validated."""
+    gradients = update.gradients[np.flatnonzero(update.batch_sizes)].astype(bfloat16)
+    fields = (values.tobytes() for values in (gradients, *update.score_codes))
+    return b"".join([update.encode_header(FORMAT_VERSION), *fields])
+
+
+def decode_update(payload: bytes, encoded_length: int) -> Update:
+    """Return the update in an unmasked `payload`, or raise `MalformedUpdateError`."""
     row_counts, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION)
-    present = _slice_present_classes(batch_sizes)
-    value_count = (present.stop - present.start) * parameter_count
+    class_indexes = np.flatnonzero(batch_sizes)
+    value_count = len(class_indexes) * encoded_length
     expected_bytes = HEADER.size + 2 * (value_count + sum(score_counts))
     if len(payload) != expected_bytes:
         raise MalformedUpdateError(f"the payload has {len(payload)} bytes, not {expected_bytes}")
 
-    bits = np.frombuffer(payload, np.uint16, value_count, HEADER.size)
-    # Without the sign bit, bit patterns are ordered by magnitude, and NaN is above infinity.
-    if value_count and (bits & 0x7FFF).max() > _MAX_GRADIENT_BITS:
+    gradients = np.zeros((2, encoded_length), np.float32)
+    values = np.frombuffer(payload, bfloat16, value_count, HEADER.size)
+    gradients[class_indexes] = values.reshape(-1, encoded_length)
+    if not (np.abs(gradients) <= MAX_GRADIENT_VALUE).all():
         raise MalformedUpdateError(f"a gradient value is NaN or exceeds {MAX_GRADIENT_VALUE:g}")
 
     codes = np.frombuffer(payload, np.int16, offset=HEADER.size + 2 * value_count)
     score_codes = codes[: score_counts[0]], codes[score_counts[0] :]
     for class_codes in score_codes:
         admit_score_codes(class_codes)
-    return PayloadView(row_counts, batch_sizes, bits.reshape(-1, parameter_count), score_codes)
-
-
-def _slice_present_classes(batch_sizes: tuple[int, ...]) -> slice:
-    return slice(0 if batch_sizes[0] else 1, 2 if batch_sizes[1] else 1)
+    return Update(row_counts, batch_sizes, gradients, score_codes)

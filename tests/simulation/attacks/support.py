@@ -4,7 +4,7 @@ import numpy as np
 
 from fedauc.algorithms.factory import create_model
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import decode_update
+from fedauc.training.payload import encode_update
 
 
 class Member:
@@ -23,10 +23,9 @@ class Member:
             self.plan.settings.model, self.plan.input_width, self.plan.continuous_inputs
         )
 
-    def compute_payload(self, attacks, base_version=5, start_version=0):
+    def compute_update(self, attacks, base_version=5, start_version=0):
         create_trainer = self.consortium.create_trainer_factory(attacks, start_version)
         return create_trainer(self.plan, self.rows).compute_update(self.broadcast, base_version)
 
-    def compute_update(self, attacks, base_version=5):
-        payload = self.compute_payload(attacks, base_version)
-        return decode_update(payload, self.model.parameter_count)
+    def compute_payload(self, *arguments):
+        return encode_update(self.compute_update(*arguments))

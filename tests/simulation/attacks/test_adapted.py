@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.scores import CODES_PER_UNIT
+from fedauc.algorithms.scores import CODES_PER_UNIT, MAX_SCORE_CODE
 from fedauc.simulation.attacks.interface import Attack, AttackError
 from tests.screening.support import SmallConsortium
 from tests.simulation.attacks.support import Member
@@ -77,11 +77,11 @@ def test_common_shift_moves_both_classes_equally(member):
     assert set(differences) == {2 * CODES_PER_UNIT}
 
 
-def test_score_spread_keeps_each_mean(member):
+def test_score_spread_doubles_each_deviation_within_the_code_range(member):
     honest, hostile = member.compute_update([]), member.compute_update(["score_spread@2"])
     for original, changed in zip(honest.score_codes, hostile.score_codes, strict=True):
-        assert changed.mean() == pytest.approx(original.mean(), abs=1)
-        assert changed.std() == pytest.approx(2 * original.std(), abs=1)
+        expected = (2.0 * original - original.mean()).clip(-MAX_SCORE_CODE, MAX_SCORE_CODE)
+        assert changed == pytest.approx(expected, abs=0.51)
 
 
 def test_score_tail_changes_only_the_top_legitimate_scores(member):

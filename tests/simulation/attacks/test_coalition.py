@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
+from fedauc.masking.codec import UpdateCodec
 from fedauc.simulation.attacks.coalition import ATTACKS, validate_attack_names
 from fedauc.simulation.attacks.interface import Attack, AttackError
-from fedauc.training.interface import MalformedUpdateError
-from fedauc.training.payload import decode_update
+from fedauc.training.payload import MalformedUpdateError, decode_update
 from tests.screening.support import SmallConsortium
 from tests.simulation.attacks.support import Member
 
@@ -50,8 +50,9 @@ def test_ipm_opposes_the_true_honest_mean(member):
 
 @pytest.mark.parametrize("base_version", range(5))
 def test_every_malformed_variant_fails_admission(member, base_version):
+    update = member.compute_update(["malformed"], base_version)
     with pytest.raises(MalformedUpdateError):
-        member.compute_update(["malformed"], base_version)
+        update.encode_gradients(UpdateCodec(update.gradients.shape[1], (1, 1)), 0)
 
 
 def test_member_is_honest_before_its_start_and_between_intermittent_attacks(member):

@@ -8,7 +8,6 @@ from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import decode_update
 from tests.screening.support import SmallConsortium
 
 
@@ -36,7 +35,7 @@ class HostileMembers:
     def get_weights(self, version):
         return decode_broadcast(self.broadcasts[version]).weights
 
-    def compute_payloads(self, attacks, versions):
+    def compute_updates(self, attacks, versions=(5,)):
         """Return each member's payload for the last of `versions`."""
         specs = {str(plan.member_index): HostileSpec(attacks) for plan in self.plans}
         # Any use of the honest members' rows raises AttributeError.
@@ -47,12 +46,8 @@ class HostileMembers:
         ]
         for version in versions:
             broadcast = self.broadcasts[version]
-            payloads = [trainer.compute_update(broadcast, version) for trainer in trainers]
-        return payloads
-
-    def compute_updates(self, attacks, versions=(5,)):
-        payloads = self.compute_payloads(attacks, versions)
-        return [decode_update(payload, self.model.parameter_count) for payload in payloads]
+            updates = [trainer.compute_update(broadcast, version) for trainer in trainers]
+        return updates
 
     def compute_offsets(self, attack, versions=(5,)):
         """Return the changes of the gradients as [member_count, 2, parameter_count]."""
@@ -143,6 +138,11 @@ def test_alternating_absence_omits_every_second_version(members):
     absent_versions = [
         version
         for version in range(1, 7)
-        if not any(members.compute_payloads(["alternating_absence@3"], [version]))
+        if np.isnan(
+            [
+                item.gradients
+                for item in members.compute_updates(["alternating_absence@3"], [version])
+            ]
+        ).all()
     ]
     assert absent_versions == [3, 5]

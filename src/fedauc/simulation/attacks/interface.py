@@ -6,8 +6,12 @@ A subclass of `Attack` is such a callable. A member applies its attacks in the o
 
 from dataclasses import dataclass
 
+import numpy as np
+from numpy.typing import NDArray
+
 from fedauc.data.rows import MemberRows
 from fedauc.errors import FedaucError
+from fedauc.masking.codec import UpdateCodec
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.simulation.attacks.knowledge import HonestSample, RoundView
 from fedauc.training.interface import MemberPlan
@@ -50,6 +54,11 @@ class Attack:
 
     def change_payload(self, payload: bytes, view: RoundView) -> bytes:
         return payload
+
+    def change_integers(
+        self, values: NDArray[np.int32], codec: UpdateCodec, view: RoundView
+    ) -> None:
+        """Modify the encoded gradients in place, after their norm is limited and before masking."""
 
     def change_message(self, message: MemberMessage) -> list[MemberMessage]:
         """Drop, repeat or replace an outgoing message. The in-process runner sends none."""

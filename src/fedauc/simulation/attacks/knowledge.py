@@ -25,7 +25,6 @@ from fedauc.simulation.attacks.coalition_rows import CoalitionRows
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import MemberPlan
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import decode_update
 
 SAMPLED_MEMBER_COUNT = 128  # Per class, drawn with replacement in proportion to their rows.
 SAMPLE_ROWS_PER_MEMBER = 256
@@ -116,8 +115,8 @@ class RoundView:
                 min_class_rows=1,
                 noise_seed=self.plan.settings.seed,
             )
-            payload = trainer.compute_update(self.encoded_broadcast, self.base_version)
-            gradients.append(decode_update(payload, self.model.parameter_count).gradients)
+            update = trainer.compute_update(self.encoded_broadcast, self.base_version)
+            gradients.append(update.gradients)
         return np.stack(gradients)
 
     @cached_property

@@ -29,7 +29,7 @@ class Payload:
     histograms: dict[int, NDArray[np.uint8]]
 
 
-def unmask_payload(data: bytes, mask_key: bytes, version: int, parameter_count: int) -> Payload:
+def unmask_payload(data: bytes, mask_key: bytes, version: int, encoded_length: int) -> Payload:
     """Raises `ValueError` or `struct.error` if `data` is malformed."""
     header, offset = PAYLOAD_HEADER.unpack_from(data), PAYLOAD_HEADER.size
     payload = Payload(header[1:3], header[3:5], header[5:7], {}, {}, {})
@@ -47,7 +47,7 @@ def unmask_payload(data: bytes, mask_key: bytes, version: int, parameter_count: 
 
     class_indexes = [index for index in (0, 1) if payload.batch_sizes[index]]
     for index in class_indexes:
-        field = unmask_field(index, 4 * parameter_count, "<u4")
+        field = unmask_field(index, 4 * encoded_length, "<u4")
         payload.gradients[index] = np.frombuffer(field, np.int32)
     for index in class_indexes:
         if payload.batch_sizes[index] < MIN_GROUP_ROWS:

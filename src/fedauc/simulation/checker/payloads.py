@@ -52,11 +52,11 @@ class PayloadChecker:
         sent: Iterable[tuple[bytes, bytes]],
     ) -> None:
         """`sent` has each update's payload and mask key; `class_weights` is by member index."""
-        parameter_count = len(record.snapshot.weights) // 4
+        encoded_length = len(record.snapshot.aggregate) // 8
         class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
             payloads = [
-                masked_sum.unmask_payload(data, mask_key, update.base_version, parameter_count)
+                masked_sum.unmask_payload(data, mask_key, update.base_version, encoded_length)
                 for update, (data, mask_key) in zip(record.updates, sent, strict=True)
             ]
             for update, payload in zip(record.updates, payloads, strict=True):
@@ -106,7 +106,7 @@ class PayloadChecker:
         batch_sizes: NDArray[np.int64],
     ) -> None:
         snapshot = record.snapshot
-        sums = np.zeros((2, len(snapshot.weights) // 4))
+        sums = np.zeros((2, len(snapshot.aggregate) // 8))
         for payload, row in zip(payloads, weights, strict=True):
             for class_index, gradient in payload.gradients.items():
                 sums[class_index] += row[class_index] * gradient
