@@ -103,6 +103,6 @@ def _summarize_categories(
         for kind, texts in (("missing_values", missing), ("unknown_values", unknown))
     }
     # The typical value is published with the model, so it must not be a new piece of text.
-    known = (text for text in counts if text not in unknown)
+    known = (text for text in counts if text in missing or matcher.listed.find_index(text) >= 0)
     typical_value = max(known, key=counts.__getitem__, default=None)
     return ColumnStatistics(shares, len(counts) - len(missing), typical_value)
