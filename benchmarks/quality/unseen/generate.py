@@ -187,6 +187,23 @@ def sample_wide(model: Generator, rows: Generator, members: np.ndarray) -> Sampl
     return create_frame(values), 0.6 * a - 0.5 * b + 0.5 * np.abs(c) + 0.4 * d * e
 
 
+def sample_weak_effects(model: Generator, rows: Generator, members: np.ndarray) -> Sample:
+    """200 of 260 correlated columns have a weak linear, threshold or U-shaped effect."""
+    values = draw_correlated(model, rows, members, 260, shift=0.3)
+    linear, threshold, curved, _ = np.hsplit(values, [120, 160, 200])
+    effects = np.hstack([linear, 2.4 * (threshold > 0.8), 1.7 * abs(curved)])
+    coefficients = model.choice((-1, 1), 200) * model.uniform(0.04, 0.18, 200)
+    return create_frame(values), effects @ coefficients
+
+
+def sample_parities(model: Generator, rows: Generator, members: np.ndarray) -> Sample:
+    """Of 200 independent columns, eight have main effects and five only enter products of signs."""
+    values = rows.standard_normal((len(members), 200), np.float32)
+    groups = [50, 90], [130, 0], [150, 170, 1]
+    products = sum(np.sign(values[:, group]).prod(axis=1) for group in groups)
+    return create_frame(values), 0.4 * values[:, :8].sum(axis=1) + 0.6 * products
+
+
 class Design(NamedTuple):
     sample_population: Callable[[Generator, Generator, np.ndarray], Sample]
     member_count: int
@@ -204,6 +221,8 @@ DESIGNS = {
     "clusters-400": Design(sample_clusters, 400, 10, 0.003, 1.3),
     "cards-150": Design(sample_cards, 150, 15, 0.004, 1.5),
     "wide-20": Design(sample_wide, 20, 1, 0.01, 1.0),
+    "weak-100": Design(sample_weak_effects, 100, 3, 0.02, 1.2),
+    "parities-100": Design(sample_parities, 100, 3, 0.02, 1.2),
 }
 
 
