@@ -97,6 +97,14 @@ class ClientConfig(Config, kw_only=True):
                 raise ValueError("proxy must have the form http://[user:password@]host:port")
 
 
+class JobMinimums(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A member declines a job with a lower value, because its sums could reveal rows."""
+
+    sum_noise: Annotated[float, Meta(ge=0)] = 1.0
+    regularization: Annotated[float, Meta(ge=0)] = 0.5
+    min_sum_rows: Annotated[int, Meta(ge=1)] = 32
+
+
 class MemberConfig(ClientConfig, kw_only=True):
     role = "member"
 
@@ -106,6 +114,9 @@ class MemberConfig(ClientConfig, kw_only=True):
     # updates and compute rows from them (journal/masking.md).
     allow_single_replica: bool = False
     allowed_modules: list[str] = []
+    # Where samples of the partitions are kept between jobs. With "off", each job reads every file.
+    cache: Literal["disk", "memory", "off"] = "disk"
+    job_minimums: JobMinimums | None = None  # None selects the defaults.
 
 
 class OperatorConfig(ClientConfig, kw_only=True):

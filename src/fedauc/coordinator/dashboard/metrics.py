@@ -71,8 +71,11 @@ class ReplicaMetrics:
                 description = "Its AUC minus the previously promoted version's, on the same rows."
                 gauges.append(("job_auc_change", description, change.value))
         if self.report:
-            count = sum(bool(member.data_findings) for member in self.report.members)
-            gauges.append(("members_with_data_findings", "In the newest job.", count))
+            count = sum(
+                not all(finding.is_steady for finding in member.data_findings)
+                for member in self.report.members
+            )
+            gauges.append(("members_with_data_findings", "New ones, in the newest job.", count))
         if newest:
             recall = newest.metrics.recall_at_0_1_percent
             gauges += [
