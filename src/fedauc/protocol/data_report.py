@@ -18,6 +18,7 @@ class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
     is_fault: bool = False  # Whether the affected partitions are left out of the job.
     # The sign of the difference from the held-out table, or 0 if that table was not compared.
     direction: Annotated[int, msgspec.Meta(ge=-1, le=1)] = 0
+    is_gross: bool = False  # Whether that difference affects most values.
     is_steady: bool = False  # Whether the member's earlier jobs had the same condition.
 
 
