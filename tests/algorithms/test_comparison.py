@@ -33,3 +33,12 @@ def test_interval_covers_zero_for_95_percent_of_equally_good_correlated_models()
 def test_one_fraud_row_gives_no_information():
     estimate = estimate_auc(np.ones(1, np.float32), np.zeros(100, np.float32))
     assert (estimate.value, estimate.low, estimate.high) == (1, 0, 1)
+
+
+@pytest.mark.parametrize("fraud_row_count", [3, 10, 300])
+def test_auc_interval_covers_the_true_auc(fraud_row_count):
+    generator, covered_count = np.random.default_rng(2), 0
+    for _ in range(1000):
+        estimate = estimate_auc(generator.normal(2, 1, fraud_row_count), generator.normal(size=900))
+        covered_count += estimate.low <= 0.92135 <= estimate.high  # Phi(2 / sqrt(2)).
+    assert 930 <= covered_count < 1000

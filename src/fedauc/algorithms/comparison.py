@@ -3,6 +3,9 @@
 AUC is the mean, over either class, of each row's placement: the share of the other class that the
 row is ranked correctly against. Its variance is the sum over the classes of var(placement) / count
 (DeLong, DeLong and Clarke-Pearson, Biometrics 44, 1988). Rows are assumed to be independent.
+
+Few rows often lack the rare, badly ranked ones, so that variance is then too small. Both intervals
+allow for that, and tend to DeLong's with more rows. See journal/auc-intervals.md.
 """
 
 import math
@@ -12,6 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 NORMAL_QUANTILE = 1.959964  # For a two-sided 95% interval.
+# The prior for var(placement) / (AUC (1 - AUC)), which is at most 1, and its weight in rows.
+_PRIOR_DISPERSION, _PRIOR_ROW_COUNT = 0.6, 10
 
 ClassScores = tuple[NDArray[np.float32], NDArray[np.float32]]  # Positive, negative.
 Placements = NDArray[np.float64]
@@ -27,14 +32,33 @@ class Estimate(msgspec.Struct, frozen=True):
 
 
 def estimate_auc(positive: NDArray[np.float32], negative: NDArray[np.float32]) -> Estimate:
-    return _estimate_mean(*_compute_placements(positive, negative), lower_bound=0.0)
+    """The interval is Wilson's score interval, for the row count that gives the same variance."""
+    placements = _compute_placements(positive, negative)
+    auc, error = float(placements[0].mean()), _compute_standard_error(placements)
+    if min(len(positive), len(negative)) == 1:
+        return Estimate(auc, error, 0.0, 1.0)
+    ratio = 0.0  # NORMAL_QUANTILE**2 divided by that row count.
+    for rows in placements:
+        squares = len(rows) * float(rows.var()) / (auc * (1 - auc) or 1)
+        # Rows without any misranked pair say nothing about the dispersion.
+        degrees = (len(rows) - 1) * (0 < auc < 1) + _PRIOR_ROW_COUNT
+        dispersion = (squares + _PRIOR_ROW_COUNT * _PRIOR_DISPERSION) / degrees
+        ratio += NORMAL_QUANTILE**2 * dispersion / len(rows)
+    center = (auc + ratio / 2) / (1 + ratio)
+    margin = math.sqrt(ratio * auc * (1 - auc) + ratio**2 / 4) / (1 + ratio)
+    return Estimate(auc, error, max(center - margin, 0.0), min(center + margin, 1.0))
 
 
 def compare_auc(first: ClassScores, second: ClassScores) -> Estimate:
     """Return AUC(`second`) - AUC(`first`). Both score the same rows in the same order."""
     first_positive, first_negative = _compute_placements(*first)
     positive, negative = _compute_placements(*second)
-    return _estimate_mean(positive - first_positive, negative - first_negative, lower_bound=-1.0)
+    differences = positive - first_positive, negative - first_negative
+    value, error = float(differences[0].mean()), _compute_standard_error(differences)
+    # One more row could move the difference this far, unless the models rank all rows alike.
+    row_effect = 1 / min(map(len, differences)) if error else 0.0
+    margin = math.hypot(NORMAL_QUANTILE * error, row_effect)
+    return Estimate(value, error, max(value - margin, -1.0), min(value + margin, 1.0))
 
 
 def _compute_placements(
@@ -50,11 +74,6 @@ def compute_shares_below(scores: NDArray[np.float32], others: NDArray[np.float32
     return np.asarray(ranks / (2 * len(others)))
 
 
-def _estimate_mean(positive: Placements, negative: Placements, lower_bound: float) -> Estimate:
-    value = float(positive.mean())
+def _compute_standard_error(classes: tuple[Placements, Placements]) -> float:
     # One row has no sample variance, so it gets the largest variance that a placement can have.
-    error = math.sqrt(
-        sum(rows.var(ddof=1) / len(rows) if len(rows) > 1 else 1 for rows in (positive, negative))
-    )
-    margin = NORMAL_QUANTILE * error
-    return Estimate(value, error, max(value - margin, lower_bound), min(value + margin, 1.0))
+    return math.sqrt(sum(rows.var(ddof=1) / len(rows) if len(rows) > 1 else 1 for rows in classes))
