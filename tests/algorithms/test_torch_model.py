@@ -60,3 +60,12 @@ def test_torch_module_trains_with_screening():
 def test_unusable_module_is_refused(module, message):
     with pytest.raises(ModelError, match=message):
         create_model(ModelSettings(module=module), 3)
+
+
+def test_model_keeps_the_callers_thread_count():
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(2)
+    model = create_model(ModelSettings(module=f"{__name__}:create_relu_network"), 3)
+    model.compute_scores(model.initialize_weights(0), np.zeros((4, 3), np.float32))
+    assert torch.get_num_threads() == 2
+    torch.set_num_threads(thread_count)

@@ -9,7 +9,7 @@ import math
 import pkgutil
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 
 import numpy as np
@@ -20,14 +20,24 @@ from fedauc.algorithms.model import Dropout, FloatArray, Jacobian, Model, ModelE
 _BLOCK_ROW_COUNT = 4096
 _FACTOR_SAMPLE_COUNT = 4  # Backward passes per block of rows.
 _DIFFERENCE_STEP = 0.01  # The norm of the weight change in a finite difference.
+_lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
+
+
+@contextmanager
+def _use_one_thread() -> Iterator[None]:
+    """Parallelism comes from processes: on a busy machine, a thread pool stalls for seconds."""
+    with _lock:
+        thread_count = torch.get_num_threads()
+        torch.set_num_threads(1)
+        try:
+            yield
+        finally:
+            torch.set_num_threads(thread_count)
 
 
 class TorchModel(Model):
+    @_use_one_thread()
     def __init__(self, factory_name: str, input_width: int) -> None:
-        # Parallelism comes from processes. On a busy machine, a thread pool that waits for its
-        # slowest thread stalls a replica for longer than the election timeout.
-        torch.set_num_threads(1)
-        self._lock = threading.RLock()  # A forward pass replaces the module's parameters and hooks.
         self._factory_name, self._input_width = factory_name, input_width
         # The fixed seed gives every process the same buffers and frozen parameters.
         self.module = self._create_module(seed=0)
@@ -59,11 +69,13 @@ class TorchModel(Model):
                 f"to one score per row: {error}"
             ) from error
 
+    @_use_one_thread()
     def initialize_weights(self, seed: int) -> FloatArray:
         parameters = dict(self._create_module(seed).named_parameters())
         vector = torch.cat([parameters[name].ravel() for name in self.parameter_shapes])
         return vector.detach().numpy()
 
+    @_use_one_thread()
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         vector, scores = torch.tensor(weights), np.empty(len(rows), np.float32)
         with torch.no_grad():
@@ -72,13 +84,14 @@ class TorchModel(Model):
                 scores[block] = self._call_module(vector, rows[block]).numpy()
         return scores
 
+    @_use_one_thread()
     def compute_jacobian(
         self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None
     ) -> "_ModuleJacobian":
         hook = get_dropout and partial(_apply_dropout, cache(get_dropout))
 
         def compute_output(vector: torch.Tensor) -> torch.Tensor:
-            with self._lock, ExitStack() as stack:
+            with ExitStack() as stack:
                 if hook and len(self._linear_layers) > 1:
                     stack.enter_context(self._linear_layers[-1].register_forward_pre_hook(hook))
                 return self._call_module(vector, rows)
@@ -88,10 +101,9 @@ class TorchModel(Model):
     def _call_module(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
         parts = zip(self.parameter_shapes.items(), vector.split(self._sizes), strict=True)  # type: ignore[no-untyped-call]
         parameters = {name: part.view(shape) for (name, shape), part in parts}
-        with self._lock:
-            output: torch.Tensor = torch.func.functional_call(
-                self.module, parameters, torch.tensor(rows)
-            )
+        output: torch.Tensor = torch.func.functional_call(
+            self.module, parameters, torch.tensor(rows)
+        )
         return output.reshape(len(rows))
 
     def _create_module(self, seed: int) -> torch.nn.Module:
@@ -125,12 +137,14 @@ class _ModuleJacobian(Jacobian):
         self._output = compute_output(self._vector)
         self.scores: FloatArray = self._output.detach().numpy()
 
+    @_use_one_thread()
     def multiply_vector(self, vector: FloatArray) -> FloatArray:
         length = _DIFFERENCE_STEP / (float(np.linalg.norm(vector)) + 1e-20)
         with torch.no_grad():
             output = self._compute_output(self._vector + length * torch.tensor(vector))
         return np.asarray((output.numpy() - self.scores) / length, np.float32)
 
+    @_use_one_thread()
     def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
         (gradient,) = torch.autograd.grad(
             self._output, self._vector, torch.tensor(coefficients), retain_graph=True
