@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedauc.data import categories, fitting
 from fedauc.data.batch import Batch
@@ -36,7 +37,7 @@ def test_labels_do_not_affect_the_spec_or_the_features(tmp_path):
     original = fit_holdout(tmp_path, TABLE)
     labels = TABLE["label"].take(INDEXES)
     permuted = fit_holdout(tmp_path, TABLE.drop_columns("label").append_column("label", labels))
-    assert permuted.spec == original.spec
+    assert replace(permuted.spec, split=None) == replace(original.spec, split=None)
     np.testing.assert_array_equal(permuted.features, original.features)
 
 

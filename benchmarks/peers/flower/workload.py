@@ -33,9 +33,8 @@ class Workload:
         """The scenario's delays apply; its hostile members and faults are left out."""
         scenario = load_scenario(scenario_path)
         holdout_path = loading.find_holdout(data_directory)
-        self.spec, features, labels, row_hashes = loading.read_holdout(
-            holdout_path, LABEL, FeatureSettings()
-        )
+        holdout = loading.read_holdout(holdout_path, LABEL, FeatureSettings())
+        self.spec = holdout.spec
         self.member_files = loading.list_member_files(data_directory)
         behaviors = assign_behaviors(scenario, list(self.member_files), seed).values()
         self.delays = np.array([b.round_trip_seconds + b.delay_seconds for b in behaviors])
@@ -45,7 +44,9 @@ class Workload:
                 lambda path: loading.count_member_rows(path, LABEL), self.member_files.values()
             )
             self.row_counts = np.array(list(counts), np.int64)
-        report, reference = split_holdout(LabelledRows(features, labels, row_hashes), None)
+        report, reference = split_holdout(
+            LabelledRows(holdout.features, holdout.labels, holdout.row_hashes), None
+        )
         self._holdout = encode_holdout(report, reference)
         self._holdout_classes = report.features[report.labels], report.features[~report.labels]
 

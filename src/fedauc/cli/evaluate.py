@@ -23,6 +23,9 @@ OptionalOperator = Annotated[
     Path | None,
     typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory, for a version number."),
 ]
+AllRows = Annotated[
+    bool, typer.Option("--all-rows", help="Include held-out rows on which a model has trained.")
+]
 MAX_PRINTED_RATE = 0.05
 
 
@@ -32,6 +35,7 @@ def show_evaluation(
     label: LabelColumn = None,
     operator: OptionalOperator = None,
     allow_module: AllowedModules = None,
+    all_rows: AllRows = False,
     json_output: JsonOutput = False,
 ) -> None:
     """Measure a model and its alert thresholds on the rows of TABLE."""
@@ -39,7 +43,7 @@ def show_evaluation(
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
-        _resolve_model(model, operator), table, allow_module or (), label=label
+        _resolve_model(model, operator), table, allow_module or (), label=label, all_rows=all_rows
     )
     if json_output:
         print_json(evaluation)
@@ -67,6 +71,7 @@ def show_comparison(
     label: LabelColumn = None,
     operator: OptionalOperator = None,
     allow_module: AllowedModules = None,
+    all_rows: AllRows = False,
     json_output: JsonOutput = False,
 ) -> None:
     """Compare two models on the same rows, with a paired confidence interval."""
@@ -74,7 +79,7 @@ def show_comparison(
 
     logging.basicConfig(format="warning: %(message)s")
     models = _resolve_model(first, operator), _resolve_model(second, operator)
-    comparison = compare_models(*models, table, allow_module or (), label=label)
+    comparison = compare_models(*models, table, allow_module or (), label=label, all_rows=all_rows)
     if json_output:
         print_json(comparison)
         return
@@ -101,6 +106,8 @@ def _resolve_model(name: str, operator: Path | None) -> "TrainedModel":
 def _print_metrics(evaluations: dict[str, "Evaluation"]) -> None:
     counts = next(iter(evaluations.values()))
     print(f"{counts.fraud_row_count:,} fraud and {counts.legitimate_row_count:,} legitimate rows")
+    if counts.excluded_row_count:
+        print(f"{counts.excluded_row_count:,} rows are left out: a model may have trained on them")
     rows: list[list[object]] = [
         [
             name,

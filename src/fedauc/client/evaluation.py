@@ -1,21 +1,25 @@
-"""Measures one model, or compares two, on a labelled table."""
+"""Measures one model, or compares two, on the rows of a labelled table that trained neither."""
 
 from collections.abc import Collection
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc, estimate_auc
 from fedauc.algorithms.metrics import Metrics, compute_metrics
+from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
 from fedauc.data.labels import select_labelled_rows
+from fedauc.data.lineage import LineageError, RowTracer, get_split
 from fedauc.data.spec import LabelValues, normalize_column_name
+from fedauc.data.split import DEFAULT_REFERENCE_FRACTION, Split
 
 
 class ThresholdOutcome(msgspec.Struct, frozen=True):
@@ -35,6 +39,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     # Both are None unless the table has both classes.
     auc: Estimate | None
     metrics: Metrics | None
+    excluded_row_count: int = 0  # Held-out rows on which a model may have trained.
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -50,11 +55,14 @@ def evaluate_model(
     allowed_modules: Collection[str] = (),
     *,
     label: str | None = None,
+    all_rows: bool = False,
 ) -> Evaluation:
-    """`label` defaults to the model's label column."""
+    """`label` defaults to the model's label column. `all_rows` includes its reference rows."""
     label_values = model.feature_spec.labels
-    scores = _score_classes(model, table, allowed_modules, label or model.label, label_values)
-    return _evaluate_scores(model, scores)
+    (scores,), excluded_count = _score_classes(
+        [model], table, allowed_modules, label or model.label, label_values, all_rows
+    )
+    return _evaluate_scores(model, scores, excluded_count)
 
 
 def compare_models(
@@ -64,6 +72,7 @@ def compare_models(
     allowed_modules: Collection[str] = (),
     *,
     label: str | None = None,
+    all_rows: bool = False,
 ) -> Comparison:
     """Label values are read as the job of the newer model read them."""
     if not label and normalize_column_name(first.label) != normalize_column_name(second.label):
@@ -72,9 +81,8 @@ def compare_models(
             "select one with --label"
         )
     label_values = max(second, first, key=lambda model: model.version).feature_spec.labels
-    first_scores, second_scores = (
-        _score_classes(model, table, allowed_modules, label or first.label, label_values)
-        for model in (first, second)
+    (first_scores, second_scores), excluded_count = _score_classes(
+        [first, second], table, allowed_modules, label or first.label, label_values, all_rows
     )
     if not all(row_counts := list(map(len, first_scores))):
         raise DataError(
@@ -83,34 +91,70 @@ def compare_models(
         )
     difference = compare_auc(first_scores, second_scores)
     return Comparison(
-        _evaluate_scores(first, first_scores),
-        _evaluate_scores(second, second_scores),
+        _evaluate_scores(first, first_scores, excluded_count),
+        _evaluate_scores(second, second_scores, excluded_count),
         difference,
         "second" if difference.low > 0 else "first" if difference.high < 0 else None,
     )
 
 
 def _score_classes(
+    models: list[TrainedModel],
+    table: str | Path | pa.Table,
+    allowed_modules: Collection[str],
+    label: str,
+    label_values: LabelValues,
+    all_rows: bool,
+) -> tuple[list[ClassScores], int]:
+    """Return each model's scores of the same rows, and the count of the rows left out."""
+    results = [
+        _score_rows(model, table, allowed_modules, label, label_values, all_rows)
+        for model in models
+    ]
+    labels = results[0].labels
+    is_kept = np.ones_like(labels)
+    for model, result in zip(models, results, strict=True):
+        has_overlap = result.tracer.detect_overlap(result.split)
+        # Without sketches, only a comparison excludes rows: `evaluate` mostly reads a bank's own.
+        if has_overlap or (has_overlap is None and len(models) > 1):
+            try:
+                is_kept &= ~result.tracer.mark_trained_rows(result.split)
+            except LineageError as error:
+                reason = f"version {model.version}: {error}; --all-rows measures on them too"
+                raise DataError(reason) from error
+    scores = [(r.scores[is_kept & labels], r.scores[is_kept & ~labels]) for r in results]
+    return scores, int(np.count_nonzero(~is_kept))
+
+
+class _ScoredRows(NamedTuple):
+    scores: FloatArray
+    labels: NDArray[np.bool_]
+    split: Split
+    tracer: RowTracer
+
+
+def _score_rows(
     model: TrainedModel,
     table: str | Path | pa.Table,
     allowed_modules: Collection[str],
     label: str,
     label_values: LabelValues,
-) -> ClassScores:
-    scorer, source = (
-        Scorer(model, allowed_modules),
-        PredictionInput(table, model.feature_spec, [label]),
-    )
-    positive, negative = [np.empty(0, np.float32)], [np.empty(0, np.float32)]
-    for batch, scores in scorer.map_batches(source, scorer.compute_scores):
-        labelled_batch, labels = select_labelled_rows(batch, label, label_values)
-        scores = scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)]
-        positive.append(scores[labels])
-        negative.append(scores[~labels])
-    return np.concatenate(positive), np.concatenate(negative)
+    all_rows: bool,
+) -> _ScoredRows:
+    split = Split() if all_rows else get_split(model.feature_spec, None, DEFAULT_REFERENCE_FRACTION)
+    source = PredictionInput(table, model.feature_spec, [label], split.list_columns())
+    scorer, tracer = Scorer(model, allowed_modules), RowTracer([split], source.column_names)
+    scores, labels, hashes = [np.empty(0, np.float32)], [np.empty(0, np.bool_)], []
+    for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):
+        labelled_batch, batch_labels = select_labelled_rows(batch, label, label_values)
+        scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
+        labels.append(batch_labels)
+        hashes.append(tracer.hash_batch(labelled_batch, batch_labels))
+    tracer.set_hashes(hashes, np.concatenate(labels))
+    return _ScoredRows(np.concatenate(scores), np.concatenate(labels), split, tracer)
 
 
-def _evaluate_scores(model: TrainedModel, scores: ClassScores) -> Evaluation:
+def _evaluate_scores(model: TrainedModel, scores: ClassScores, excluded_count: int) -> Evaluation:
     outcomes = [
         ThresholdOutcome(
             threshold.false_positive_rate,
@@ -127,4 +171,5 @@ def _evaluate_scores(model: TrainedModel, scores: ClassScores) -> Evaluation:
         outcomes,
         estimate_auc(*scores) if has_both_classes else None,
         compute_metrics(*scores) if has_both_classes else None,
+        excluded_count,
     )

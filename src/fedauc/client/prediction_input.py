@@ -13,7 +13,7 @@ from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.selection import select_features
 from fedauc.data.sources import describe_skipped_files
-from fedauc.data.spec import FeatureSpec
+from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.tables import Dataset, MemoryTable, Table
 
 logger = logging.getLogger(__name__)
@@ -23,21 +23,30 @@ _VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
 class PredictionInput:
-    """Batches hold the feature columns and `kept_columns`."""
+    """Batches hold the features, `kept_columns`, and those `other_columns` that the table has."""
 
     def __init__(
-        self, table: str | Path | pa.Table, spec: FeatureSpec, kept_columns: Sequence[str] = ()
+        self,
+        table: str | Path | pa.Table,
+        spec: FeatureSpec,
+        kept_columns: Sequence[str] = (),
+        other_columns: Sequence[str] = (),
     ) -> None:
-        self._selection = select_features(spec, (), kept_columns, converts_all_rows=True)
         self._encoder = Encoder(spec)
         self._tables: Sequence[Table]
         if isinstance(table, pa.Table):
             self.path, self._tables = "table", [MemoryTable(table)]
+            names = table.column_names
         else:
             dataset = Dataset(table, spec.column_names)
             self.path, self._tables = str(table), dataset.tables
+            names = dataset.list_columns()
             if dataset.skipped_paths:
                 logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
+        keys = set(map(normalize_column_name, names))
+        present = [name for name in other_columns if normalize_column_name(name) in keys]
+        self._selection = select_features(spec, present, kept_columns, converts_all_rows=True)
+        self.column_names = self._selection.columns
 
     def read_batches(self) -> Iterator[Batch]:
         """Log a warning if the batches do not correspond to the files' rows one to one."""

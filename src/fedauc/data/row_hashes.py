@@ -6,7 +6,6 @@ Changing it would move rows that trained a stored model into the rows that evalu
 """
 
 import re
-from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -16,36 +15,70 @@ from xxhash import xxh3_64_intdigest
 from fedauc.data.batch import Batch
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
+from fedauc.data.split import SplitRule
+
+MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
 
 Hashes = NDArray[np.uint64]
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
 
 
-def hash_rows(batch: Batch, columns: Iterable[str], split_column: str | None) -> Hashes:
+def hash_rows(batch: Batch, rule: SplitRule) -> Hashes:
     """Hash `split_column`, or `columns` in the rows that have no value in `split_column`."""
-    if split_column is None:
-        return _hash_features(batch, columns)
-    spellings, indexes = batch.read_categories(split_column)
+    if rule.split_column is None:
+        return _hash_features(batch, rule)
+    spellings, indexes = batch.read_categories(
+        map_column_names(batch)[normalize_column_name(rule.split_column)]
+    )
     hashes = np.fromiter(map(_hash_text, spellings), np.uint64)[indexes]
     if len(missing_rows := np.flatnonzero(hashes == 0)):
-        hashes[missing_rows] = _hash_features(batch.take_rows(missing_rows), columns)
+        hashes[missing_rows] = _hash_features(batch.take_rows(missing_rows), rule)
     return hashes
 
 
-def _hash_features(batch: Batch, columns: Iterable[str]) -> Hashes:
-    """A missing cell adds nothing, so a column that is empty in a row does not move that row."""
-    totals = np.zeros(len(batch), np.uint64)
-    for column in columns:
-        numbers, is_text = batch.parse_numbers(column)
-        with np.errstate(over="ignore"):  # Adding 0 turns -0 into 0.
-            cells = (numbers.astype(np.float32) + np.float32(0)).view(np.uint32).astype(np.uint64)
-        is_present = ~np.isnan(numbers)
-        if is_text is not None:
-            spellings, indexes = batch.read_categories(column)
-            cells[is_text] = np.fromiter(map(_hash_text, spellings), np.uint64)[indexes[is_text]]
-            is_present |= is_text
-        cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
-        totals += _mix_bits(cells) * is_present
+def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:
+    """Give each row of a frequent pattern its own hash, from its class and its rank in that class.
+
+    Such rows are different transactions, and both parts of the table need their share of them.
+    """
+    ordered = np.sort(hashes)
+    frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]
+    rows = np.flatnonzero(np.isin(hashes, np.unique(frequent)))
+    patterns = _mix_bits(hashes[rows] + labels[rows])
+    order = np.argsort(patterns, kind="stable")
+    patterns, hashes = patterns[order], hashes.copy()
+    ranks = np.arange(len(rows)) - np.searchsorted(patterns, patterns)
+    # Multiples of the golden ratio fill the range evenly, which stratifies the split.
+    hashes[rows[order]] = patterns + ranks.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    return hashes
+
+
+def map_column_names(batch: Batch) -> dict[str, str]:
+    """Return the batch's column names by their normalized form."""
+    return {normalize_column_name(name): name for name in batch.cells.column_names}
+
+
+def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
+    """A missing cell gives 0, so a column that is empty in a row does not move that row."""
+    numbers, is_text = batch.parse_numbers(column)
+    with np.errstate(over="ignore"):  # Adding 0 turns -0 into 0.
+        bits = (numbers.astype(np.float32) + np.float32(0)).view(np.uint32)
+    cells = (bits >> ignored_bit_count).astype(np.uint64)
+    is_present = ~np.isnan(numbers)
+    if is_text is not None:
+        spellings, indexes = batch.read_categories(column)
+        cells[is_text] = np.fromiter(map(_hash_text, spellings), np.uint64)[indexes[is_text]]
+        is_present |= is_text
+    cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
+    return np.asarray(_mix_bits(cells) * is_present)
+
+
+def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
+    names, totals = map_column_names(batch), np.zeros(len(batch), np.uint64)
+    for column in rule.columns + rule.constant_columns:
+        name = names[normalize_column_name(column)]
+        if column not in rule.constant_columns or batch.parse_numbers(name)[1] is None:
+            totals += hash_cells(batch, name)
     return _mix_bits(totals)
 
 

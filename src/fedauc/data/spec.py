@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.column_statistics import TableStatistics
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
+from fedauc.data.split import Split
 from fedauc.data.value_digests import Value, ValueMatcher
 
 MAX_INPUT_WIDTH = 2048
@@ -146,6 +147,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     optional_columns: tuple[str, ...] = ()  # Features that are missing values if a file lacks them.
     labels: LabelValues = LabelValues()
     statistics: TableStatistics | None = None  # Of the held-out table, for the data checks.
+    split: Split | None = None
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:

@@ -5,8 +5,9 @@ the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
 """
 
 import enum
+import os
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -17,18 +18,21 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model
+from fedauc.data.rows import Holdout
+from fedauc.data.split import mark_reference_rows, resolve_reference_fraction
 from fedauc.training.interface import TrainingError
 
 FORMAT_VERSION = 2
 CHUNK_ROW_COUNT = 4096
 MAX_CHUNK_BYTES = 4_000_000
 PROBE_ROW_COUNT = 512
-DEFAULT_REFERENCE_FRACTION = 0.5
 VALIDATION_MODULUS = 4  # One in this many reference rows is a validation row.
+_BLOCK_CHUNK_COUNT = 8  # Chunks per encoding task, and the most tasks at a time.
 # Format version, part, index within the part, positive row count, input width.
 _CHUNK_HEADER = struct.Struct("<HHIII")
 
 ClassRows = tuple[FloatArray, FloatArray]
+Indexes = NDArray[np.intp]
 
 
 class Part(enum.IntEnum):
@@ -61,11 +65,10 @@ class EncodedHoldout(NamedTuple):
 
 
 def compute_report_mask(
-    holdout: LabelledRows, reference_fraction: float | None, has_reference_table: bool
+    holdout: LabelledRows | Holdout, reference_fraction: float | None, has_reference_table: bool
 ) -> NDArray[np.bool_]:
-    if reference_fraction is None:
-        reference_fraction = 0 if has_reference_table else DEFAULT_REFERENCE_FRACTION
-    is_report = (holdout.row_hashes >> 32) >= reference_fraction * 2**32
+    fraction = resolve_reference_fraction(reference_fraction, has_reference_table)
+    is_report = ~mark_reference_rows(holdout.row_hashes, fraction)
     if len(np.unique(holdout.labels[is_report])) < 2:  # The report's AUC needs both classes.
         is_report[:] = True
     return is_report
@@ -75,58 +78,135 @@ def split_holdout(
     holdout: LabelledRows, reference_fraction: float | None, separate: LabelledRows | None = None
 ) -> tuple[LabelledRows, LabelledRows]:
     """Return the report rows and the reference rows. `separate` is the job's `reference` table."""
-    is_reference = ~compute_report_mask(holdout, reference_fraction, separate is not None)
-    report, reference = holdout.select_rows(~is_reference), holdout.select_rows(is_reference)
+    is_report, is_reference = _compute_masks(holdout, reference_fraction, separate)
     if separate:
-        separate = separate.select_rows(~np.isin(separate.row_hashes, report.row_hashes))
-        if not len(separate.labels):
-            raise TrainingError(
-                "every row of `reference` is also a report row of `holdout`, or shares its "
-                "`split_column` value with one; name a different table"
-            )
-        reference = LabelledRows(*(np.r_[pair] for pair in zip(reference, separate, strict=True)))
-    return report, reference
+        holdout = LabelledRows(*(np.r_[pair] for pair in zip(holdout, separate, strict=True)))
+    return holdout.select_rows(is_report), holdout.select_rows(is_reference)
+
+
+def _compute_masks(
+    holdout: LabelledRows | Holdout, fraction: float | None, separate: LabelledRows | Holdout | None
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Mark the report rows and the reference rows in `holdout`, followed by `separate`."""
+    fraction = resolve_reference_fraction(fraction, separate is not None)
+    is_report = compute_report_mask(holdout, fraction, separate is not None)
+    is_reference = ~is_report & (fraction > 0)
+    if separate is None:
+        return is_report, is_reference
+    is_new = ~np.isin(separate.row_hashes, holdout.row_hashes[is_report])
+    if not is_new.any():
+        raise TrainingError(
+            "every row of `reference` is also a held-out row, or shares its `split_column` value "
+            "with one; name a different table"
+        )
+    return np.r_[is_report, np.zeros_like(is_new)], np.r_[is_reference, is_new]
+
+
+def encode_table(holdout: Holdout, reference_fraction: float | None) -> EncodedHoldout:
+    """Do `split_holdout` and `encode_holdout` without the features of all rows in memory."""
+    separate, row_count = holdout.reference, len(holdout.labels)
+    is_report, is_reference = _compute_masks(holdout, reference_fraction, separate)
+    tables = [holdout, separate] if separate else [holdout]
+    report, reference = np.flatnonzero(is_report), np.flatnonzero(is_reference)
+
+    def encode_reference_rows(indexes: Indexes) -> FloatArray:
+        rows = reference[indexes]
+        parts = rows[rows < row_count], rows[rows >= row_count] - row_count
+        return np.concatenate([t.encode_rows(part) for t, part in zip(tables, parts, strict=False)])
+
+    return _encode_parts(
+        holdout.spec.input_width,
+        lambda indexes: holdout.encode_rows(report[indexes]),
+        holdout.labels[report],
+        encode_reference_rows,
+        np.concatenate([table.labels for table in tables])[reference],
+        np.concatenate([table.row_hashes for table in tables])[reference],
+    )
 
 
 def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHoldout:
-    is_validation = reference.row_hashes % VALIDATION_MODULUS == 0
+    return _encode_parts(
+        report.features.shape[1],
+        report.features.__getitem__,
+        report.labels,
+        reference.features.__getitem__,
+        reference.labels,
+        reference.row_hashes,
+    )
+
+
+def _encode_parts(
+    input_width: int,
+    get_report_rows: Callable[[Indexes], FloatArray],
+    report_labels: NDArray[np.bool_],
+    get_reference_rows: Callable[[Indexes], FloatArray],
+    labels: NDArray[np.bool_],
+    row_hashes: NDArray[np.uint64],
+) -> EncodedHoldout:
+    """Both functions take ascending indexes. `labels` and `row_hashes` are the reference's."""
+    is_validation = row_hashes % VALIDATION_MODULUS == 0
     masks = {Part.STEP: ~is_validation, Part.VALIDATION: is_validation}
-    if not len(reference.labels):
-        reference = report._replace(labels=np.zeros_like(report.labels))
-        masks = {Part.UNLABELLED: ~reference.labels}
-    chunks, labels = [], reference.labels
+    if not len(labels):
+        get_reference_rows, labels = get_report_rows, np.zeros_like(report_labels)
+        masks = {Part.UNLABELLED: ~labels}
+    kept = {}
     for part, mask in masks.items():
         order = np.random.default_rng(0).permutation(np.flatnonzero(mask))
         positive_limit, negative_limit = _ROW_LIMITS[part]
-        kept = np.r_[order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]]
-        chunks += encode_holdout_chunks(reference.features, labels, part, kept)
-    chunks += encode_holdout_chunks(report.features, report.labels)
-    return EncodedHoldout(chunks, select_probe_rows(reference.features))
+        kept[part] = np.r_[
+            order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]
+        ]
+    probe = _select_probe_indexes(len(labels))
+    block_row_count = _BLOCK_CHUNK_COUNT * compute_chunk_row_count(input_width)
+
+    def encode_report_block(start: int) -> list[bytes]:
+        rows = np.arange(start, min(start + block_row_count, len(report_labels)))
+        first_index = start // block_row_count * _BLOCK_CHUNK_COUNT
+        return encode_holdout_chunks(
+            get_report_rows(rows), report_labels[rows], first_index=first_index
+        )
+
+    with ThreadPoolExecutor(min(os.cpu_count() or 1, _BLOCK_CHUNK_COUNT)) as executor:
+        blocks = executor.map(encode_report_block, range(0, len(report_labels), block_row_count))
+        used = np.unique(np.concatenate([probe, *kept.values()]))
+        features, chunks = get_reference_rows(used), []
+        for part, rows in kept.items():
+            chunks += encode_holdout_chunks(
+                features, labels[used], part, np.asarray(used.searchsorted(rows))
+            )
+        chunks += [chunk for block in blocks for chunk in block]
+    return EncodedHoldout(chunks, features[used.searchsorted(probe)].astype(np.float32).tobytes())
+
+
+def count_max_chunks(report_row_count: int, input_width: int) -> int:
+    row_counts = [report_row_count, *(sum(_ROW_LIMITS[p]) for p in (Part.STEP, Part.VALIDATION))]
+    return sum(-(-count // compute_chunk_row_count(input_width)) for count in row_counts)
+
+
+def compute_chunk_row_count(input_width: int) -> int:
+    return max(1, min(CHUNK_ROW_COUNT, MAX_CHUNK_BYTES // (4 * input_width)))
 
 
 def encode_holdout_chunks(
     features: FloatArray,
     labels: NDArray[np.generic],
     part: Part = Part.REPORT,
-    row_indexes: NDArray[np.intp] | None = None,
+    row_indexes: Indexes | None = None,
+    first_index: int = 0,
 ) -> list[bytes]:
     """Return chunks that decode independently. A chunk stores its positive rows first."""
-    input_width = features.shape[1]
-    chunk_row_count = max(1, min(CHUNK_ROW_COUNT, MAX_CHUNK_BYTES // (4 * input_width)))
+    input_width, chunks = features.shape[1], []
+    chunk_row_count = compute_chunk_row_count(input_width)
     indexes = np.arange(len(features)) if row_indexes is None else row_indexes
-
-    def encode_chunk(start: int) -> bytes:
+    for index, start in enumerate(range(0, len(indexes), chunk_row_count), first_index):
         rows = indexes[start : start + chunk_row_count]
         is_positive = labels[rows].astype(bool)
-        ordered = features[np.r_[rows[is_positive], rows[~is_positive]]]
-        header = _CHUNK_HEADER.pack(
-            FORMAT_VERSION, part, start // chunk_row_count, is_positive.sum(), input_width
-        )
-        columns = np.ascontiguousarray(ordered.T, np.float32)
-        return header + zstandard.compress(columns.data, level=1)
-
-    with ThreadPoolExecutor() as executor:
-        return list(executor.map(encode_chunk, range(0, len(indexes), chunk_row_count)))
+        rows = np.r_[rows[is_positive], rows[~is_positive]]
+        header = _CHUNK_HEADER.pack(FORMAT_VERSION, part, index, is_positive.sum(), input_width)
+        columns = features.T.take(rows, axis=1) if features.flags.f_contiguous else features[rows].T
+        data = np.ascontiguousarray(columns, np.float32).data
+        chunks.append(header + zstandard.compress(data, level=1))
+    return chunks
 
 
 def get_chunk_part(chunk: bytes) -> int:
@@ -155,9 +235,13 @@ def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassR
 
 def select_probe_rows(features: FloatArray) -> bytes:
     """Return a fixed sample of rows, on which the coordinator measures score drift."""
-    row_count = min(PROBE_ROW_COUNT, len(features))
-    indexes = np.random.default_rng(0).choice(len(features), row_count, replace=False)
-    return features[indexes].astype(np.float32).tobytes()
+    return features[_select_probe_indexes(len(features))].astype(np.float32).tobytes()
+
+
+def _select_probe_indexes(row_count: int) -> Indexes:
+    return np.random.default_rng(0).choice(
+        row_count, min(PROBE_ROW_COUNT, row_count), replace=False
+    )
 
 
 class HoldoutEvaluator:
