@@ -197,15 +197,15 @@ class BasisNetwork(Model):
         units, embedding = inputs[: self._unit_count], inputs[self._unit_count :]
         self._embed_rows(rows, embedding)
         np.matmul(hidden.T, embedding, out=units)
-        gates = 0.5 * units
-        np.tanh(gates, out=gates)
-        gates *= 0.5
-        gates += 0.5
-        units *= gates
+        gates = apply_silu(units)
         if dropout_factors is not None:
             units *= dropout_factors
         logits = output.T @ inputs
-        scores = logits[0].copy()
+        return self.reduce_heads(logits), inputs, gates, logits
+
+    def reduce_heads(self, logits: FloatArray) -> FloatArray:
+        """Return the scores, and replace `logits` by d score / d z."""
+        scores: FloatArray = logits[0].copy()
         for outputs, sign in self.heads:
             head = logits[outputs]
             maxima = head.max(axis=0)
@@ -215,4 +215,14 @@ class BasisNetwork(Model):
             scores += sign * (maxima + np.log(totals / len(head)))
             head *= sign / totals
         logits[0] = 1
-        return scores, inputs, gates, logits
+        return scores
+
+
+def apply_silu(units: FloatArray) -> FloatArray:
+    """Apply the activation in place, and return its sigmoid gates."""
+    gates = 0.5 * units
+    np.tanh(gates, out=gates)
+    gates *= 0.5
+    gates += 0.5
+    units *= gates
+    return gates
