@@ -9,6 +9,7 @@ import signal
 from collections.abc import Coroutine
 from contextlib import suppress
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 import uvloop
@@ -31,6 +32,15 @@ class _JsonFormatter(logging.Formatter):
         return json.dumps(fields)
 
 
+def disable_core_dumps() -> None:
+    """Keep mask keys, masked updates and members' rows off the disk if this process crashes."""
+    # If `core_pattern` is a pipe, as with apport, Linux ignores every limit but 1 byte.
+    limit = 1 if resource.getrlimit(resource.RLIMIT_CORE)[1] else 0
+    resource.setrlimit(resource.RLIMIT_CORE, (limit, limit))
+    with suppress(OSError):  # A dump that is written nevertheless then holds no memory.
+        Path("/proc/self/coredump_filter").write_text("0")
+
+
 def run_service(main: Coroutine[Any, Any, None]) -> None:
     """Run `main` until it ends or the process gets SIGTERM or SIGINT. Logs are JSON on stderr."""
     handler = logging.StreamHandler()
@@ -41,6 +51,8 @@ def run_service(main: Coroutine[Any, Any, None]) -> None:
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = max(soft_limit, min(hard_limit, MAX_OPEN_FILES))
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+    disable_core_dumps()
 
     # A full collection that visits every imported module would stall a round for tens of ms.
     gc.freeze()

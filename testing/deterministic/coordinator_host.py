@@ -81,7 +81,8 @@ class CoordinatorHost:
     ) -> None:
         """`checkpoints` are this replica's earlier ones. It starts from any of them, or none."""
         self.process = process
-        self._engine = engine
+        self.engine = engine
+        self.host_channels: dict[int, Channel] = {}  # To the worker hosts, by worker index.
         self._checkpoints = checkpoints
         self._timer_deadline = math.inf
         self._is_advance_scheduled = False
@@ -140,7 +141,7 @@ class CoordinatorHost:
             self.coordinator.handle_worker_message(worker_index, message)
             self.handle_change()
 
-        return WorkerProcess(self.process, self._engine, handle_message)
+        return WorkerProcess(self.process, self.engine, handle_message)
 
     def _start_task(self, function: Callable[[], Any]) -> Future[Any]:
         future: Future[Any] = Future()
@@ -157,7 +158,8 @@ class CoordinatorHost:
 
     def _send_to_workers(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         for worker_index in worker_indexes:
-            self.workers[worker_index].inbound.send(message)
+            channel = self.host_channels.get(worker_index) or self.workers[worker_index].inbound
+            channel.send(message)
 
     def _save_checkpoint(self, record: VersionCommitted, digest: bytes) -> None:
         state = self.coordinator.state

@@ -1,4 +1,4 @@
-"""A member around the real `MemberSession`, with a connection to each replica.
+"""A member around the real `MemberSession` and `RouteSelector`.
 
 While `misbehaviour_probability` is positive, it also repeats updates, sends a second payload under
 one ID, damages its masks, and goes offline on a receipt.
@@ -8,13 +8,16 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from fedauc.member.routes import RouteSelector
 from fedauc.protocol.member_messages import (
     Assignment,
     MemberMessage,
     Model,
     ReplicaMessage,
     Reply,
+    Unsubscribe,
     Update,
+    WorkerHost,
 )
 from fedauc.rounds.ingest import MemberLink
 from fedauc.simulation.recording import RecordedSession, Recorder
@@ -28,13 +31,16 @@ from testing.deterministic.scheduler import Channel, Process, Scheduler
 class Connection:
     """After `close`, each end keeps receiving until it notices, at a time of its own."""
 
-    def __init__(self, member: "MemberHost", replica_id: int, worker: WorkerProcess) -> None:
+    def __init__(
+        self, member: "MemberHost", replica_id: int, host: WorkerHost | None, worker: WorkerProcess
+    ) -> None:
+        self.replica_id, self.host = replica_id, host
         self._member_process, self._worker = member.process, worker
-        self._handle_disconnect = partial(member.handle_disconnect, replica_id)
+        self._handle_disconnect = partial(member.remove_connection, self)
         self._is_closed = False
         delay_seconds = member.max_delay_seconds
         self.inbound = Channel(
-            member.process, partial(member.handle_message, replica_id), delay_seconds
+            member.process, partial(member.routes.handle_message, replica_id, self), delay_seconds
         )
         self._link = MemberLink(member.name, member.serial, self.inbound.send, self.close)
         self.outbound = Channel(
@@ -66,7 +72,7 @@ class MemberHost:
         serial: int,
         recorder: Recorder,
         replica_count: int,
-        find_worker: Callable[[int], WorkerProcess | None],
+        find_worker: Callable[[int, WorkerHost | None], WorkerProcess | None],
         compute_update: Callable[[Assignment, Model], payload.Update],
         privacy_checker: PrivacyChecker,
         counts: Counter[str],
@@ -76,7 +82,7 @@ class MemberHost:
         self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
         self.may_damage_masks = False  # Only where the others are a quorum.
-        self.connections: dict[int, Connection] = {}
+        self.connections: list[Connection] = []
         self._scheduler = scheduler
         self._recorder = recorder
         self._replica_count = replica_count
@@ -91,9 +97,9 @@ class MemberHost:
         if not self.process.is_running:
             return
         self.process.is_running = False
-        for connection in self.connections.values():
+        for connection in self.connections:
             connection.close("the member has stopped")
-        self.connections = {}
+        self.connections = []
         self._scheduler.call_later(self._scheduler.draw_duration(0.01, 2.0), self._start_process)
 
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
@@ -105,10 +111,10 @@ class MemberHost:
                 self.crash()
         self._start_task()
 
-    def handle_disconnect(self, replica_id: int) -> None:
-        del self.connections[replica_id]
-        self.session.handle_disconnect(replica_id)
-        self._connect_later(replica_id)
+    def remove_connection(self, connection: Connection) -> None:
+        self.connections.remove(connection)
+        self.routes.remove_connection(connection.replica_id, connection)
+        self._connect_later(connection.replica_id, connection.host)
 
     def _start_process(self) -> None:
         self.process = Process(self._scheduler)
@@ -119,24 +125,45 @@ class MemberHost:
             verify_key=lambda key, signature: signature[0],
             draw_secret=self._scheduler.random.randbytes,
         )
+        self.routes = RouteSelector[Connection](
+            self.handle_message,
+            self.session.handle_disconnect,
+            self._dial_host,
+            lambda connection: connection.outbound.send(Unsubscribe()),
+        )
+        self._worker_hosts: dict[int, WorkerHost | None] = {}
         self._is_computing = False
         for replica_id in range(self._replica_count):
-            self._connect_later(replica_id)
+            self._connect_later(replica_id, None)
 
-    def _connect_later(self, replica_id: int) -> None:
+    def _dial_host(self, replica_id: int, host: WorkerHost | None) -> None:
+        self._worker_hosts[replica_id] = host
+        for connection in self.connections:
+            if connection.host and connection.replica_id == replica_id:
+                connection.close("the member has another worker host")
+        if host:
+            self._connect_later(replica_id, host)
+
+    def _connect_later(self, replica_id: int, host: WorkerHost | None) -> None:
         self.process.call_later(
-            self._scheduler.draw_duration(0.02, 0.6), self._connect_replica, replica_id
+            self._scheduler.draw_duration(0.02, 0.6), self._connect_replica, replica_id, host
         )
 
-    def _connect_replica(self, replica_id: int) -> None:
-        if worker := self._find_worker(replica_id):
-            self.connections[replica_id] = Connection(self, replica_id, worker)
+    def _connect_replica(self, replica_id: int, host: WorkerHost | None) -> None:
+        is_open = any(
+            (item.replica_id, item.host) == (replica_id, host) for item in self.connections
+        )
+        if is_open or host not in (None, self._worker_hosts.get(replica_id)):
+            return
+        if worker := self._find_worker(replica_id, host):
+            self.connections.append(Connection(self, replica_id, host, worker))
+            self.routes.add_connection(replica_id, self.connections[-1], is_direct=host is None)
         else:
-            self._connect_later(replica_id)
+            self._connect_later(replica_id, host)
 
     def _send_message(self, replica_id: int, message: MemberMessage) -> None:
         self._privacy_checker.check_member_message(replica_id, message)
-        draw_boolean, connection = self._scheduler.draw_boolean, self.connections[replica_id]
+        draw_boolean, connection = self._scheduler.draw_boolean, self.routes.selected[replica_id]
         if isinstance(message, Update) and self.misbehaviour_probability:
             send_extra = partial(self._send_extra, replica_id, self.session.get_mask_key())
             if self.may_damage_masks and draw_boolean(0.2):
@@ -155,7 +182,7 @@ class MemberHost:
         if self.session.leader_id == replica_id and model and model.version == update.base_version:
             self._counts[name] += 1
             self._recorder.record_sent(self.name, replica_id, update, mask_key)
-            self.connections[replica_id].outbound.send(update)
+            self.routes.selected[replica_id].outbound.send(update)
 
     def _start_task(self) -> None:
         if not self._is_computing and (model := self.session.get_task()):

@@ -19,6 +19,7 @@ from fedauc.rounds.helper import Helper
 from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.masked_sum import MaskedSum
 from fedauc.rounds.quorum import Quorum
+from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import _Epoch
 from fedauc.training import planner
 from testing.deterministic.schedule import WorkloadName
@@ -103,6 +104,17 @@ def _open_sum_again(original: Any, helper: Any, message: object) -> None:
     original(helper, message)
 
 
+def _confirm_reads_at_host(original: Any, relay: Any) -> object:
+    messages = original(relay)
+    relay._confirm_reads(max(relay._requested_reads, default=0))
+    return messages
+
+
+def _forward_first_partial_sum(original: Any, relay: Any, message: object) -> None:
+    original(relay, message)
+    relay._leader_round.expected_sum_count = 1
+
+
 def _tag_scores_with_previous_version(original: Any, *arguments: object) -> object:
     segment = original(*arguments)
     segment.groups["scoring_version"] -= 1
@@ -149,6 +161,10 @@ MUTATIONS = {
     "update-of-old-epoch": Mutation("system", Ingest, "_start_epoch", _offer_update_of_any_epoch),
     "no-helper-replacement": Mutation(
         "system", Epochs, "_break_epoch", lambda original, epochs, reason: None
+    ),
+    "read-confirmed-by-host": Mutation("system", Relay, "pop_messages", _confirm_reads_at_host),
+    "incomplete-host-sum": Mutation(
+        "system", Relay, "_request_partial_sums", _forward_first_partial_sum
     ),
     "wrong-pool-tag": Mutation(
         "training", planner, "_create_segment", _tag_scores_with_previous_version

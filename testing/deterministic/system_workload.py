@@ -7,6 +7,7 @@ replicas must reach the same state, and after the faults a new job must run to i
 from contextlib import suppress
 from functools import partial
 
+from fedauc.protocol.member_messages import WorkerHost
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
 from fedauc.rounds.submission import create_job_record
@@ -21,6 +22,7 @@ from testing.deterministic.member_host import Connection, MemberHost
 from testing.deterministic.role_network import RoleNetwork
 from testing.deterministic.scheduler import ViolationError
 from testing.deterministic.tracing_engine import check_aggregate
+from testing.deterministic.worker_host import WorkerHosts
 
 _OPERATOR_POLL_SECONDS = 0.1
 
@@ -34,6 +36,7 @@ class SystemWorkload:
         self._worker_count = random.randint(1, 3)
         self._hosts: dict[int, CoordinatorHost] = {}
         self._network = RoleNetwork(cluster, self._hosts)
+        self._worker_hosts = WorkerHosts(cluster, self._hosts)
         self._checkpoints: list[list[bytes]] = [[] for _ in range(cluster.replica_count)]
         self._events: list[Event] = []
         self._payloads: list[bytes] = []
@@ -65,6 +68,7 @@ class SystemWorkload:
             "member crash behind a paused leader": self._crash_member_behind_paused_leader,
             "connection reset or stall": self._disturb_connections,
             "job cancellation attempt": self._cancel_job,
+            **self._worker_hosts.faults,
         }
         cluster.create_application = self._create_host
         scheduler.call_later(0, self._poll_replicas)
@@ -137,7 +141,9 @@ class SystemWorkload:
         self._hosts[process.replica_id] = host
         return host
 
-    def _find_worker(self, replica_id: int) -> WorkerProcess | None:
+    def _find_worker(self, replica_id: int, worker_host: WorkerHost | None) -> WorkerProcess | None:
+        if worker_host:
+            return self._worker_hosts.find_worker(worker_host)
         host = self._hosts.get(replica_id)
         if host is None or not host.process.is_running:
             return None
@@ -219,7 +225,7 @@ class SystemWorkload:
 
     def _disturb_connections(self) -> None:
         connections: list[Connection] = [
-            connection for member in self._members for connection in member.connections.values()
+            connection for member in self._members for connection in member.connections
         ]
         for connection in connections:
             if self._scheduler.draw_boolean(0.15):

@@ -12,7 +12,7 @@ import uvloop
 
 from benchmarks.faults.misbehaving_client import BEHAVIORS, MisbehavingClient
 from fedauc.deployment.config import load_member_config, load_operator_config, load_replica_config
-from fedauc.member.member import REPLICA_LIMITS
+from fedauc.member.connections import REPLICA_LIMITS
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, Subscribe, Update, encode_message
 from fedauc.transport.endpoints import MAX_CONNECTIONS_PER_IDENTITY, TransportError, connect

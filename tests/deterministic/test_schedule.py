@@ -48,6 +48,8 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-range-check", "did not sum exactly"),
         ("update-of-old-epoch", "refuses an honest update"),
         ("no-helper-replacement", "liveness"),
+        ("read-confirmed-by-host", "linearizable-read"),
+        ("incomplete-host-sum", "did not sum exactly"),
         ("wrong-pool-tag", "score-pool"),
     ],
 )

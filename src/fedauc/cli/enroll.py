@@ -2,17 +2,25 @@
 
 from datetime import timedelta
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Role
 
 
 def enroll_identity(
     directory: Annotated[Path, typer.Argument(help="The directory that `fedauc init` created.")],
-    name: Annotated[str | None, typer.Argument(help="A name, or a replica's id.")] = None,
-    role: Literal["member", "operator", "replica"] = "member",
+    name: Annotated[
+        str | None,
+        typer.Argument(help="A name, a replica's id, or REPLICA_ID.LABEL for a worker host."),
+    ] = None,
+    role: Role = "member",
+    address: Annotated[
+        str | None,
+        typer.Option(metavar="HOST[:PORT]", help="Where members dial a new worker host."),
+    ] = None,
     roster: Annotated[
         Path | None,
         typer.Option(help="Instead of NAME: a CSV of name, max_fraud_rows, max_legitimate_rows."),
@@ -41,7 +49,11 @@ def enroll_identity(
 ) -> None:
     """Issue a certificate, or renew it if the name is already enrolled. Works offline."""
     from fedauc.deployment import provisioning
-    from fedauc.deployment.arguments import combine_ceilings, read_roster_file
+    from fedauc.deployment.arguments import (
+        combine_ceilings,
+        parse_worker_host_address,
+        read_roster_file,
+    )
     from fedauc.pki.authority import verify_signing_request
 
     ceilings = combine_ceilings(max_fraud_rows, max_legitimate_rows)
@@ -51,10 +63,13 @@ def enroll_identity(
         raise FedaucError("--role, --request, --output and the row ceilings require NAME")
     if ceilings and role != "member":
         raise FedaucError(f"row ceilings apply to members, not to --role {role}")
+    if address is not None and role != "worker":
+        raise FedaucError("--address requires --role worker")
 
     if name is not None:
+        endpoint = None if address is None else parse_worker_host_address(address)
         public_key = verify_signing_request(request.read_bytes()) if request else None
-        applicant = provisioning.Applicant(role, name, ceilings, public_key, output)
+        applicant = provisioning.Applicant(role, name, ceilings, public_key, output, endpoint)
         provisioning.enroll_applicants(directory, [applicant], timedelta(days=days))
         output_directory = provisioning.get_output_directory(directory, applicant)
         print(f"{output_directory}: {role} {name}, valid for {days} days")

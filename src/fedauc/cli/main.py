@@ -17,6 +17,7 @@ from fedauc.cli.promote import promote_version
 from fedauc.cli.recover import recover_replica
 from fedauc.cli.revoke import revoke_identity
 from fedauc.cli.simulate import simulate_job
+from fedauc.cli.worker import run_worker_host
 from fedauc.errors import FedaucError, describe_error, escape_text
 
 app = typer.Typer(
@@ -35,6 +36,7 @@ app.command("init")(init_deployment)
 app.command("enroll")(enroll_identity)
 app.command("revoke")(revoke_identity)
 app.command("coordinator")(coordinator.run_coordinator)
+app.command("worker")(run_worker_host)
 app.command("member")(member.run_member)
 app.command("allow")(update_consent)
 app.add_typer(job.app, name="job")

@@ -59,6 +59,8 @@ class JobProgress:
         for summary in progress.versions:
             round_number = summary.version - job.start_version
             description = describe_version(summary)
+            if summary.is_screened_by_helper:
+                self._print_once(describe_two_replica_screening(summary), key="two replicas")
             total = None if job.may_stop_early else job.round_count
             self._bar.update(
                 self._task, total=total, completed=round_number, description=description
@@ -100,6 +102,13 @@ def describe_version(summary: VersionSummary) -> str:
     return (
         f"version {summary.version}  AUC {summary.metrics.auc:.4f}  "
         f"members {summary.participant_count}/{summary.member_count}  pool {summary.pool_size:,}"
+    )
+
+
+def describe_two_replica_screening(summary: VersionSummary) -> str:
+    return (
+        f"version {summary.version} was screened in large groups, which weakens screening: no "
+        f"third replica reached both leader {summary.leader} and helper {summary.helper}"
     )
 
 

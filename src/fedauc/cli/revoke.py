@@ -1,17 +1,18 @@
 """`fedauc revoke`"""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Role
 
 
 def revoke_identity(
     directory: Annotated[Path, typer.Argument(help="The directory that `fedauc init` created.")],
     name: Annotated[str, typer.Argument(help="A name, or a replica's id.")],
-    role: Literal["member", "operator", "replica"] = "member",
+    role: Role = "member",
 ) -> None:
     """Revoke every certificate issued to NAME and close its connections. Safe to repeat."""
     from fedauc.client.cluster import Cluster

@@ -31,8 +31,11 @@ def simulate_job(
         Path | None, typer.Option("--scenario", help="Delays, hostile members and faults.")
     ] = None,
     worker_count: Annotated[
-        int | None, typer.Option("--workers", min=1, max=256, help="Per replica.")
+        int | None, typer.Option("--workers", min=1, max=256, help="Per replica and worker host.")
     ] = None,
+    worker_host_count: Annotated[
+        int, typer.Option("--worker-hosts", min=0, max=32, help="Per replica.")
+    ] = 0,
     member_process_count: Annotated[
         int | None, typer.Option("--member-processes", min=1, max=1024)
     ] = None,
@@ -57,6 +60,7 @@ def simulate_job(
             job_path=job_path,
             scenario_path=scenario_path,
             worker_count=worker_count,
+            worker_host_count=worker_host_count,
             member_process_count=member_process_count,
             audit=audit,
             stall_timeout_seconds=stall_timeout_seconds,

@@ -15,7 +15,7 @@ import msgspec
 
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.upload_pacer import PacedMember, UploadPacer
-from fedauc.deployment.config import ReplicaConfig
+from fedauc.deployment.config import ServerConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import (
@@ -54,7 +54,7 @@ class Heartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
 
 
 class Worker:
-    def __init__(self, config: ReplicaConfig) -> None:
+    def __init__(self, config: ServerConfig) -> None:
         self._config = config
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
         self._ingest = Ingest(
@@ -70,10 +70,9 @@ class Worker:
     async def run(self, channel_socket: socket.socket) -> None:
         config = self._config
         await self._channel.open_socket(channel_socket)
-        port = config.replicas[config.replica_id].member_port
         await serve(
             config.listen_host,
-            port,
+            config.member_port,
             config.credentials,
             MEMBER_LIMITS,
             self._accept_connection,
@@ -168,7 +167,7 @@ def _requests_upload(message: ReplicaMessage) -> bool:
     return isinstance(message, HelperKey)
 
 
-def run_worker(config: ReplicaConfig, channel_socket: socket.socket) -> None:
+def run_worker(config: ServerConfig, channel_socket: socket.socket) -> None:
     async def main() -> None:
         await Worker(config).run(channel_socket)
 

@@ -1,9 +1,12 @@
-"""Starts a replica's workers, replaces any that exits or hangs, and reports when it cannot.
+"""Starts a machine's workers, replaces any that exits or hangs, and reports when it cannot.
 
 A silent worker that uses no CPU time is replaced at once. A silent worker that computes, or waits
 for a disk, may be in an endless loop or in a long step. It first makes the pool unavailable, which
 costs one election, and is replaced much later. The busy timeout then grows with each long step, so
 a job whose steps are long cannot cause elections for ever.
+
+Messages about single members are delivered in batches, so the owner's work grows with a round's
+duration and not with its message count. Any other message ends the batch at once.
 """
 
 import asyncio
@@ -23,7 +26,16 @@ from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.worker import HEARTBEAT_SECONDS, Heartbeat
 from fedauc.protocol.member_messages import encode_message
-from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.rounds.role_messages import NoisyProducts
+from fedauc.rounds.worker_messages import (
+    Arrivals,
+    CoordinatorMessage,
+    MemberReport,
+    Presence,
+    Refusal,
+    RequestRead,
+    WorkerMessage,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +48,9 @@ RESTART_DELAY_SECONDS = 0.1
 # A worker that ends this often within the window is in a crash loop.
 CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
 CRASH_LOOP_DELAY_SECONDS = 1.0
+BATCH_INTERVAL_SECONDS = 0.008
+
+_BatchedMessage = Arrivals | NoisyProducts | Refusal | Presence | MemberReport | RequestRead
 
 _decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | Heartbeat).decode
 
@@ -71,6 +86,7 @@ class _Slot:
     absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
     silence: _Silence = field(default_factory=_Silence)
     member_names: list[str] = field(default_factory=list)
+    undelivered: list[WorkerMessage] = field(default_factory=list)
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
 
     def is_in_crash_loop(self) -> bool:
@@ -93,12 +109,13 @@ class WorkerPool:
         self._on_messages = on_messages
         self._on_start = on_start
         self._busy_timeout_seconds = BUSY_TIMEOUT_SECONDS
+        self._batch_timer: asyncio.TimerHandle | None = None
 
     def send(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         frame = encode_message(message)
-        for worker_index in worker_indexes:
-            if channel := self._slots[worker_index].channel:
-                channel.send(frame)
+        for worker_index, slot in enumerate(self._slots):
+            if slot.channel and worker_index in worker_indexes:
+                slot.channel.send(frame)
 
     def describe_unavailability(self) -> str:
         """Return why these workers cannot complete a round, or "" if they can."""
@@ -121,6 +138,18 @@ class WorkerPool:
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))
+
+    def _deliver_batch(self) -> None:
+        if self._batch_timer:
+            self._batch_timer.cancel()
+            self._batch_timer = None
+        if any(slot.undelivered for slot in self._slots):
+            loop = asyncio.get_running_loop()
+            self._batch_timer = loop.call_later(BATCH_INTERVAL_SECONDS, self._deliver_batch)
+        for worker_index, slot in enumerate(self._slots):
+            messages, slot.undelivered = slot.undelivered, []
+            if messages:
+                self._on_messages(worker_index, messages)
 
     async def _supervise_worker(self, worker_index: int) -> None:
         slot = self._slots[worker_index]
@@ -167,14 +196,15 @@ class WorkerPool:
             self._busy_timeout_seconds = max(
                 self._busy_timeout_seconds, 2 * slot.silence.busy_seconds
             )
-            slot.silence, messages = _Silence(), []
+            slot.silence, is_due = _Silence(), self._batch_timer is None
             for message in map(_decode_worker_message, frames):
                 if isinstance(message, Heartbeat):
                     slot.absence_time, slot.member_names = None, message.member_names
                 else:
-                    messages.append(message)
-            if messages:
-                self._on_messages(worker_index, messages)
+                    slot.undelivered.append(message)
+                    is_due |= not isinstance(message, _BatchedMessage)
+            if is_due:
+                self._deliver_batch()
 
         channel = Channel(handle_frames, lambda: closed.set_result(None))
         try:
@@ -184,7 +214,7 @@ class WorkerPool:
             await self._wait_while_responsive(slot, process, closed)
             return "has exited" if closed.done() else "stopped responding and is killed"
         finally:
-            slot.channel = None
+            slot.channel, slot.undelivered = None, []
             with suppress(psutil.NoSuchProcess):
                 process.kill()
 

@@ -1,4 +1,4 @@
-"""Parses what an operator writes by hand: replica addresses and roster CSV files."""
+"""Parses what an operator writes by hand: addresses and roster CSV files."""
 
 import csv
 import io
@@ -31,6 +31,15 @@ def parse_replica_address(text: str) -> ReplicaAddress:
     return ReplicaAddress(
         match[1] or match[2], port, int(match[4] or port + 1), int(match[5] or port + 2)
     )
+
+
+def parse_worker_host_address(text: str) -> tuple[str, int]:
+    match = _ADDRESS_PATTERN.fullmatch(text)
+    if match is None or match[4]:
+        raise ProvisioningError(
+            f"address {text!r} must be HOST or HOST:PORT, with an IPv6 host in brackets"
+        )
+    return match[1] or match[2], int(match[3] or DEFAULT_PORT)
 
 
 def read_roster_file(path: Path) -> list[Applicant]:

@@ -54,18 +54,32 @@ class Config(msgspec.Struct, kw_only=True, dict=True, forbid_unknown_fields=True
         return Credentials(self.directory)
 
 
-class ReplicaConfig(Config, kw_only=True):
-    role = "replica"
-
+class _ServerConfig(Config, kw_only=True):
     replica_id: Annotated[int, Meta(ge=0)]
     listen_host: Host
     worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None  # None: by the core count.
-    election_timeout_seconds: Annotated[float, Meta(ge=0.05, le=60)] = 0.4
-    allowed_modules: list[str] = []
 
     def __post_init__(self) -> None:
         if self.replica_id >= len(self.replicas):
             raise ValueError(f"replica_id must be below the replica count, {len(self.replicas)}")
+
+    def get_worker_count(self) -> int:
+        core_count = len(os.sched_getaffinity(0))
+        return self.worker_count or max(1, min(MAX_DEFAULT_WORKER_COUNT, core_count - 1))
+
+
+class WorkerHostConfig(_ServerConfig, kw_only=True):
+    role = "worker"
+
+    host: Host  # The name or address that members dial.
+    member_port: Port
+
+
+class ReplicaConfig(_ServerConfig, kw_only=True):
+    role = "replica"
+
+    election_timeout_seconds: Annotated[float, Meta(ge=0.05, le=60)] = 0.4
+    allowed_modules: list[str] = []
 
     @property
     def log_directory(self) -> Path:
@@ -74,10 +88,6 @@ class ReplicaConfig(Config, kw_only=True):
     @property
     def member_port(self) -> int:
         return self.replicas[self.replica_id].member_port
-
-    def get_worker_count(self) -> int:
-        core_count = len(os.sched_getaffinity(0))
-        return self.worker_count or max(1, min(MAX_DEFAULT_WORKER_COUNT, core_count - 1))
 
     def read_dashboard_password(self) -> bytes:
         path = self.directory / DASHBOARD_PASSWORD_FILE
@@ -127,11 +137,16 @@ class OperatorConfig(ClientConfig, kw_only=True):
         return [members[name] for name in sorted(members)]
 
 
+ServerConfig = ReplicaConfig | WorkerHostConfig  # Of a machine that runs workers.
 ConfigT = TypeVar("ConfigT", bound=Config)
 
 
 def load_replica_config(directory: Path) -> ReplicaConfig:
     return _load_config(ReplicaConfig, Path(directory))
+
+
+def load_worker_host_config(directory: Path) -> WorkerHostConfig:
+    return _load_config(WorkerHostConfig, Path(directory))
 
 
 def load_member_config(directory: Path) -> MemberConfig:

@@ -1,7 +1,7 @@
 """Creates a deployment directory and issues certificates, without contacting the cluster.
 
     operator/          the authority's key, the roster and the first operator's credentials
-    replicas/<id>/     members/<name>/     operators/<name>/     each is copied to its machine
+    replicas/<id>/  workers/<name>/  members/<name>/  operators/<name>/    one for each machine
 
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
@@ -24,8 +24,10 @@ from fedauc.deployment.config import (
     OperatorConfig,
     ReplicaAddress,
     ReplicaConfig,
+    WorkerHostConfig,
     load_operator_config,
     load_replica_config,
+    load_worker_host_config,
     save_config,
 )
 from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster
@@ -51,7 +53,7 @@ from fedauc.pki.certificates import (
     check_private,
     read_certificate,
 )
-from fedauc.pki.identity import Enrollment, Role, validate_name
+from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
@@ -70,6 +72,7 @@ class Applicant(msgspec.Struct, frozen=True):
     row_ceilings: tuple[int, int] | None = None  # None keeps a member's enrolled ceilings.
     public_key: PublicKey | None = None  # From a signing request.
     output_directory: Path | None = None  # A new directory with a new key, for a replaced machine.
+    address: tuple[str, int] | None = None  # The host and port at which members dial a worker host.
 
 
 def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
@@ -214,6 +217,8 @@ def _load_authority(operator_directory: Path) -> Authority:
 
 def _create_config(directory: Path, applicant: Applicant, operator: OperatorConfig) -> Config:
     cluster_id, replicas = operator.cluster_id, operator.replicas
+    if applicant.role == "worker":
+        return _create_worker_host_config(directory, applicant, operator)
     if applicant.role != "replica":
         config_type = MemberConfig if applicant.role == "member" else OperatorConfig
         return config_type(directory=directory, cluster_id=cluster_id, replicas=replicas)
@@ -229,6 +234,37 @@ def _create_config(directory: Path, applicant: Applicant, operator: OperatorConf
         replica_id=replica_id,
         listen_host=_select_listen_host(replicas[replica_id].host),
     )
+
+
+def _create_worker_host_config(
+    directory: Path, applicant: Applicant, operator: OperatorConfig
+) -> WorkerHostConfig:
+    replica_id = parse_replica_id(applicant.name)
+    if (path := directory / "worker.toml").exists():
+        config = load_worker_host_config(directory)
+        if applicant.address not in (None, (config.host, config.member_port)):
+            raise ProvisioningError(
+                f"{path} has another address; a renewal keeps it, so edit `host` and `member_port`"
+            )
+        return config
+    if applicant.address is None:
+        raise ProvisioningError(
+            f"worker host {applicant.name!r} requires --address HOST[:PORT], which members dial"
+        )
+    host, port = applicant.address
+    fields = {
+        "directory": directory,
+        "cluster_id": operator.cluster_id,
+        "replicas": operator.replicas,
+        "replica_id": replica_id,
+        "listen_host": _select_listen_host(host),
+        "host": host,
+        "member_port": port,
+    }
+    try:
+        return msgspec.convert(fields, WorkerHostConfig)
+    except msgspec.ValidationError as error:
+        raise ProvisioningError(f"worker host {applicant.name!r}: {error}") from error
 
 
 def _select_listen_host(host: str) -> str:

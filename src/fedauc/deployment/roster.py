@@ -30,7 +30,7 @@ class IssuedCertificate(msgspec.Struct):
 
 
 class Roster(msgspec.Struct, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2  # Format 2 adds the role `worker`.
     members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
 
@@ -53,6 +53,7 @@ def edit_roster(operator_directory: Path) -> Iterator[Roster]:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         roster = load_roster(operator_directory)
         yield roster
+        roster.format_version = 2
         data = msgspec.json.format(msgspec.json.encode(roster))
         write_private_file(operator_directory / ROSTER_FILE, data, is_durable=True)
 

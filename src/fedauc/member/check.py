@@ -7,8 +7,8 @@ from fedauc.data.loading import check_member_rows
 from fedauc.data.profiling import PROFILE_ROW_COUNT
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
+from fedauc.member.connections import REPLICA_LIMITS
 from fedauc.member.intake import DataIntake
-from fedauc.member.member import REPLICA_LIMITS
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import (

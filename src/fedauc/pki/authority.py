@@ -3,7 +3,7 @@
 - The authority signs leaf certificates directly. It alone chooses the role and the name: only the
   public key is taken from a signing request.
 - The subject holds the role (OU) and the name (UID, because CN is limited to 64 bytes).
-- Only a replica's certificate can authenticate a server.
+- Only a replica's or a worker host's certificate can authenticate a server.
 - Keys are ECDSA P-256, which browsers accept for the dashboard (journal/transport.md).
 """
 
@@ -78,7 +78,7 @@ class Authority:
             ]
         )
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if role == "replica":
+        if role in ("replica", "worker"):
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         builder = (

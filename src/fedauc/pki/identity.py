@@ -1,12 +1,13 @@
 """Who a peer is. An identity comes only from a verified certificate, never from a message."""
 
+import re
 from typing import Literal
 
 import msgspec
 
 from fedauc.errors import FedaucError
 
-Role = Literal["member", "operator", "replica"]
+Role = Literal["member", "operator", "replica", "worker"]
 
 MAX_NAME_BYTES = 200
 
@@ -17,7 +18,7 @@ class InvalidNameError(FedaucError):
 
 class Identity(msgspec.Struct, frozen=True):
     role: Role
-    name: str  # A replica's name is its decimal id.
+    name: str  # A replica's name is its decimal id. See `parse_replica_id` for a worker host's.
     serial: int  # Of the certificate; positive and below 2**63.
     expires_at: float  # Unix time.
 
@@ -37,3 +38,14 @@ def validate_name(name: str) -> None:
         )
     if name in (".", "..") or "/" in name:
         raise InvalidNameError(f"name {name!r} must not be '.' or '..', or contain '/'")
+
+
+def parse_replica_id(worker_host_name: str) -> int:
+    """Return the only replica that a worker host may serve. Its certified name states it."""
+    match = re.fullmatch(r"([0-9])\..+", worker_host_name)
+    if match is None:
+        raise InvalidNameError(
+            "a worker host's name is its replica's id, a dot and a label, such as 0.a; "
+            f"got {worker_host_name!r}"
+        )
+    return int(match[1])

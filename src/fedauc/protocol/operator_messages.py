@@ -103,6 +103,19 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     helper: int | None = None
     screener: int | None = None
 
+    @property
+    def is_screened_by_helper(self) -> bool:
+        """Whether only two replicas had roles, which weakens screening."""
+        return self.helper is not None and self.screener == self.helper != self.leader
+
+
+class WorkerHostStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    worker_count: int
+    member_count: int  # Members with a connection to it.
+    failure: str  # Why it has left, or "" while it serves.
+
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
     replica_id: int
@@ -111,6 +124,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_serving: bool  # Whether it answers requests as the leader.
     connected_member_count: int
     worker_pids: list[int]
+    worker_hosts: list[WorkerHostStatus] = []
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Literal
 
 from fedauc.errors import FedaucError, describe_error
-from fedauc.protocol.member_messages import DataReport, Decline
+from fedauc.protocol.member_messages import DataReport, Decline, WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
@@ -141,11 +141,16 @@ class Coordinator:
             self._stop_rounds()
 
     def handle_worker_restart(self, worker_index: int) -> None:
-        """Reopen the round, because the updates or keys that the worker held are gone."""
-        self._roles.handle_worker_failure()
+        self._end_epochs()
         self._workers.add_worker(worker_index)
-        if self.serving_term:
-            self._stop_rounds()
+
+    def add_worker_host(self, worker_index: int, host: WorkerHost) -> None:
+        """`worker_index` has never been used by this replica process."""
+        self._workers.add_host(worker_index, host)
+
+    def remove_worker_host(self, worker_index: int) -> None:
+        self._workers.remove_host(worker_index)
+        self._end_epochs()
 
     def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
         if isinstance(message, HelperResult):
@@ -223,6 +228,12 @@ class Coordinator:
         self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
         self._stop_rounds()
 
+    def _end_epochs(self) -> None:
+        """Reopen the round, because the updates or keys that a worker held are gone."""
+        self._roles.handle_worker_failure()
+        if self.serving_term:
+            self._stop_rounds()
+
     def _stop_rounds(self) -> None:
         self._close_leader()
         self._committed_version = None
@@ -266,14 +277,11 @@ class Coordinator:
         if state.applied_index >= self._barrier_index:
             self.serving_term = self._elected_term
         if self.serving_term:
-            self._workers.publish_state(self.serving_term, self._list_deferred_members)
+            self._workers.publish_state(self.serving_term, self._leader)
         reads, self._reads = self._reads, []
         for commit_index, callback in reads:
             assert state.applied_index >= commit_index
             callback()
-
-    def _list_deferred_members(self) -> set[int]:
-        return self._leader.participation.list_deferred_members() if self._leader else set()
 
     def _lead_job(self) -> None:
         record, self._committed_version = self._committed_version, None

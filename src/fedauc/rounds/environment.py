@@ -26,11 +26,16 @@ class Environment:
     get_monotonic_time: Callable[[], float]
     get_wall_time: Callable[[], float]
     has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
-    # The worker index of each connected worker host. `WorkerDirectory` maintains the list.
-    host_indexes: list[int] = field(default_factory=list)
+    # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
+    host_sizes: dict[int, int] = field(default_factory=dict)
 
     def list_worker_indexes(self) -> list[int]:
-        return [*range(self.worker_count), *self.host_indexes]
+        return [*range(self.worker_count), *self.host_sizes]
+
+    def list_worker_slots(self) -> list[int]:
+        """Return a worker index for each worker process, so that work can be divided evenly."""
+        host_slots = [index for index, size in self.host_sizes.items() for _ in range(size)]
+        return [*range(self.worker_count), *host_slots]
 
     def broadcast_message(self, message: CoordinatorMessage) -> None:
         self.send(self.list_worker_indexes(), message)

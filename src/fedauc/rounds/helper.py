@@ -31,6 +31,7 @@ class Helper:
     def __init__(self, environment: Environment, secret: bytes, noise_seed: bytes) -> None:
         self._environment = environment
         self._worker_indexes = environment.list_worker_indexes()
+        self._key_slots = environment.list_worker_slots()
         self._aggregator = HelperAggregator()
         self._partial_sums: list[SumShare] = []
         environment.send(self._worker_indexes, SetHelperSecrets((secret, noise_seed)))
@@ -45,7 +46,7 @@ class Helper:
             case AddKeys() if self._aggregator.version is not None:
                 keys: dict[int, list[MemberKey]] = defaultdict(list)
                 for key in message.keys:
-                    keys[worker_indexes[key.member_index % len(worker_indexes)]].append(key)
+                    keys[self._key_slots[key.member_index % len(self._key_slots)]].append(key)
                 for worker_index, worker_keys in keys.items():
                     send([worker_index], AddKeys(message.epoch_id, worker_keys))
             case OpenSum():

@@ -16,7 +16,7 @@ from fedauc.rounds.worker_messages import SendDeferredModels
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import TrainingError
 
-OVERDUE_SECONDS = 1.0  # The status explains a round that has been open for longer.
+OVERDUE_SECONDS = 1.0  # The status explains a round that has received no update for longer.
 
 
 class ParticipationTracker:
@@ -32,6 +32,7 @@ class ParticipationTracker:
         self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
         self._is_excluded = np.zeros_like(self._is_connected)
         self._has_reported = np.zeros_like(self._is_connected)
+        self._progress_time = now  # Of the open round's start or its newest update.
         self._declines: dict[int, str] = {}
         self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
         self.update_members()
@@ -67,7 +68,8 @@ class ParticipationTracker:
 
     def record_answers(self, member_indexes: list[int]) -> None:
         """The members have sent updates, whether or not these will count."""
-        self._timer.record_answers(member_indexes, self._get_time())
+        self._progress_time = self._get_time()
+        self._timer.record_answers(member_indexes, self._progress_time)
 
     def record_model_request(self, member_index: int) -> None:
         self._timer.record_model_request(member_index, self._get_time())
@@ -82,7 +84,8 @@ class ParticipationTracker:
         self.refusals = {}
         for finding in previous_findings:
             self._is_excluded[finding.member_index] |= finding.action == "excluded"
-        self._timer.open_round(is_waiting_round, self._get_time())
+        self._progress_time = self._get_time()
+        self._timer.open_round(is_waiting_round, self._progress_time)
 
     def advance_round(self) -> float | None:
         """Return when to call this next at the latest, or None if the round may close.
@@ -116,12 +119,22 @@ class ParticipationTracker:
         roster = self._state.roster
         declines = {roster[index].name: reason for index, reason in self._declines.items()}
         missing_indexes = np.flatnonzero(self.quorum.is_member & ~self._has_reported)
-        is_overdue = is_collecting and self._get_time() - self._timer.open_time >= OVERDUE_SECONDS
+        is_overdue = is_collecting and self._get_time() - self._progress_time >= OVERDUE_SECONDS
         if not (is_overdue and missing_indexes.size):
             return JobStatus(job, declined_members=declines)
-        shortfall = self.quorum.find_shortfall(self._has_reported)
-        reason = f"no quorum: updates from {shortfall}" if shortfall else "waiting for slow members"
-        return JobStatus(job, reason, [roster[index].name for index in missing_indexes], declines)
+        missing_members = [roster[index].name for index in missing_indexes]
+        return JobStatus(job, self._describe_wait(), missing_members, declines)
+
+    def _describe_wait(self) -> str:
+        quorum = self.quorum
+        if (shortfall := quorum.find_shortfall(self._has_reported)) is None:
+            return "waiting for slow members"
+        is_expected = quorum.is_member & self._is_connected & ~self._has_reported
+        is_expected[[*self._declines, *self.refusals]] = False
+        possible_count = np.count_nonzero(is_expected | self._has_reported)
+        if is_expected.any() and possible_count >= quorum.required_count:
+            return f"waiting for connected members: updates from {shortfall}"
+        return f"no quorum: updates from {shortfall}"
 
     def _compute_close_time(self, now: float) -> float:
         quorum = self.quorum

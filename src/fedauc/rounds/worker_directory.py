@@ -1,15 +1,19 @@
-"""A replica's workers: the committed state that each one holds, and the members that it serves."""
+"""A replica's workers: the committed state that each one holds, and the members that it serves.
+
+A worker host counts as one worker. It holds no held-out rows, and names no host to its members.
+"""
 
 import itertools
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from fedauc.protocol.member_messages import Decline, Model
+from fedauc.protocol.member_messages import Decline, Model, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.records import (
     CertificatesRevoked,
     DecodedRecord,
@@ -28,11 +32,13 @@ from fedauc.rounds.worker_messages import (
     SetPromotedModel,
     SetRoster,
     SetTerm,
+    SetWorkerHosts,
 )
 
 
 @dataclass
 class _Worker:
+    host: WorkerHost | None = None  # None for a local worker.
     has_roster: bool = False
     job_id: int = 0
     term: int = 0
@@ -50,6 +56,16 @@ class WorkerDirectory:
     def add_worker(self, worker_index: int) -> None:
         """Register a process without state. It replaces any earlier one of that index."""
         self._workers[worker_index] = _Worker()
+        self._announce_hosts()
+
+    def add_host(self, worker_index: int, host: WorkerHost) -> None:
+        self._workers[worker_index] = _Worker(host)
+        self._environment.host_sizes[worker_index] = host.worker_count
+        self._announce_hosts()
+
+    def remove_host(self, worker_index: int) -> None:
+        del self._workers[worker_index], self._environment.host_sizes[worker_index]
+        self._announce_hosts()
 
     def count_subscribers(self) -> int:
         return sum(len(worker.subscribers) for worker in self._workers.values())
@@ -105,21 +121,20 @@ class WorkerDirectory:
                 environment.send([index], self._create_load_message(state.jobs[-1], index))
                 worker.job_id = len(state.jobs)
 
-    def publish_state(self, term: int, list_deferred_members: Callable[[], set[int]]) -> None:
+    def publish_state(self, term: int, leader: JobLeader | None) -> None:
         """Send what only the workers of the leader of `term` hold, to those that lack it."""
         state, environment, workers = self._state, self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if worker.term != term]:
             accepted = list(state.accepted.values())
-            publication = Publish(self._create_model(), accepted, list_deferred_members())
-            environment.send(indexes, SetTerm(term))
-            environment.send(indexes, publication)
+            publication = self._create_publication(accepted, leader)
+            epoch_messages = leader.list_epoch_messages() if leader else []
+            for message in (SetTerm(term), publication, *epoch_messages):
+                environment.send(indexes, message)
             self._published_promotion = 0
             for index in indexes:
                 workers[index].term = term
         if self._unpublished is not None:
-            environment.broadcast_message(
-                Publish(self._create_model(), self._unpublished, list_deferred_members())
-            )
+            environment.broadcast_message(self._create_publication(self._unpublished, leader))
             self._unpublished = None
         if self._published_promotion != state.promoted_version:
             # An old version that waits for a repair must not stop the running job.
@@ -128,9 +143,14 @@ class WorkerDirectory:
                 environment.broadcast_message(SetPromotedModel(model))
                 self._published_promotion = model.version
 
+    def _announce_hosts(self) -> None:
+        hosts = [worker.host for worker in self._workers.values() if worker.host]
+        self._environment.send_to_local_workers(SetWorkerHosts(hosts))
+
     def _create_load_message(self, job: Job, worker_index: int) -> LoadJob:
         record = self._archive.read_job(job)
-        digests = record.chunk_digests if job.state == "running" else []
+        has_shard = job.state == "running" and self._workers[worker_index].host is None
+        digests = record.chunk_digests if has_shard else []
         digests = digests[worker_index :: self._environment.worker_count]
         return LoadJob(
             job.job_id,
@@ -142,6 +162,12 @@ class WorkerDirectory:
             record.members,
             [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
         )
+
+    def _create_publication(
+        self, accepted: list[UpdateRecord], leader: JobLeader | None
+    ) -> Publish:
+        deferred_members = leader.participation.list_deferred_members() if leader else set()
+        return Publish(self._create_model(), accepted, deferred_members)
 
     def _create_model(self) -> Model | None:
         state = self._state

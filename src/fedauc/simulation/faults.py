@@ -22,7 +22,12 @@ import psutil
 
 from fedauc.protocol.operator_messages import ReplicaStatus, VersionSummary
 from fedauc.simulation.checker.events import FaultInjected, MajorityLost
-from fedauc.simulation.local_cluster import POLL_SECONDS, LocalCluster, find_leader
+from fedauc.simulation.local_cluster import (
+    POLL_SECONDS,
+    LocalCluster,
+    find_leader,
+    list_serving_hosts,
+)
 from fedauc.simulation.recording import Recorder
 from fedauc.simulation.replica_disk import ReplicaDisk
 from fedauc.simulation.report import FaultRecord
@@ -33,7 +38,8 @@ ROLLBACK_VERSION_COUNT = 5  # A rollback restores a copy that is at least this m
 MAX_OFFSET_SECONDS = 0.25
 ROUND_SAMPLE_SIZE = 9
 
-_Targets = tuple[list[int], psutil.Process | None]
+# The replica IDs, and a worker process or a worker host's name if only that one fails.
+_Targets = tuple[list[int], psutil.Process | str | None]
 
 
 class FaultInjector:
@@ -71,6 +77,7 @@ class FaultInjector:
         self._version_changed = asyncio.Event()
         self._round_seconds: deque[float] = deque([0.0], ROUND_SAMPLE_SIZE)
         self._faulty_ids: set[int] = set()  # From a fault's start until its repair begins.
+        self._faulty_hosts: set[str] = set()
         self._damaged_id: int | None = None  # The replica whose disk was changed last.
         self._majority_loss_time: float | None = None
         self._is_job_over = asyncio.Event()
@@ -135,6 +142,10 @@ class FaultInjector:
                     return [leader.replica_id], None
                 if fault.target == "worker" and leader and (workers := _list_workers(leader)):
                     return [leader.replica_id], self._generator.choice(workers)
+                if fault.target == "worker-host" and leader:
+                    names = {host.name for host in list_serving_hosts(leader)} - self._faulty_hosts
+                    if names:
+                        return [leader.replica_id], self._generator.choice(sorted(names))
                 follower_ids = [i for i in ready_ids if statuses[i].log.role != "leader"]
                 candidates, count = {
                     "follower": (follower_ids, 1),
@@ -152,7 +163,7 @@ class FaultInjector:
         index: int,
         fault: Fault,
         replica_ids: list[int],
-        worker: psutil.Process | None,
+        worker: psutil.Process | str | None,
         start_time: float,
     ) -> Callable[[], None]:
         """Start the fault, and return the function that ends it."""
@@ -160,15 +171,27 @@ class FaultInjector:
         if worker is None:
             repair = self._disrupt_replicas(fault, replica_ids)
             self._faulty_ids.update(replica_ids)
+            if fault.action in DISK_ACTIONS:
+                self._damaged_id = replica_ids[0]
+        elif isinstance(worker, str):
+            repair = self._disrupt_host(fault, worker)
         else:
             repair = _disrupt_worker(fault, worker)
-        if fault.action in DISK_ACTIONS:
-            self._damaged_id = replica_ids[0]
         self.records.append(
             FaultRecord(index, fault.action, fault.target, replica_ids, [], self._version, seconds)
         )
         self._recorder.emit(FaultInjected(self._recorder.get_time(), fault.action, replica_ids))
         return repair
+
+    def _disrupt_host(self, fault: Fault, name: str) -> Callable[[], None]:
+        repair = self._cluster.hosts.disrupt_host(name, fault.action)
+        self._faulty_hosts.add(name)
+
+        def repair_host() -> None:
+            self._faulty_hosts.remove(name)
+            repair()
+
+        return repair_host
 
     def _disrupt_replicas(self, fault: Fault, replica_ids: list[int]) -> Callable[[], None]:
         cluster = self._cluster
@@ -195,11 +218,11 @@ class FaultInjector:
         self, fault: Fault, replica_ids: list[int], repair: Callable[[], None]
     ) -> None:
         end_time = asyncio.get_running_loop().time() + fault.duration_seconds
-        is_replica_fault = fault.target != "worker"
+        is_replica_fault = fault.target not in ("worker", "worker-host")
         if is_replica_fault and fault.action in ("kill", *DISK_ACTIONS):
             for replica_id in replica_ids:
                 await asyncio.to_thread(self._cluster.groups[replica_id].wait_for_exit)
-        if fault.action in DISK_ACTIONS:
+        if is_replica_fault and fault.action in DISK_ACTIONS:
             disk = self._disks[replica_ids[0]]
             await asyncio.to_thread(disk.wipe if fault.action == "wipe" else disk.roll_back)
         outage_time = self._recorder.get_time()

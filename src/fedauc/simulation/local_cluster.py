@@ -7,7 +7,7 @@ listen on it.
 
 import asyncio
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -22,7 +22,8 @@ from fedauc.deployment.config import (
 )
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.errors import FedaucError
-from fedauc.protocol.operator_messages import GetStatus, ReplicaStatus
+from fedauc.protocol.operator_messages import GetStatus, ReplicaStatus, WorkerHostStatus
+from fedauc.simulation.local_hosts import LocalHosts
 from fedauc.simulation.peer_network import HOST, PeerNetwork
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.scenario import Scenario
@@ -60,15 +61,19 @@ class LocalCluster:
         stack.callback(self._connection.close)
         self._stack = stack
         self._worker_count = 0
+        self.hosts = LocalHosts(directory, self.deployment_directory, start_group, stack)
         self.network: PeerNetwork | None = None
 
     def get_replica_directory(self, replica_id: int) -> Path:
         return self.deployment_directory / "replicas" / str(replica_id)
 
-    async def start(self, scenario: Scenario, worker_count: int, modules: list[str]) -> None:
+    async def start(
+        self, scenario: Scenario, worker_count: int, modules: list[str], worker_host_count: int = 0
+    ) -> None:
         self._worker_count = worker_count
         has_partition = any(
-            fault.action == "partition" for _, fault in scenario.list_cluster_faults()
+            fault.action == "partition" and fault.target != "worker-host"
+            for _, fault in scenario.list_cluster_faults()
         )
         if has_partition or scenario.replica_round_trip_ms:
             ports = [address.control_port for address in self._connection.config.replicas]
@@ -83,6 +88,9 @@ class LocalCluster:
                     config.replicas[peer_id] = msgspec.structs.replace(address, control_port=port)
             save_config(config)
             self.start_replica(replica_id)
+            for label in range(worker_host_count):
+                port = reserve_port(self._stack)
+                await self.hosts.add_host(f"{replica_id}.{label}", port, worker_count, scenario)
 
     def start_replica(self, replica_id: int) -> None:
         self.groups[replica_id] = self._start_group(
@@ -91,7 +99,7 @@ class LocalCluster:
         )
 
     def stop(self) -> None:
-        for group in self.groups.values():
+        for group in [*self.groups.values(), *self.hosts.groups.values()]:
             group.kill()
 
     async def get_statuses(self, replica_ids: Iterable[int]) -> dict[int, ReplicaStatus]:
@@ -108,7 +116,7 @@ class LocalCluster:
         return {status.replica_id: status for status in statuses if status}
 
     async def wait_until_healthy(self, version: int) -> dict[int, ReplicaStatus]:
-        """Return once a leader serves, and every replica has its workers and `version`."""
+        """Return once a leader serves, and every replica has its workers, hosts and `version`."""
         while True:
             statuses = await self.get_statuses(self.replica_ids)
             healthy_count = sum(
@@ -117,9 +125,27 @@ class LocalCluster:
                 and len(status.worker_pids) == self._worker_count
                 for status in statuses.values()
             )
-            if healthy_count == len(self.replica_ids) and find_leader(statuses):
+            has_hosts = len(list_serving_hosts(*statuses.values())) == len(self.hosts.groups)
+            if healthy_count == len(self.replica_ids) and has_hosts and find_leader(statuses):
                 return statuses
             await asyncio.sleep(POLL_SECONDS)
+
+    async def wait_until_hosts_serve(
+        self, member_count: int, on_progress: Callable[[], None]
+    ) -> None:
+        """Return once every member is connected to a worker host of each replica, if it has any."""
+        highest_count = 0
+        while self.hosts.groups and highest_count < member_count * len(self.replica_ids):
+            await asyncio.sleep(POLL_SECONDS)
+            statuses = await self.get_statuses(self.replica_ids)
+            count = sum(host.member_count for host in list_serving_hosts(*statuses.values()))
+            if count > highest_count:
+                highest_count = count
+                on_progress()
+
+
+def list_serving_hosts(*statuses: ReplicaStatus) -> list[WorkerHostStatus]:
+    return [host for status in statuses for host in status.worker_hosts if not host.failure]
 
 
 def find_leader(statuses: dict[int, ReplicaStatus]) -> ReplicaStatus | None:

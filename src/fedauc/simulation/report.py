@@ -60,6 +60,7 @@ class Report(msgspec.Struct, kw_only=True):
     member_count: int
     replica_count: int
     worker_count: int
+    worker_host_count: int = 0  # Per replica.
     seed: int
     violations: list[str]
     is_audited: bool

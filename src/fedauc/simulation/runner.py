@@ -95,10 +95,12 @@ class _Simulation:
         self._scenario = scenario = load_scenario(settings.scenario_path)
         self._spec = spec = _create_job_spec(settings, scenario.count_required_rounds())
         self._modules = [spec.model.module] if spec.model.module else []
-        validate_replica_count(scenario, settings.replica_count)
+        validate_replica_count(scenario, settings.replica_count, settings.worker_host_count)
         self._behaviors = assign_behaviors(scenario, list(files), spec.seed)
         self._is_audited = bool(scenario.faults) if settings.audit is None else settings.audit
-        self._worker_count = settings.worker_count or compute_worker_count(len(files))
+        self._worker_count = settings.worker_count or compute_worker_count(
+            len(files), settings.worker_host_count
+        )
 
         stack.enter_context(run_directory.claim_run_directory(settings.output_directory))
         self._directory = directory = settings.output_directory / run_directory.CLUSTER_DIRECTORY
@@ -149,11 +151,16 @@ class _Simulation:
 
     def _get_groups(self) -> dict[str, ProcessGroup]:
         groups = {f"replica {id_}": group for id_, group in self._cluster.groups.items()}
+        groups |= {
+            f"worker host {name}": group for name, group in self._cluster.hosts.groups.items()
+        }
         return groups | ({"the member host": self._members.host} if self._members.host else {})
 
     async def _start_processes(self) -> None:
         supervise_task = self._watchdog.supervise_task
-        await self._cluster.start(self._scenario, self._worker_count, self._modules)
+        await self._cluster.start(
+            self._scenario, self._worker_count, self._modules, self._settings.worker_host_count
+        )
         await asyncio.to_thread(
             self._members.enroll_members, self._spec.label, self._spec.features.labels
         )
@@ -162,6 +169,12 @@ class _Simulation:
         gate_path = self._injector.gate_path if has_cluster_faults else None
         self._members.start(self._settings, self._spec, self._is_audited, gate_path)
         await supervise_task(self._members.wait_until_connected(), lambda: "members cannot connect")
+        await supervise_task(
+            self._cluster.wait_until_hosts_serve(
+                len(self._behaviors), self._watchdog.record_progress
+            ),
+            lambda: "members cannot connect to the worker hosts",
+        )
         self._initial_statuses = await supervise_task(
             self._cluster.wait_until_healthy(0), lambda: "no replica leads"
         )
@@ -245,6 +258,7 @@ class _Simulation:
             member_count=len(behaviors),
             replica_count=self._settings.replica_count,
             worker_count=self._worker_count,
+            worker_host_count=self._settings.worker_host_count,
             seed=self._spec.seed,
             violations=self._violations,
             is_audited=self._is_audited,

@@ -25,7 +25,9 @@ SecondsRange = Annotated[list[Seconds], Meta(min_length=2, max_length=2)]
 MillisecondsRange = Annotated[list[Milliseconds], Meta(min_length=2, max_length=2)]
 Version = Annotated[int, Meta(ge=0, le=1 << 62)]
 Action = Literal["kill", "pause", "partition", "wipe", "rollback", "retry", "equivocate"]
-Target = Literal["leader", "follower", "helper", "majority", "all", "worker", "members"]
+Target = Literal[
+    "leader", "follower", "helper", "majority", "all", "worker", "worker-host", "members"
+]
 
 DISK_ACTIONS = ("wipe", "rollback")
 ACTIONS_BY_TARGET: dict[Target, tuple[Action, ...]] = {
@@ -35,6 +37,7 @@ ACTIONS_BY_TARGET: dict[Target, tuple[Action, ...]] = {
     "majority": ("kill", "pause", "partition"),
     "all": ("kill", "pause", "partition"),
     "worker": ("kill", "pause"),
+    "worker-host": ("kill", "pause", "partition", "wipe", "rollback"),
     "members": ("kill", "partition", "retry", "equivocate"),
 }
 
@@ -146,8 +149,14 @@ def load_scenario(path: Path | None) -> Scenario:
     return scenario
 
 
-def validate_replica_count(scenario: Scenario, replica_count: int) -> None:
+def validate_replica_count(
+    scenario: Scenario, replica_count: int, worker_host_count: int = 0
+) -> None:
     for _, fault in scenario.list_cluster_faults():
+        if fault.target == "worker-host":
+            if not worker_host_count:
+                raise ScenarioError(f"fault '{fault.format_description()}' requires --worker-hosts")
+            continue
         needs_peers = fault.target in ("follower", "helper") or fault.action in (
             "partition",
             *DISK_ACTIONS,

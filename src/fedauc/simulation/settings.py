@@ -18,6 +18,7 @@ class SimulationSettings:
     job_path: Path | None = None
     scenario_path: Path | None = None
     worker_count: int | None = None
+    worker_host_count: int = 0  # Per replica.
     member_process_count: int | None = None
     # Logs every payload, so that the checker recomputes each aggregate and score pool. 1,000
     # members write about 100 MB per round, so None turns it on only for a scenario with faults.

@@ -152,8 +152,7 @@ class SimulatedMember(Member):
             self.config.min_class_rows,
         )
 
-    def accept_connection(self, replica_id: int, connection: Connection) -> None:
-        super().accept_connection(replica_id, connection)
+    def observe_connection(self, connection: Connection) -> None:
         handle_data, summary = connection.on_message, self._context.summary
 
         def deliver_data(data: bytes) -> None:

@@ -23,6 +23,7 @@ from functools import partial
 
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
+from fedauc.pki.identity import parse_replica_id
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.listener import Listener, bind_socket
@@ -44,7 +45,7 @@ __all__ = [
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 MAX_PENDING_HANDSHAKES = 1024
 # Each connection can hold an unfinished message. A member needs one, and one for `member --check`.
-MAX_CONNECTIONS_PER_IDENTITY = {"member": 2, "replica": 64, "operator": 64}
+MAX_CONNECTIONS_PER_IDENTITY = {"member": 2, "replica": 64, "operator": 64, "worker": 2}
 MEMBER_CONNECTIONS_PER_SECOND = 2.0
 MEMBER_CONNECTION_BURST = 30
 MIN_BACKOFF_SECONDS = 0.1
@@ -167,8 +168,12 @@ async def connect(
     replica_id: int,
     accept: Accept,
     proxy: str | None = None,
+    host_serial: int | None = None,
 ) -> Connection:
-    """Connect to replica `replica_id`, through the HTTP proxy at the URL `proxy` if given."""
+    """Connect to replica `replica_id`, through the HTTP proxy at the URL `proxy` if given.
+
+    With `host_serial`, the server is instead that replica's worker host with that certificate.
+    """
     address = format_address(host, port)
     prefix = f"replica {replica_id} at {address}"
     if time.time() >= credentials.identity.expires_at:
@@ -176,7 +181,7 @@ async def connect(
             f"the certificate in {credentials.directory} has expired; renew it"
         )
     connection = Connection(
-        limits, partial(_verify_server, replica_id, accept), f"wss://{address}/"
+        limits, partial(_verify_server, replica_id, host_serial, accept), f"wss://{address}/"
     )
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
@@ -203,6 +208,7 @@ async def maintain_connection(
     accept: Accept,
     proxy: str | None = None,
     on_error: Callable[[str], None] | None = None,
+    host_serial: int | None = None,
 ) -> None:
     """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
     current: Connection | None = None
@@ -230,7 +236,14 @@ async def maintain_connection(
         while True:
             try:
                 await connect(
-                    host, port, credentials, limits, replica_id, accept_if_required, proxy
+                    host,
+                    port,
+                    credentials,
+                    limits,
+                    replica_id,
+                    accept_if_required,
+                    proxy,
+                    host_serial,
                 )
             except TransportError as error:
                 if on_error is not None and not is_connected():
@@ -248,9 +261,18 @@ async def maintain_connection(
             current.close("the client is shutting down")
 
 
-def _verify_server(replica_id: int, accept: Accept, connection: Connection) -> None:
+def _verify_server(
+    replica_id: int, host_serial: int | None, accept: Accept, connection: Connection
+) -> None:
     role, name = connection.identity.role, connection.identity.name
-    if (role, name) != ("replica", str(replica_id)):
+    if host_serial is not None:
+        is_expected = (role, connection.identity.serial) == ("worker", host_serial)
+        if not is_expected or parse_replica_id(name) != replica_id:
+            raise RefusedError(
+                f"the server is {role} {name}, expected the worker host of replica {replica_id} "
+                f"with certificate {host_serial}"
+            )
+    elif (role, name) != ("replica", str(replica_id)):
         raise RefusedError(f"the server is {role} {name}, expected replica {replica_id}")
     connection.await_acceptance(partial(accept, connection))
 

@@ -32,6 +32,11 @@ class ReplicaMetrics:
             states = get_args(JobState)
             values = {state: float(self.status.job.job.state == state) for state in states}
             yield _create_family("job_state", "1 for the newest job's state.", "state", values)
+        hosts = self.status.replica.worker_hosts
+        values = {host.name: float(not host.failure) for host in hosts}
+        yield _create_family("worker_host_up", "0 if the worker host has left.", "host", values)
+        values = {host.name: float(host.member_count) for host in hosts}
+        yield _create_family("worker_host_members", "Members connected to it.", "host", values)
         if self.newest:
             description = "Phase durations of the newest version's round."
             yield _create_family("phase_seconds", description, "phase", self.newest.phase_seconds)
@@ -89,6 +94,11 @@ class ReplicaMetrics:
                 ("participants", "Updates in the newest version.", newest.participant_count),
                 ("late_updates", "Those based on an older version.", newest.late_update_count),
                 ("excluded_members", "Members screened out.", count_excluded_members(newest)),
+                (
+                    "two_replica_screening",
+                    "1 if the helper also screened the newest version, in large groups.",
+                    newest.is_screened_by_helper,
+                ),
                 ("pool_size", "Scores in the pool.", newest.pool_size),
                 ("pool_mean_age_versions", "Mean age of the pool's scores.", newest.pool_mean_age),
             ]

@@ -1,0 +1,123 @@
+"""The process of a worker host: it joins its workers to one replica through a `Relay`.
+
+The workers exist only while one connection to the replica does. So a host without its replica
+answers nobody, and no share, secret or read ID outlives the connection on which it arrived. If a
+worker fails, the host closes the connection and starts afresh.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+import msgspec
+
+from fedauc import __version__
+from fedauc.coordinator.fork_server import ForkServer
+from fedauc.coordinator.host_messages import REPORT_INTERVAL_SECONDS, HostHello, HostReport
+from fedauc.coordinator.peers import SILENCE_TIMEOUT_SECONDS
+from fedauc.coordinator.worker_pool import WorkerPool
+from fedauc.deployment.config import WorkerHostConfig
+from fedauc.protocol.member_messages import encode_message
+from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
+from fedauc.rounds.relay import Relay
+from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.transport.endpoints import Connection, Limits, maintain_connection
+
+logger = logging.getLogger(__name__)
+
+REPLICA_LIMITS = Limits(MAX_CONTROL_MESSAGE_BYTES, 4 * MAX_CONTROL_MESSAGE_BYTES)
+START_POLL_SECONDS = 0.02
+
+_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+
+
+async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> None:
+    """Serve until cancelled."""
+    address, logged_error = config.replicas[config.replica_id], ""
+
+    def log_error(reason: str) -> None:
+        nonlocal logged_error
+        if reason != logged_error:
+            logged_error = reason
+            logger.warning("no connection to replica %d: %s", config.replica_id, reason)
+
+    def accept_connection(connection: Connection) -> None:
+        nonlocal logged_error
+        logged_error = ""
+        task = tasks.create_task(_HostSession(config, fork_server, connection).run())
+        connection.closed.add_done_callback(lambda _: task.cancel())
+        connection.on_close = log_error
+
+    config.credentials.get_server_context()  # Unusable credentials are an error, not a retry.
+    async with asyncio.TaskGroup() as tasks:
+        await maintain_connection(
+            address.host,
+            address.control_port,
+            config.credentials,
+            REPLICA_LIMITS,
+            config.replica_id,
+            accept_connection,
+            on_error=log_error,
+        )
+
+
+class _HostSession:
+    """The workers and the relay of one connection."""
+
+    def __init__(
+        self, config: WorkerHostConfig, fork_server: ForkServer, connection: Connection
+    ) -> None:
+        self._config, self._connection = config, connection
+        self._worker_count = config.get_worker_count()
+        self._workers = WorkerPool(
+            fork_server, self._worker_count, self._handle_worker_messages, self._handle_worker_start
+        )
+        self._relay = Relay(self._worker_count, self._workers.send)
+        self._started_indexes: set[int] = set()
+        self._member_count = 0
+        connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+        connection.on_message = lambda data: self._relay.handle_coordinator_message(
+            _decode_coordinator_message(data)
+        )
+
+    async def run(self) -> None:
+        """Serve until cancelled, which kills the workers."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._workers.run())
+            await self._report_health()
+
+    async def _report_health(self) -> None:
+        config, workers = self._config, self._workers
+        while workers.get_connected_members() is None:
+            await asyncio.sleep(START_POLL_SECONDS)
+        hello = HostHello(__version__, config.host, config.member_port, self._worker_count)
+        self._connection.send(encode_message(hello))
+        logger.info("serving replica %d with %d workers", config.replica_id, self._worker_count)
+        serial = config.credentials.identity.serial
+        while not (reason := workers.describe_unavailability()):
+            if config.credentials.identity.serial != serial:
+                # Members expect the serial that the replica has seen.
+                reason = "its certificate was renewed"
+                break
+            if (members := workers.get_connected_members()) is not None:
+                self._member_count = len(members)
+            self._send_report([])
+            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+        self._connection.close(reason)
+
+    def _handle_worker_start(self, worker_index: int) -> None:
+        if worker_index in self._started_indexes:
+            self._connection.close(f"its worker {worker_index} has ended; see its log")
+        self._started_indexes.add(worker_index)
+
+    def _handle_worker_messages(self, worker_index: int, messages: Sequence[WorkerMessage]) -> None:
+        for message in messages:
+            self._relay.handle_worker_message(worker_index, message)
+        asyncio.get_running_loop().call_soon(self._flush_messages)
+
+    def _flush_messages(self) -> None:
+        if messages := self._relay.pop_messages():
+            self._send_report(messages)
+
+    def _send_report(self, messages: list[WorkerMessage]) -> None:
+        self._connection.send(encode_message(HostReport(self._member_count, messages)))

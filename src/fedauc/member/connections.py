@@ -1,0 +1,99 @@
+"""A member's connections: one to each replica, and one to each worker host that it is assigned."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from fedauc.deployment.config import MemberConfig
+from fedauc.errors import escape_text
+from fedauc.member.routes import RouteSelector
+from fedauc.protocol.member_messages import (
+    ReplicaMessage,
+    Unsubscribe,
+    WorkerHost,
+    decode_replica_message,
+    encode_message,
+)
+from fedauc.transport.endpoints import Connection, Limits, maintain_connection
+
+logger = logging.getLogger(__name__)
+
+REPLICA_LIMITS = Limits(
+    max_message_bytes=32 << 20, max_buffered_bytes=32 << 20, max_messages_per_second=None
+)
+# Applies if the replica still hears the host. The direct connection then takes over.
+HOST_SILENCE_TIMEOUT_SECONDS = 4.5
+
+
+class ReplicaConnections:
+    def __init__(
+        self,
+        config: MemberConfig,
+        on_message: Callable[[int, ReplicaMessage], None],
+        on_disconnect: Callable[[int], None],
+        on_connection: Callable[[Connection], None],
+    ) -> None:
+        self.routes = RouteSelector[Connection](
+            on_message,
+            on_disconnect,
+            self._dial_host,
+            lambda connection: connection.send(encode_message(Unsubscribe())),
+        )
+        self._config, self._on_connection = config, on_connection
+        self._name = config.credentials.identity.name
+        self._host_dialers: dict[int, asyncio.Task[None]] = {}
+        self._logged_errors: dict[str, str] = {}
+
+    async def run(self) -> None:
+        """Stay connected until cancelled."""
+        try:
+            await asyncio.gather(*map(self._maintain_connection, range(len(self._config.replicas))))
+        finally:
+            for dialer in self._host_dialers.values():
+                dialer.cancel()
+
+    def _dial_host(self, replica_id: int, host: WorkerHost | None) -> None:
+        if dialer := self._host_dialers.pop(replica_id, None):
+            dialer.cancel()
+        if host:
+            dialer = asyncio.create_task(self._maintain_connection(replica_id, host))
+            self._host_dialers[replica_id] = dialer
+
+    async def _maintain_connection(self, replica_id: int, host: WorkerHost | None = None) -> None:
+        config, routes = self._config, self.routes
+        address = host or config.replicas[replica_id]
+        server = f"worker host {escape_text(host.name)}" if host else f"replica {replica_id}"
+
+        def accept_connection(connection: Connection) -> None:
+            def handle_close(reason: str) -> None:
+                self._log_error(server, reason)
+                routes.remove_connection(replica_id, connection)
+
+            connection.on_message = lambda data: routes.handle_message(
+                replica_id, connection, decode_replica_message(data)
+            )
+            connection.on_close = handle_close
+            if host:
+                connection.silence_timeout_seconds = HOST_SILENCE_TIMEOUT_SECONDS
+            routes.add_connection(replica_id, connection, is_direct=host is None)
+            self._on_connection(connection)
+            if self._logged_errors.pop(server, None):
+                logger.info("%s: connected to %s", self._name, server)
+
+        await maintain_connection(
+            address.host,
+            address.member_port,
+            config.credentials,
+            REPLICA_LIMITS,
+            replica_id,
+            accept_connection,
+            config.proxy,
+            partial(self._log_error, server),
+            host_serial=host.serial if host else None,
+        )
+
+    def _log_error(self, server: str, reason: str) -> None:
+        if self._logged_errors.get(server) != reason:
+            self._logged_errors[server] = reason
+            logger.warning("%s: no connection to %s: %s", self._name, server, reason)

@@ -1,0 +1,187 @@
+"""Presents the workers of one worker host to their replica as a single worker, without I/O.
+
+A broadcast crosses the replica's link once per host, and so does a partial sum. A `Relay` serves
+one connection to the replica, and none of its workers restarts meanwhile.
+"""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from fedauc.masking.shares import add_partial_sums
+from fedauc.rounds.role_messages import (
+    AddKeys,
+    EpochId,
+    MaskSum,
+    NoisyProducts,
+    StartRound,
+)
+from fedauc.rounds.worker_messages import (
+    Arrivals,
+    ConfirmRead,
+    CoordinatorMessage,
+    OpenRound,
+    PartialSum,
+    Presence,
+    RequestRead,
+    SetTerm,
+    SumUpdates,
+    WorkerMessage,
+)
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+
+@dataclass
+class _LeaderRound:
+    round_id: int
+    # By member index: the worker whose update the leader saw first, and therefore counts.
+    holder_indexes: dict[int, int] = field(default_factory=dict)
+    arrivals: list[Arrivals] = field(default_factory=list)
+    partial_sums: list[PartialSum] = field(default_factory=list)
+    expected_sum_count: int = 0
+
+
+@dataclass
+class _HelperRound:
+    round_key: tuple[EpochId, int] | None  # The epoch and the base version.
+    products: list[NoisyProducts] = field(default_factory=list)
+    mask_sums: list[MaskSum] = field(default_factory=list)
+
+
+class Relay:
+    """After each batch of worker messages, the caller sends `pop_messages()` to the replica."""
+
+    def __init__(
+        self, worker_count: int, send: Callable[[Sequence[int], CoordinatorMessage], None]
+    ) -> None:
+        self._worker_count, self._send = worker_count, send
+        self._outbox: list[WorkerMessage] = []
+        self._leader_round, self._helper_round = _LeaderRound(0), _HelperRound(None)
+        self._key_holder_indexes: dict[int, int] = {}  # By member index.
+        self._subscriptions: defaultdict[str, set[int]] = defaultdict(set)  # Workers, by member.
+        self._read_ids = itertools.count(1)
+        self._unrequested_reads: dict[int, int] = {}  # Each worker's newest read ID.
+        self._requested_reads: dict[int, dict[int, int]] = {}  # The same, by the host's read ID.
+
+    def handle_coordinator_message(self, message: CoordinatorMessage) -> None:
+        match message:
+            case ConfirmRead():
+                self._confirm_reads(message.read_id)
+            case SumUpdates():
+                self._request_partial_sums(message)
+            case AddKeys():
+                self._distribute_keys(message)
+            case _:
+                self._observe_broadcast(message)
+                self._send(range(self._worker_count), message)
+
+    def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
+        match message:
+            case Arrivals() | PartialSum():
+                if message.round_id == self._leader_round.round_id:
+                    self._add_leader_result(worker_index, message)
+            case NoisyProducts() | MaskSum():
+                if (message.epoch_id, message.version) == self._helper_round.round_key:
+                    self._add_helper_result(message)
+            case RequestRead():
+                self._unrequested_reads[worker_index] = message.read_id
+            case Presence():
+                self._set_presence(worker_index, message)
+            case _:
+                self._outbox.append(message)
+
+    def pop_messages(self) -> list[WorkerMessage]:
+        messages, self._outbox = self._outbox, []
+        if self._unrequested_reads:
+            read_id = next(self._read_ids)
+            self._requested_reads[read_id], self._unrequested_reads = self._unrequested_reads, {}
+            messages.append(RequestRead(read_id))
+        if arrivals := self._leader_round.arrivals:
+            messages.append(_concatenate_fields(arrivals))
+        if products := self._helper_round.products:
+            messages.append(_concatenate_fields(products))
+        self._leader_round.arrivals, self._helper_round.products = [], []
+        return messages
+
+    def _observe_broadcast(self, message: CoordinatorMessage) -> None:
+        match message:
+            case OpenRound():
+                self._leader_round = _LeaderRound(message.round_id)
+            case StartRound():
+                self._helper_round = _HelperRound((message.epoch_id, message.version))
+            case SetTerm():
+                self._subscriptions.clear()
+
+    def _confirm_reads(self, confirmed_id: int) -> None:
+        for read_id in [read_id for read_id in self._requested_reads if read_id <= confirmed_id]:
+            for worker_index, worker_read_id in self._requested_reads.pop(read_id).items():
+                self._send([worker_index], ConfirmRead(worker_read_id))
+
+    def _request_partial_sums(self, message: SumUpdates) -> None:
+        held_members = defaultdict(set)
+        for member_index in message.member_indexes:
+            held_members[self._leader_round.holder_indexes[member_index]].add(member_index)
+        self._leader_round.expected_sum_count = len(held_members)
+        for worker_index, member_indexes in held_members.items():
+            self._send([worker_index], replace(message, member_indexes=member_indexes))
+
+    def _distribute_keys(self, message: AddKeys) -> None:
+        holders, keys = self._key_holder_indexes, defaultdict(list)
+        for key in message.keys:
+            keys[holders.setdefault(key.member_index, len(holders) % self._worker_count)].append(
+                key
+            )
+        for worker_index, worker_keys in keys.items():
+            self._send([worker_index], replace(message, keys=worker_keys))
+
+    def _add_leader_result(self, worker_index: int, message: Arrivals | PartialSum) -> None:
+        current = self._leader_round
+        if isinstance(message, Arrivals):
+            current.arrivals.append(message)
+            for member_index in message.member_indexes:
+                current.holder_indexes.setdefault(member_index, worker_index)
+            return
+        current.partial_sums.append(message)
+        if len(current.partial_sums) == current.expected_sum_count:
+            total = add_partial_sums([item.data for item in current.partial_sums])
+            self._outbox.append(replace(message, data=total))
+
+    def _add_helper_result(self, message: NoisyProducts | MaskSum) -> None:
+        current = self._helper_round
+        if isinstance(message, NoisyProducts):
+            current.products.append(message)
+            return
+        current.mask_sums.append(message)
+        if len(current.mask_sums) == self._worker_count:
+            total = add_partial_sums([item.partial_sum for item in current.mask_sums])
+            self._outbox.append(replace(message, partial_sum=total))
+
+    def _set_presence(self, worker_index: int, message: Presence) -> None:
+        """A member's new connection can open before another worker notices the old one's end."""
+        worker_indexes = self._subscriptions[message.name]
+        if message.is_subscribed:
+            worker_indexes.add(worker_index)
+        else:
+            worker_indexes.discard(worker_index)
+        if message.is_subscribed or not worker_indexes:
+            self._outbox.append(message)
+
+
+def _concatenate_fields(messages: Sequence[StructT]) -> StructT:
+    """Join the `bytes` and `list` fields, also in nested structs. All other fields are equal."""
+    changes: dict[str, object] = {}
+    for name in messages[0].__struct_fields__:
+        values = [getattr(message, name) for message in messages]
+        if isinstance(values[0], bytes):
+            changes[name] = b"".join(values)
+        elif isinstance(values[0], list):
+            changes[name] = list(itertools.chain.from_iterable(values))
+        elif isinstance(values[0], msgspec.Struct):
+            changes[name] = _concatenate_fields(values)
+    return replace(messages[0], **changes)
