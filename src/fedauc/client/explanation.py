@@ -4,8 +4,6 @@ A column's effect is the fall of the score when that column alone takes its typi
 the median, or the most frequent category. Effects do not add up, because columns interact.
 """
 
-from itertools import accumulate, pairwise
-
 import numpy as np
 import pyarrow as pa
 
@@ -21,18 +19,11 @@ class Explainer:
         self._scorer = scorer
         self._reason_count = min(reason_count, len(features))
         self._column_names = pa.array(scorer.spec.column_names)
-        self._input_ranges = list(pairwise(accumulate((f.width for f in features), initial=0)))
         self._typical_inputs = _encode_typical_row(scorer.spec)
 
-    def compute_reasons(self, inputs: FloatArray, scores: FloatArray) -> dict[str, pa.Array]:
+    def compute_reasons(self, inputs: FloatArray) -> dict[str, pa.Array]:
         """Return `reason_<n>` and `reason_<n>_effect`, which are null unless the effect is > 0."""
-        effects = np.zeros((len(inputs), len(self._input_ranges)), np.float32)
-        changed_inputs = inputs.copy(order="F")
-        for index, (start, end) in enumerate(self._input_ranges):
-            changed_inputs[:, start:end] = typical_inputs = self._typical_inputs[start:end]
-            is_changed = (inputs[:, start:end] != typical_inputs).any(axis=1)
-            effects[:, index] = (scores - self._scorer.compute_scores(changed_inputs)) * is_changed
-            changed_inputs[:, start:end] = inputs[:, start:end]
+        effects = self._scorer.compute_effects(inputs, self._typical_inputs)
         columns = {}
         ranking = np.argsort(-effects, axis=1, kind="stable")[:, : self._reason_count]
         for rank, indexes in enumerate(ranking.T, start=1):

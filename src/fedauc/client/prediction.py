@@ -19,6 +19,8 @@ from fedauc.data.errors import DataError
 from fedauc.data.sources import list_source_files
 from fedauc.files import replace_file
 
+_FORMULA_START = r"^(\s*[-+=@])"
+
 
 def predict_table(
     model: TrainedModel, table: str | Path | pa.Table, allowed_modules: Collection[str] = ()
@@ -77,7 +79,7 @@ class Predictor:
             raise DataError("the output would replace the input table", output)
         parts = self._score_batches(table, kept_columns)
         if suffix == ".csv":
-            parts = map(_format_uuids, map(self._quote_formulas, parts))
+            parts = (_format_csv_cells(part, output) for part in parts)
         first_part, row_count = next(parts), 0
         with replace_file(output) as path, _open_writer(path, output, first_part.schema) as writer:
             for part in chain([first_part], parts):
@@ -109,23 +111,29 @@ class Predictor:
             probabilities = calibration.compute_probabilities(scores, self._fraud_rate)
             columns["probability"] = pa.array(probabilities)
         if self._explainer:
-            columns |= self._explainer.compute_reasons(inputs, scores)
+            columns |= self._explainer.compute_reasons(inputs)
         return columns
 
-    def _quote_formulas(self, part: pa.Table) -> pa.Table:
-        """The model's author chose the names in the reasons, so a spreadsheet must not run them."""
-        for index, field in enumerate(part.schema):
-            if field.name in self._empty_columns and field.type == pa.string():
-                quoted = pc.replace_substring_regex(part[index], r"^(\s*[-+=@])", r"'\1")
-                part = part.set_column(index, field, quoted)
-        return part
 
-
-def _format_uuids(part: pa.Table) -> pa.Table:
+def _format_csv_cells(part: pa.Table, output: Path) -> pa.Table:
+    """Convert each text column to strings that a spreadsheet does not run as formulas."""
     for index, field in enumerate(part.schema):
-        if field.type == pa.uuid():
-            text = [value and str(value) for value in part[index].to_pylist()]
-            part = part.set_column(index, field.name, pa.array(text, pa.string()))
+        data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        if data_type == pa.uuid():
+            text = pa.array([uuid and str(uuid) for uuid in part[index].to_pylist()], pa.string())
+        elif pa.types.is_primitive(data_type):
+            continue
+        else:
+            try:
+                text = part[index].cast(pa.string())
+            except pa.ArrowException as error:
+                reason = f"CSV cannot hold a kept column of type {data_type}; write .parquet"
+                raise DataError(reason, output, column=field.name) from error
+            if pc.any(pc.match_substring_regex(text, _FORMULA_START)).as_py():
+                is_number = pc.match_substring_regex(text, r"^\s*[-+][\d.,]+([eE][-+]?\d+)?$")
+                quoted = pc.replace_substring_regex(text, _FORMULA_START + "(?s)(.*)", r"'\1\2")
+                text = pc.if_else(is_number, text, quoted)
+        part = part.set_column(index, field.name, text)
     return part
 
 

@@ -6,11 +6,13 @@ whatever order their matrix products sum in.
 
 import logging
 from collections.abc import Callable, Collection, Iterator
+from itertools import accumulate, pairwise, starmap
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
+from fedauc.algorithms.column_effects import compute_column_effects
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
@@ -41,6 +43,14 @@ class Scorer:
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
         inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
         return self._network.compute_scores(self._weights, inputs)
+
+    def compute_effects(self, inputs: FloatArray, typical_inputs: FloatArray) -> FloatArray:
+        """Return [len(inputs), feature_count]: see `compute_column_effects`."""
+        offsets = accumulate((feature.width for feature in self.spec.features), initial=0)
+        columns = list(starmap(slice, pairwise(offsets)))
+        return compute_column_effects(
+            self._network, self._weights, inputs, typical_inputs, columns
+        ).T
 
     def map_batches(
         self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
