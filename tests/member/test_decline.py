@@ -13,11 +13,10 @@ from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
 
 FILE_NAME = os.fsdecode(b"z\xfcrich.csv")
+SOURCE = f"/private/{FILE_NAME}"
 
 
-@pytest.mark.parametrize(
-    "error", [DataError(FILE_NAME), PermissionError(13, "denied", f"/private/{FILE_NAME}")]
-)
+@pytest.mark.parametrize("error", [DataError(FILE_NAME), PermissionError(13, "denied", SOURCE)])
 @run_in_loop
 async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     tmp_path, monkeypatch, error
@@ -25,7 +24,7 @@ async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
     enroll_members(tmp_path, [("bank", None)])
     config = load_member_config(tmp_path / "members" / "bank")
-    config.data = "data"
+    config.data = SOURCE
     member, sent, attempts = member_module.Member(config), [], []
 
     def fail_to_load(assignment):

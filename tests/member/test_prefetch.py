@@ -31,7 +31,7 @@ async def test_job_uses_only_rows_that_were_read_for_its_own_submission(
     config.data = "data"
     member, reads = Member(config), []
 
-    def read_files(assignment, is_new_data_expected):
+    def read_files(assignment):
         reads.append(assignment)
         if is_file_late and len(reads) == 1:
             raise DataError("the file is missing")
@@ -40,7 +40,7 @@ async def test_job_uses_only_rows_that_were_read_for_its_own_submission(
     def register_rows(label, spec, read_number):
         raise DataError(f"used read {read_number}")
 
-    member._read_files, member._intake = read_files, SimpleNamespace(register_rows=register_rows)
+    member._read_files, member._loader = read_files, SimpleNamespace(register_rows=register_rows)
     member.handle_message(0, Leadership(1))
     member.handle_message(0, announced)
     with pytest.raises(DataError, match=f"used read {expected_read_number}"):

@@ -13,10 +13,10 @@ def update_consent(
     column: Annotated[
         list[str] | None, typer.Option(help="Let jobs use this column too. Repeatable.")
     ] = None,
-    label: Annotated[str | None, typer.Option(help="Replace the pinned label column.")] = None,
+    label: Annotated[str | None, typer.Option(help="Let jobs use this label column too.")] = None,
     finding: Annotated[
         list[str] | None,
-        typer.Option(help="Take part despite this data finding, as in `scale:amount`. Repeatable."),
+        typer.Option(help="Use partitions despite this finding, as in `scale:amount`. Repeatable."),
     ] = None,
 ) -> None:
     """Show or extend what a member consents to. A running member needs no restart."""
@@ -25,6 +25,6 @@ def update_consent(
     consent = extend_consent(directory, label=label, columns=column or (), findings=finding or ())
     unpinned = "any; the next job pins it"
     columns = unpinned if consent.columns is None else ", ".join(consent.columns)
-    print(escape_text(f"label: {consent.label or unpinned}"))
+    print(escape_text(f"label: {', '.join([consent.label or unpinned, *consent.other_labels])}"))
     print(escape_text(f"columns: {columns}"))
     print(escape_text(f"allowed findings: {', '.join(consent.allowed_findings) or 'none'}"))

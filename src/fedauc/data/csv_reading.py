@@ -22,7 +22,7 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
     """Yield a cell as text or a number, or as null if it is empty. Skip rows of empty cells."""
     indexes = list(map(layout.column_names.index, selection.columns))
     number_indexes = list(map(layout.column_names.index, selection.number_columns))
-    mark, plain_indexes = _sample_numbers(path, layout, number_indexes)
+    mark, plain_indexes = sample_numbers(path, layout, number_indexes)
     plain_indexes -= set(map(layout.column_names.index, selection.copied_columns))
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
     columns, eager_column = list(selection.columns), selection.eager_column
@@ -43,7 +43,7 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
         yield Batch(path, cells.select(indexes).rename_columns(columns), row_numbers, mark, columns)
 
 
-def _sample_numbers(
+def sample_numbers(
     path: str, layout: CsvLayout, indexes: Sequence[int]
 ) -> tuple[DecimalMark | None, set[int]]:
     """Return the decimal mark, and the columns whose first cells are unformatted or empty.

@@ -1,7 +1,8 @@
 """The error for unusable input tables.
 
-A member reports its failure to the coordinator, so the text has two forms: the full message for
-the owner of the file, and a summary without cell values or directory names for everyone else.
+A member reports its failure to the coordinator, so the text has three forms: the full message for
+the owner of the file, a summary without cell values or directory names, and an anonymous summary.
+That one is for a file that was found in a directory, whose name may be personal.
 """
 
 from pathlib import PurePath
@@ -24,5 +25,7 @@ class DataError(FedaucError):
         position = f", row {row}" if row is not None else ""
         position += f", column {column!r}" if column is not None else ""
         self.summary = f"{PurePath(path).name}{position}: {reason}" if path else reason
+        self.anonymous_summary = f"{position[2:]}: {reason}" if position else reason
+        self.path = str(path) if path else None
         message = f"{path}{position}: {reason}" if path else reason
         super().__init__(f"{message} ({detail})" if detail else message)

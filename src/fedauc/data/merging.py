@@ -27,13 +27,13 @@ def merge_small_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
         for batch in similar_batches:
             pending.append(batch)
             if (row_count := row_count + len(batch)) >= MIN_ROW_COUNT:
-                yield _concatenate_batches(pending)
+                yield concatenate_batches(pending)
                 pending, row_count = [], 0
         if pending:
-            yield _concatenate_batches(pending)
+            yield concatenate_batches(pending)
 
 
-def _concatenate_batches(batches: list[Batch]) -> Batch:
+def concatenate_batches(batches: list[Batch]) -> Batch:
     if len(batches) == 1:
         return batches[0]
     table = pa.Table.from_batches([batch.cells for batch in batches])

@@ -2,107 +2,171 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
+from xxhash import xxh32_intdigest
 
 from fedauc.data.batch import Batch
-from fedauc.data.column_statistics import ColumnStatistics, TableStatistics
+from fedauc.data.column_statistics import (
+    DISTINCT,
+    EXTREME_MAGNITUDES,
+    FIELD_COUNT,
+    MAGNITUDES,
+    MIN_CONTINUOUS_DISTINCT_COUNT,
+    MIN_ROW_COUNT,
+    MISSING,
+    QUANTILE_COUNT,
+    QUANTILES,
+    SHARE_DESCRIPTIONS,
+    UNKNOWN,
+    ZERO,
+    ColumnStatistics,
+    TableStatistics,
+    Values,
+    decode_values,
+    encode_values,
+)
+from fedauc.data.labels import list_label_spellings
 from fedauc.data.sampling import RowSampler
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature, normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_name
+from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
 
 PROFILE_ROW_COUNT = 512
-MAGNITUDE_QUANTILES = (0.02, 0.15, 0.5, 0.85, 0.98)
-# A column with fewer values, such as the day of the month, can jump without a change of unit.
-MIN_SCALE_DISTINCT_COUNT = 20
+MAGNITUDE_LEVELS = (0.15, 0.5, 0.85, 0.02, 0.98)
+QUANTILE_LEVELS = (np.arange(QUANTILE_COUNT) + 0.5) / QUANTILE_COUNT
 MIN_TAIL_DISTINCT_COUNT = 100
 MIN_SHARED_COUNT = 5
 
 
-def profile_table(batches: Sequence[Batch], spec: FeatureSpec) -> TableStatistics:
-    """Takes no labels: those of the report rows must influence nothing."""
+def profile_table(
+    batches: Sequence[Batch], spec: FeatureSpec, label: str | None = None
+) -> TableStatistics:
+    """Takes only the spelling of `label`: the labels of the report rows must influence nothing."""
     sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
     for batch in batches:
         sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
-    return profile_sample(sampler, spec)
+    statistics = profile_sample(sampler, spec)
+    has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
+    return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 
 
 def profile_sample(sampler: RowSampler, spec: FeatureSpec) -> TableStatistics:
-    """Return the statistics of the class that has more sampled rows."""
-    positive_size, negative_size = sampler.sample_sizes
-    batches = sampler.take_leading_rows(int(negative_size >= positive_size), PROFILE_ROW_COUNT)
-    return _profile_batches(batches, spec)
-
-
-def _profile_batches(batches: Sequence[Batch], spec: FeatureSpec) -> TableStatistics:
+    """Drains `sampler`."""
+    batches = [batch for batch, _ in sampler.drain_sample()]
     if not (row_count := sum(map(len, batches))):
         return TableStatistics(0, {})
-    names = [feature.column for feature in spec.features if isinstance(feature, NumericFeature)]
-    parts = [batch.read_numbers(name) for name in names for batch in batches]
-    numbers = np.concatenate([np.empty(0, np.float32), *parts]).reshape(-1, row_count)
-    columns = dict(zip(names, _summarize_numbers(numbers), strict=True))
-    for feature in spec.features:
+    cells = np.empty((len(spec.features), row_count), np.float32)
+    category_counts: dict[int, Counter[str]] = {}
+    for index, feature in enumerate(spec.features):
         if isinstance(feature, CategoricalFeature):
-            columns[feature.column] = _summarize_categories(batches, feature)
-    return TableStatistics(
-        row_count, {normalize_column_name(name): column for name, column in columns.items()}
-    )
+            texts = [text for batch in batches for text in read_texts(batch, feature.column)]
+            cells[index], category_counts[index] = hash_categories(texts), Counter(texts)
+        else:
+            cells[index] = np.concatenate([batch.read_numbers(feature.column) for batch in batches])
+    values, columns = measure_columns(cells, list(category_counts)), {}
+    typical_values: list[float | str | None] = list(_compute_typical_numbers(cells))
+    for index, (feature, fields) in enumerate(zip(spec.features, values, strict=True)):
+        if isinstance(feature, CategoricalFeature):
+            (fields[UNKNOWN],) = measure_unknown_shares([category_counts[index]], feature)
+            typical_values[index] = _select_typical_category(category_counts[index], feature)
+        shares = zip(SHARE_DESCRIPTIONS, fields.tolist(), strict=False)
+        columns[normalize_column_name(feature.column)] = ColumnStatistics(
+            {kind: share for kind, share in shares if share >= 0},
+            int(fields[DISTINCT]),
+            typical_values[index],
+            tuple(_remove_nan(fields[MAGNITUDES]).tolist()),
+            tuple(_remove_nan(fields[EXTREME_MAGNITUDES]).tolist()),
+            encode_values(_remove_nan(fields[QUANTILES])),
+        )
+    return TableStatistics(row_count, columns)
 
 
-def _summarize_numbers(numbers: NDArray[np.float32]) -> list[ColumnStatistics]:
-    """`numbers` is [column_count, row_count]. An infinite value counts as missing."""
-    row_count, is_finite = numbers.shape[1], np.isfinite(numbers)
-    numbers = np.sort(np.where(is_finite, numbers, np.nan), axis=1)  # NaN sorts last.
-    finite_counts, zero_counts = is_finite.sum(axis=1), (numbers == 0).sum(axis=1)
-    distinct_counts = (numbers[:, 1:] > numbers[:, :-1]).sum(axis=1) + (finite_counts > 0)
-    offsets = np.outer(finite_counts - zero_counts, MAGNITUDE_QUANTILES).astype(np.intp)
+def read_texts(batch: Batch, column: str) -> list[str]:
+    spellings, indexes = batch.read_categories(column)
+    return list(map(spellings.__getitem__, indexes.tolist()))
+
+
+def hash_categories(texts: Sequence[str]) -> Values:
+    """Return numbers in [0, 1), or NaN if missing, so that one method measures every column."""
+    return np.fromiter(map(_hash_category, texts), np.float32, len(texts))
+
+
+def measure_columns(cells: Values, category_indexes: list[int]) -> Values:
+    """Return `Profile.values` but for UNKNOWN, the one field that depends on the spec.
+
+    `cells` is [column_count, row_count]. An infinite value counts as missing.
+    """
+    values = np.full((len(cells), FIELD_COUNT), np.nan, np.float32)
+    if not (row_count := cells.shape[1]):
+        return values
+    is_finite, columns = np.isfinite(cells), np.arange(len(cells))[:, None]
+    cells = np.sort(np.where(is_finite, cells, np.nan), axis=1)  # NaN sorts last.
+    finite_counts, zero_counts = is_finite.sum(axis=1), (cells == 0).sum(axis=1)
+    distinct_counts = (cells[:, 1:] > cells[:, :-1]).sum(axis=1) + (finite_counts > 0)
+    offsets = np.outer(finite_counts - zero_counts, MAGNITUDE_LEVELS).astype(np.intp)
     ranks = np.minimum(zero_counts[:, None] + offsets, row_count - 1)
-    medians = np.take_along_axis(numbers, finite_counts[:, None] // 2, axis=1)
-    # The held-out table's statistics are published, so they must not quote a rare cell.
-    neighbors = finite_counts[:, None] // 2 + np.arange(-MIN_SHARED_COUNT, MIN_SHARED_COUNT)
-    neighbors = neighbors.clip(0, np.maximum(finite_counts[:, None] - 1, 0))
-    typical_values = np.where(
-        (numbers == medians).sum(axis=1) >= MIN_SHARED_COUNT,
-        medians[:, 0],
-        np.take_along_axis(numbers, neighbors, axis=1).mean(axis=1, dtype=np.float64),
-    )
-    quantiles = np.take_along_axis(np.sort(np.abs(numbers), axis=1), ranks, axis=1)
-    mantissas, exponents = np.frexp(quantiles.astype(np.float64))
+    magnitudes = np.sort(np.abs(cells), axis=1)[columns, ranks]
+    quantiles = cells[columns, np.outer(finite_counts, QUANTILE_LEVELS).astype(np.intp)]
+    # The held-out table's statistics are published, so they must not quote a cell.
+    rounded = decode_values(encode_values(np.hstack([magnitudes, quantiles])))
+    values[:, MAGNITUDES.start :] = rounded.reshape(-1, FIELD_COUNT - MAGNITUDES.start)
+    values[:, MISSING], values[:, ZERO] = 1 - finite_counts / row_count, zero_counts / row_count
+    values[:, DISTINCT] = distinct_counts
+    min_distinct_count = np.clip(row_count // 2, MIN_ROW_COUNT, MIN_CONTINUOUS_DISTINCT_COUNT)
+    values[distinct_counts < min_distinct_count, MAGNITUDES] = np.nan
+    values[distinct_counts < MIN_TAIL_DISTINCT_COUNT, EXTREME_MAGNITUDES] = np.nan
+    values[finite_counts < MIN_ROW_COUNT, QUANTILES] = np.nan
+    for field in ZERO, MAGNITUDES, EXTREME_MAGNITUDES:
+        values[category_indexes, field] = np.nan
+    return values
+
+
+def measure_unknown_shares(
+    samples: Sequence[Counter[str]], feature: CategoricalFeature
+) -> list[float]:
+    """Return the share of each sample's rows whose text is neither missing nor a category."""
+    find_index = feature.get_matcher().find_index
+    texts: set[str] = set().union(*samples)
+    unknown = {text for text in texts if find_index(text) < 0 and not _is_missing(text)}
     return [
-        ColumnStatistics(
-            {"missing_values": 1 - finite_count / row_count, "zero_values": zero_count / row_count},
-            distinct_count,
-            typical if finite_count else None,
-            tuple(magnitudes) if distinct_count >= MIN_SCALE_DISTINCT_COUNT else (),
-            (low, high) if distinct_count >= MIN_TAIL_DISTINCT_COUNT else (),
-        )
-        for finite_count, zero_count, distinct_count, typical, (low, *magnitudes, high) in zip(
-            finite_counts.tolist(),
-            zero_counts.tolist(),
-            distinct_counts.tolist(),
-            typical_values.tolist(),
-            np.ldexp(mantissas.round(1), exponents).tolist(),
-            strict=True,
-        )
+        sum(map(counts.__getitem__, counts.keys() & unknown)) / max(counts.total(), 1)
+        for counts in samples
     ]
 
 
-def _summarize_categories(
-    batches: Sequence[Batch], feature: CategoricalFeature
-) -> ColumnStatistics:
-    counts: Counter[str] = Counter()
-    for batch in batches:
-        spellings, indexes = batch.read_categories(feature.column)
-        counts.update(map(spellings.__getitem__, indexes.tolist()))
-    matcher = feature.get_matcher()
-    missing = {text for text in counts if text.strip().lower() in MISSING_SPELLINGS}
-    unknown = {text for text in counts.keys() - missing if matcher.find_index(text) < 0}
-    shares = {
-        kind: sum(counts[text] for text in texts) / counts.total()
-        for kind, texts in (("missing_values", missing), ("unknown_values", unknown))
-    }
-    # The typical value is published with the model, so it must not be a new piece of text.
-    known = (text for text in counts if text in missing or matcher.listed.find_index(text) >= 0)
-    typical_value = max(known, key=counts.__getitem__, default=None)
-    return ColumnStatistics(shares, len(counts) - len(missing), typical_value)
+def _is_missing(text: str) -> bool:
+    return text.strip().lower() in MISSING_SPELLINGS
+
+
+@lru_cache(maxsize=1 << 14)
+def _hash_category(text: str) -> float:
+    key = compute_canonical_key(text).encode()
+    return np.nan if _is_missing(text) else xxh32_intdigest(key) / 2**32
+
+
+def _remove_nan(values: Values) -> Values:
+    return values[~np.isnan(values)]
+
+
+def _compute_typical_numbers(cells: Values) -> list[float | None]:
+    """Return each median. If few rows share it, return the mean of its neighbors instead."""
+    is_finite = np.isfinite(cells)
+    cells = np.sort(np.where(is_finite, cells, np.nan), axis=1)
+    finite_counts = is_finite.sum(axis=1, keepdims=True)
+    medians = np.take_along_axis(cells, finite_counts // 2, axis=1)
+    neighbors = finite_counts // 2 + np.arange(-MIN_SHARED_COUNT, MIN_SHARED_COUNT)
+    neighbors = neighbors.clip(0, np.maximum(finite_counts - 1, 0))
+    values = np.where(
+        (cells == medians).sum(axis=1) >= MIN_SHARED_COUNT,
+        medians[:, 0],
+        np.take_along_axis(cells, neighbors, axis=1).mean(axis=1, dtype=np.float64),
+    )
+    return [None if np.isnan(value) else value for value in values.tolist()]
+
+
+def _select_typical_category(counts: Counter[str], feature: CategoricalFeature) -> str | None:
+    """The result is published with the model, so it must be a text that the spec lists."""
+    find_index = feature.get_matcher().listed.find_index
+    texts = (text for text, _ in counts.most_common())
+    return next((text for text in texts if _is_missing(text) or find_index(text) >= 0), None)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
-from fedauc.data.merging import merge_small_batches
+from fedauc.data.merging import concatenate_batches, merge_small_batches
 
 
 class _Candidates(NamedTuple):
@@ -44,19 +44,22 @@ class RowSampler:
         if self._candidate_count > 2 * sum(self.sample_sizes):
             self._discard_candidates()
 
-    def take_leading_rows(self, class_index: int, row_limit: int) -> list[Batch]:
-        """Return the first rows of one class's sample, in file order."""
-        if not (row_count := min(row_limit, self.sample_sizes[class_index])):
-            return []
-        values = self._concatenate_priorities()
-        rank = int(np.count_nonzero(values < class_index)) + row_count - 1
-        threshold = np.partition(values, rank)[rank]
-        selections = (
-            (batch, np.flatnonzero((priorities >= class_index) & (priorities <= threshold)))
-            for batch, priorities in self._candidates
-        )
-        batches = (batch.take_rows(rows) for batch, rows in selections if len(rows))
-        return [batch.complete_columns() for batch in merge_small_batches(batches)]
+    def take_sample(self, row_limits: tuple[int, int]) -> tuple[Batch, NDArray[np.float64]] | None:
+        """Return the rows in the order of their priorities, and those. None stands for no rows.
+
+        `row_limits` must not exceed those of the constructor, which it replaces.
+        """
+        self._row_limits = row_limits
+        if len(self._candidates) > 1 or any(batch.parse_lines for batch, _ in self._candidates):
+            self._discard_candidates()
+        if not sum(self.sample_sizes):
+            return None
+        priorities = self._concatenate_priorities()
+        batches = merge_small_batches(batch for batch, _ in self._candidates)
+        batch = concatenate_batches([batch.complete_columns() for batch in batches])
+        order, boundary = priorities.argsort(), int(np.count_nonzero(priorities < 1))
+        rows = np.r_[order[:boundary][: row_limits[0]], order[boundary:][: row_limits[1]]]
+        return batch.take_rows(rows), priorities[rows]
 
     def drain_sample(self) -> Iterator[tuple[Batch, NDArray[np.intp]]]:
         """Yield batches with each row's index in the sample, which is shuffled within a class."""

@@ -1,10 +1,13 @@
 """Finds the files of a source: one file, a directory or a glob.
 
-Every visible entry is either read or reported as skipped, and no file is read twice.
+Every visible entry is read, or reported as skipped or unreadable, and no file is read twice.
+The directories are walked here because `glob` and PyArrow omit unreadable entries in silence.
 """
 
 import glob
-from collections.abc import Iterable
+import os
+from collections.abc import Iterable, Iterator
+from fnmatch import fnmatchcase
 from itertools import takewhile
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -21,31 +24,60 @@ _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 class SourceFiles(NamedTuple):
     paths: list[Path]  # Sorted.
     skipped_paths: list[Path]  # Entries that may hold rows, but are not read.
+    errors: list[DataError]  # One for each dangling link or unreadable entry that may be a table.
+
+
+class _Entry(NamedTuple):
+    path: Path
+    real_paths: tuple[str, ...]  # Without links: those of its ancestors, and last its own.
+    is_directory: bool
+    is_linked: bool = False  # Whether `path` passes through a link.
+    error: str = ""
 
 
 def list_source_files(source: str | Path) -> SourceFiles:
+    """Raise the first of `SourceFiles.errors`."""
+    files = scan_source(source)
+    if files.errors:
+        raise files.errors[0]
+    return files
+
+
+def scan_source(source: str | Path) -> SourceFiles:
     root = Path(source)
-    if root.is_dir():
-        entries = _list_directory(root)
-        direct_entries = {path for path in entries if path.parent == root}
-    elif root.exists():
-        return SourceFiles([root], [])
-    else:
+    pattern: tuple[str, ...] = ("*",)
+    if not root.is_dir():
+        if root.exists():
+            return SourceFiles([root], [], [])
         root = Path(*takewhile(lambda part: glob.escape(part) == part, root.parts))
-        matches = _list_matches(str(source), root)
-        direct_entries = {path for path in matches if not path.is_dir()}
-        directories = filter(Path.is_dir, matches)
-        entries = list(direct_entries.union(*map(_list_directory, directories)))
-    tables = sorted(filter(detect_format, entries))
-    if direct_entries.intersection(tables):
+        pattern = Path(source).parts[len(root.parts) :]
+        if not root.is_dir():
+            return SourceFiles([], [], [])
+    matches = list(_match_entries(_Entry(root, (os.path.realpath(root),), True), pattern))
+    entries = set().union(*map(_walk_entry, matches))
+    tables = list(filter(None, map(_identify_table, entries)))
+    direct_paths = {entry.path for entry in matches if not entry.is_directory}
+    if any(entry.path in direct_paths and not entry.error for entry in tables):
         # Beside today's files, a subdirectory that is no partition is usually an archive.
-        tables = [p for p in tables if p in direct_entries or _is_partitioned(p.relative_to(root))]
-    for path in {p.with_suffix("") for p in tables if p.suffix in _CODECS} & set(tables):
+        tables = [entry for entry in tables if entry.path in direct_paths or _is_partitioned(entry)]
+    paths = {entry.path for entry in tables}
+    for path in {path.with_suffix("") for path in paths if path.suffix in _CODECS} & paths:
         raise DataError("a compressed file of the same name would repeat its rows", path)
     # A link such as `latest` is a second path to the same rows.
-    tables.sort(key=lambda path: path.resolve() == root.resolve() / path.relative_to(root))
-    distinct_tables = {path.resolve(): path for path in tables}
-    return SourceFiles(sorted(distinct_tables.values()), sorted(set(entries) - set(tables)))
+    tables.sort(key=lambda entry: (not entry.is_linked, entry.path))
+    tables = sorted({entry.real_paths[-1]: entry for entry in tables}.values())
+    return SourceFiles(
+        [entry.path for entry in tables if not entry.error],
+        sorted({entry.path for entry in entries} - paths),
+        [DataError(entry.error, entry.path) for entry in tables if entry.error],
+    )
+
+
+def create_empty_source_error(source: str | Path) -> DataError:
+    is_file_name = detect_format(Path(source)) and not set(str(source)) & set("*?[")
+    if is_file_name and not Path(source).exists():
+        return DataError("the file does not exist", source)
+    return DataError("no Parquet or CSV file was found", source)
 
 
 def describe_skipped_files(paths: list[Path]) -> str:
@@ -122,49 +154,76 @@ def _split_name(path: Path) -> tuple[str, str]:
     return path.stem, path.suffix.lower()
 
 
-def _list_directory(directory: Path) -> list[Path]:
-    import pyarrow.dataset  # Takes 0.2 s, which a member with one file does not need to spend.
-
+def _identify_table(entry: _Entry) -> _Entry | None:
+    """Return None unless `entry` is a table, or is unreadable and may be a table or a partition."""
+    path = entry.path
+    if entry.error:
+        may_be_directory = entry.is_directory or "=" in path.name or not path.suffix[1:].isalpha()
+        return entry if may_be_directory or detect_format(path) else None
     try:
-        # With a schema, no file is opened.
-        root = directory.resolve()
-        dataset = pyarrow.dataset.dataset(root, pa.schema([]), ignore_prefixes=["."])
-        paths = [Path(name).relative_to(root) for name in dataset.files]
-    except (OSError, UnicodeError) as error:
-        reason = "the directory cannot be listed, or holds a file name that is not UTF-8"
-        raise DataError(reason, directory, detail=str(error)) from error
-    if (directory / ".hoodie").exists() or any(
-        "_delta_log" in path.parts or path.name.endswith(".metadata.json") for path in paths
-    ):
-        reason = (
-            "a Delta, Iceberg or Hudi table keeps the files of deleted rows; "
-            "export its current rows to a directory of Parquet files"
-        )
-        raise DataError(reason, directory)
-    return [directory / path for path in paths if not _has_hidden_part(path.parts, False)]
+        return entry if detect_format(path) else None
+    except OSError as error:
+        return entry._replace(error=f"the file cannot be read: {error.strerror}")
 
 
-def _list_matches(pattern: str, root: Path) -> list[Path]:
-    """`root` is the part of `pattern` before its first wildcard."""
-    return [
-        path
-        for path in map(Path, glob.glob(pattern, recursive=True))  # noqa: PTH207 (may be absolute)
-        if not _has_hidden_part(path.relative_to(root).parts, path.is_dir())
-    ]
+def _match_entries(entry: _Entry, pattern: tuple[str, ...]) -> Iterator[_Entry]:
+    """Yield the matches of `pattern` below `entry`, and each unreadable entry that may hide one."""
+    if not pattern or entry.error:
+        yield entry._replace(is_directory=False) if entry.error else entry
+        return
+    is_recursive = pattern[0] == "**"
+    if is_recursive:
+        yield from _match_entries(entry, pattern[1:])
+    for child in _list_children(entry) if entry.is_directory else ():
+        if child.path == entry.path or fnmatchcase(child.path.name, pattern[0]):
+            yield from _match_entries(child, pattern if is_recursive else pattern[1:])
 
 
-def _has_hidden_part(parts: tuple[str, ...], is_directory: bool) -> bool:
-    return any(
-        _is_hidden(name, is_directory or index < len(parts)) for index, name in enumerate(parts, 1)
-    )
+def _walk_entry(entry: _Entry) -> Iterator[_Entry]:
+    """Yield the files and the unreadable entries at or below `entry`."""
+    if entry.is_directory and not entry.error:
+        for child in _list_children(entry):
+            yield from _walk_entry(child)
+    else:
+        yield entry
+
+
+def _list_children(directory: _Entry) -> list[_Entry]:
+    """Return the visible entries, or else `directory` itself with its error."""
+    try:
+        with os.scandir(directory.path) as iterator:
+            items = list(iterator)
+    except OSError as error:
+        return [directory._replace(error=f"the directory cannot be listed: {error.strerror}")]
+    children = []
+    for item in items:
+        if item.name in (".hoodie", "_delta_log") or item.name.endswith(".metadata.json"):
+            reason = (
+                "a Delta, Iceberg or Hudi table keeps the files of deleted rows; "
+                "export its current rows to a directory of Parquet files"
+            )
+            raise DataError(reason, directory.path)
+        path, is_link, reason = directory.path / item.name, item.is_symlink(), ""
+        real_path = os.path.realpath(path) if is_link else f"{directory.real_paths[-1]}/{item.name}"
+        if is_link and not os.access(path, os.F_OK):
+            reason = "the target of the link does not exist or is not accessible"
+        is_directory = not reason and item.is_dir()
+        if not _is_hidden(item.name, is_directory) and real_path not in directory.real_paths:
+            real_paths, is_linked = (
+                (*directory.real_paths, real_path),
+                directory.is_linked or is_link,
+            )
+            children.append(_Entry(path, real_paths, is_directory, is_linked, reason))
+    return children
 
 
 def _is_hidden(name: str, is_directory: bool) -> bool:
     """Match `.crc` and lock files, `_SUCCESS` and `_temporary/`, but not `_day=1/` or `_a.csv`."""
     if name.startswith("_"):
         return "=" not in name if is_directory else "." not in name
-    return name.startswith((".", "~$"))
+    return name.startswith((".", "~$")) or name == "lost+found"
 
 
-def _is_partitioned(relative_path: Path) -> bool:
-    return all("=" in name for name in relative_path.parts[:-1])
+def _is_partitioned(entry: _Entry) -> bool:
+    names = entry.path.parts[1 - len(entry.real_paths) :]
+    return all("=" in name for name in (names if entry.is_directory else names[:-1]))

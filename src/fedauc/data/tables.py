@@ -15,14 +15,19 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from fedauc.data.batch import UNPARSED_COLUMN, Batch, LineParser, convert_to_plain_type
+from fedauc.data.batch import UNPARSED_COLUMN, Batch, DecimalMark, LineParser, convert_to_plain_type
 from fedauc.data.csv_layout import CsvLayout, detect_layout
-from fedauc.data.csv_reading import read_csv_batches
+from fedauc.data.csv_reading import read_csv_batches, sample_numbers
 from fedauc.data.errors import DataError
 from fedauc.data.merging import merge_small_batches
 from fedauc.data.parquet_reading import ParquetReader
 from fedauc.data.selection import Selection
-from fedauc.data.sources import detect_format, list_source_files, parse_partitions
+from fedauc.data.sources import (
+    create_empty_source_error,
+    detect_format,
+    list_source_files,
+    parse_partitions,
+)
 from fedauc.data.spec import normalize_column_name
 
 BATCH_ROW_COUNT = 1 << 16
@@ -87,7 +92,7 @@ class Table(ABC):
         def wrap_parser(parse_lines: LineParser) -> LineParser:
             return lambda lines: select_cells(parse_lines(lines))
 
-        with _report_read_errors(self.path):
+        with report_read_errors(self.path):
             for batch in filter(len, self._read_batches(own_selection)):
                 if batch.parse_lines:
                     cells = batch.cells.rename_columns([selection.eager_column, UNPARSED_COLUMN])
@@ -100,9 +105,13 @@ class Table(ABC):
                     parse_lines=batch.parse_lines and wrap_parser(batch.parse_lines),
                 )
 
+    def list_column_keys(self) -> list[str]:
+        """Return the normalized names of the file's columns and of its partition columns."""
+        return list(self._names_by_key | self._partitions)
+
     def require_columns(self, columns: Sequence[str], remedy: str = "") -> None:
         """`remedy` ends the error for a missing column."""
-        keys = self._names_by_key.keys() | self._partitions.keys()
+        keys = set(self.list_column_keys())
         if missing := [repr(name) for name in columns if normalize_column_name(name) not in keys]:
             listed = ", ".join(missing[:10]) + (", ..." if len(missing) > 10 else "")
             reason = f"column {listed} is" if len(missing) == 1 else f"columns {listed} are"
@@ -111,7 +120,7 @@ class Table(ABC):
 
     def get_copied_type(self, column: str) -> pa.DataType:
         """Return the type that `column` has as one of `Selection.copied_columns`."""
-        with _report_read_errors(self.path):
+        with report_read_errors(self.path):
             return self._get_type(name) if (name := self._find_name(column)) else pa.string()
 
     def _find_name(self, column: str) -> str | None:
@@ -154,6 +163,12 @@ class CsvTable(Table):
         self.header_row = layout.header_row
         self._layout = layout
 
+    def find_decimal_mark(self, number_columns: Collection[str]) -> DecimalMark | None:
+        names = filter(None, map(self._find_name, number_columns))
+        indexes = list(map(self.column_names.index, names))
+        with report_read_errors(self.path):
+            return sample_numbers(self.path, self._layout, indexes)[0]
+
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:
         return read_csv_batches(self.path, self._layout, selection)
 
@@ -167,18 +182,15 @@ class Dataset:
     def __init__(self, source: str | Path, expected_columns: Collection[str]) -> None:
         """`expected_columns` identifies the header of a CSV file."""
         self.source = source
-        self.paths, self.skipped_paths = list_source_files(source)
+        self.paths, self.skipped_paths, _ = list_source_files(source)
         if not self.paths:
-            is_absent = detect_format(Path(source)) and not set(str(source)) & set("*?[")
-            if is_absent and not Path(source).exists():
-                raise DataError("the file does not exist", source)
-            raise DataError("no Parquet or CSV file was found", source)
+            raise create_empty_source_error(source)
         self._expected_columns = expected_columns
 
     @cached_property
     def tables(self) -> list[Table]:
         """The files that may have rows."""
-        tables = map(self._open_file, self.paths)
+        tables = (open_table(path, self._expected_columns) for path in self.paths)
         return [table for table in tables if table.row_count != 0]
 
     def list_columns(self) -> list[str]:
@@ -195,18 +207,20 @@ class Dataset:
         batches = (batch for table in self.tables for batch in table.read_batches(selection))
         return merge_small_batches(batches) if len(self.paths) > 1 else batches
 
-    def _open_file(self, path: Path) -> Table:
-        with _report_read_errors(str(path)):
-            if (file_format := detect_format(path)) is None:
-                raise DataError("the file name must end in one of .parquet, .csv, .tsv", path)
-            if not path.stat().st_size:
-                return MemoryTable(pa.table({}), str(path))
-            if file_format == "parquet":
-                return ParquetTable(path)
-            layout = detect_layout(path, self._expected_columns)
-        if layout is None:
+
+def open_table(path: Path, expected_columns: Collection[str]) -> Table:
+    """`expected_columns` identifies the header of a CSV file."""
+    with report_read_errors(str(path)):
+        if (file_format := detect_format(path)) is None:
+            raise DataError("the file name must end in one of .parquet, .csv, .tsv", path)
+        if not path.stat().st_size:
             return MemoryTable(pa.table({}), str(path))
-        return CsvTable(path, layout)
+        if file_format == "parquet":
+            return ParquetTable(path)
+        layout = detect_layout(path, expected_columns)
+    if layout is None:
+        return MemoryTable(pa.table({}), str(path))
+    return CsvTable(path, layout)
 
 
 def _add_row_numbers(path: str, batches: Iterator[pa.RecordBatch]) -> Iterator[Batch]:
@@ -217,7 +231,7 @@ def _add_row_numbers(path: str, batches: Iterator[pa.RecordBatch]) -> Iterator[B
 
 
 @contextmanager
-def _report_read_errors(path: str) -> Iterator[None]:
+def report_read_errors(path: str) -> Iterator[None]:
     try:
         yield
     except FileNotFoundError as error:

@@ -8,7 +8,7 @@ from fedauc.data.profiling import PROFILE_ROW_COUNT
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.member.connections import REPLICA_LIMITS
-from fedauc.member.intake import DataIntake
+from fedauc.member.data_loader import DataLoader
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import (
@@ -29,7 +29,7 @@ class CheckError(FedaucError):
 async def check_member(
     config: MemberConfig, label: str | None, report: Callable[[str], None]
 ) -> None:
-    intake, schemas, failure_count = DataIntake(config), [], 0
+    loader, schemas, failure_count = DataLoader(config, is_read_only=True), [], 0
     replica_ids = range(len(config.replicas))
     results = await asyncio.gather(*(_fetch_schema(config, id_) for id_ in replica_ids))
     for replica_id, result in zip(replica_ids, results, strict=True):
@@ -41,14 +41,14 @@ async def check_member(
             report(f"replica {replica_id}: {result}")
 
     schema = max(schemas, key=lambda schema: schema.job_id, default=Schema())
-    _check_files(config, intake, schema, label, report)
+    _check_files(config, loader, schema, label, report)
     if failure_count:
         raise CheckError(f"no connection to {failure_count} of {len(results)} replicas")
 
 
 def _check_files(
     config: MemberConfig,
-    intake: DataIntake,
+    loader: DataLoader,
     schema: Schema,
     label: str | None,
     report: Callable[[str], None],
@@ -58,17 +58,17 @@ def _check_files(
     report(f"the label column is {label!r}, from {origin}")
     if spec is None:
         report("no replica reported a job, so only the label column is checked")
-    row_counts = check_member_rows(intake.source, label, spec)
-    report(f"{intake.source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
+    row_counts = check_member_rows(loader.source, label, spec)
+    report(f"{loader.source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
     for warning in list_source_warnings(row_counts, config.min_class_rows):
         report(f"warning: {warning}")
     if spec is None:
         return
     report(f"the columns match job {schema.job_id}")
     row_limits = PROFILE_ROW_COUNT, PROFILE_ROW_COUNT
-    checked = intake.load_rows(schema.job_id + 1, label, spec, row_limits, seed=0)
+    checked = loader.load_rows(schema.job_id + 1, label, spec, row_limits, seed=0)
     for finding in checked.findings:
-        report(f"{'fault' if finding.is_fault else 'warning'}: {finding.text}")
+        report(f"{'fault' if finding.message.is_fault else 'warning'}: {finding.format_text()}")
     if checked.faults:
         raise checked.create_fault_error()
 

@@ -13,35 +13,40 @@ import msgspec
 import tomli_w
 
 from fedauc.data.spec import FeatureSpec, normalize_column_name
-from fedauc.deployment.config import load_member_config
+from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file, sync_path
-from fedauc.member.data_checks import FAULT_KINDS
+from fedauc.training.settings import TrainingSettings
 
 CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5
 # A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
 TEMPORARY_REASONS = ("constant", "no values", "every category is rare")
+WAIVABLE_KINDS = (
+    *("scale", "distribution", "missing_values", "unknown_values", "zero_values"),
+    *("label_rate", "label_signal", "label_spelling", "unchanged", "volume"),
+)
 
 
 class ConsentError(FedaucError):
-    """The job uses a column without consent, or the file is invalid."""
+    """The job uses a column or a setting without consent, or the file is invalid."""
 
 
 class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2  # Format 1 has no `other_labels`.
     label: str | None = None
+    other_labels: list[str] = []
     columns: list[str] | None = None
     allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
 
     def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
         """Return the optional columns that the member must withhold from the job."""
-        if self.label is not None and _exclude_names([label], [self.label]):
+        if not self.allows_label(label):
             raise ConsentError(
                 f"no consent to the label {label!r}; this member pinned {self.label!r}, and its "
-                "owner can change that with `fedauc allow --label`"
+                "owner can add another with `fedauc allow --label`"
             )
-        columns = [] if self.columns is None else _exclude_names(spec.column_names, self.columns)
+        columns = self.list_refused_columns(spec.column_names)
         if required := _exclude_names(columns, spec.optional_columns):
             raise ConsentError(
                 f"no consent to {len(required)} of the job's columns "
@@ -49,6 +54,12 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 "can run `fedauc allow --column`, or the job can list them in features.optional"
             )
         return columns
+
+    def allows_label(self, label: str) -> bool:
+        return self.label is None or not _exclude_names([label], [self.label, *self.other_labels])
+
+    def list_refused_columns(self, columns: Iterable[str]) -> list[str]:
+        return [] if self.columns is None else _exclude_names(columns, self.columns)
 
     def pin_job(self, label: str, spec: FeatureSpec) -> "Consent":
         unused_columns = [
@@ -66,6 +77,18 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def allows_finding(self, kind: str, column: str) -> bool:
         names = [kind, f"{kind}:{column}"]
         return _exclude_names(names, self.allowed_findings) != names
+
+
+def check_job_settings(settings: TrainingSettings, config: MemberConfig) -> None:
+    module = settings.model.module
+    if module and module not in config.allowed_modules:
+        raise ConsentError(f"model.module={module!r} is not in this member's allowed_modules")
+    for key, minimum in msgspec.structs.asdict(config.job_minimums or JobMinimums()).items():
+        if not (value := getattr(settings, key)) >= minimum:
+            raise ConsentError(
+                f"{key}={value:g} could reveal rows; this member requires at least {minimum:g}, "
+                f"unless its owner lowers job_minimums.{key} in member.toml"
+            )
 
 
 def load_consent(directory: Path) -> Consent:
@@ -103,25 +126,27 @@ def extend_consent(
     columns: Sequence[str] = (),
     findings: Sequence[str] = (),
 ) -> Consent:
-    """Replace the member's label, and add to its columns and waived findings."""
+    """Add to the member's labels, columns and waived findings."""
     directory = load_member_config(Path(directory)).directory
     previous = load_consent(directory)
     for finding in findings:
-        if finding.partition(":")[0] not in FAULT_KINDS:
+        if finding.partition(":")[0] not in WAIVABLE_KINDS:
             raise ConsentError(
-                f"unknown finding {finding!r}; the kinds are {', '.join(FAULT_KINDS)}"
+                f"unknown finding {finding!r}; the kinds are {', '.join(WAIVABLE_KINDS)}"
             )
     if columns and previous.columns is None:
         raise ConsentError(
             "no columns are pinned yet, so the next job may use any; to pin them now, "
             f"list all of them as `columns` in {directory / CONSENT_FILE}"
         )
+    added_labels = [label] if label and not previous.allows_label(label) else []
     consent = Consent(
-        label=label or previous.label,
+        label=previous.label or label,
+        other_labels=previous.other_labels + added_labels,
         columns=None if previous.columns is None else _merge_names(previous.columns, columns),
         allowed_findings=_merge_names(previous.allowed_findings, findings),
     )
-    if consent != previous:
+    if consent != msgspec.structs.replace(previous, format_version=consent.format_version):
         save_consent(directory, consent)
     return consent
 

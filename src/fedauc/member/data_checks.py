@@ -1,141 +1,154 @@
-"""Compares a member's files with the job's held-out table and with its own earlier jobs.
+"""Runs the data checks of one job, and selects the partitions that it uses.
 
-A finding is a fault, which keeps the member out of the job, only if it is gross and new. So a bank
-that is unusual but steady takes part, as does one whose change the held-out table shares. Findings
-hold shares, counts and powers of ten, but no cell values. See journal/data-checks.md.
+The checks judge the partitions that changed, against those that earlier jobs used. A fault leaves
+out its partitions, not the member. Rows that are old but valid are a finding, and never a fault.
+Findings hold coarse shares, counts and powers of ten, but no cell value and no file name.
 """
 
-import math
+import os
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
-from fedauc.data.column_statistics import MIN_ROW_COUNT, TableStatistics, find_shifts
-from fedauc.data.spec import MAX_TEXT_LENGTH, FeatureSpec, normalize_column_name
-from fedauc.protocol.member_messages import DataFinding
+from fedauc.data.column_statistics import MIN_ROW_COUNT
+from fedauc.data.partition_summary import summarize_partitions
+from fedauc.data.partitions import Partition, sum_row_counts
+from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.member import label_checks
+from fedauc.member.column_checks import check_columns
+from fedauc.member.consent import Consent
+from fedauc.member.data_history import JobRecord, PartitionRecord, ProfileRecord
+from fedauc.member.partition_cache import CacheEntry
+from fedauc.member.partition_profiles import Finding, Window, create_profiles
+from fedauc.protocol.data_report import DataFinding
 
-FAULT_KINDS = (
-    "scale",
-    "missing_values",
-    "unknown_values",
-    "zero_values",
-    "label_rate",
-    "unchanged",
-)
-FAULT_SHARE_INCREASE = 0.6
-# Without an earlier job, only a scale that no customer base explains is a fault.
-FIRST_JOB_FAULT_SCALE_FACTOR = 25.0
-FIRST_JOB_FAULT_DISTINCT_COUNT = 100
-LABEL_RATE_FACTOR = 5.0
-FAULT_LABEL_RATE_FACTOR = 10.0
-VOLUME_FACTOR = 3.0
-# Of a change in a Poisson count.
-WARNING_STANDARD_ERRORS = 3.5
-FAULT_STANDARD_ERRORS = 5.0
+# A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
+MIN_STALE_FRAUD_COUNT = 150
 
 
-class DataProfile(msgspec.Struct, frozen=True):
-    """What a member measured in its files for one job. It stays at the member."""
+class LocalFinding(NamedTuple):
+    message: DataFinding
+    detail: str = ""  # Names files, so only the member's own log has it.
 
-    job_id: int
-    row_counts: tuple[int, int]
-    checksum: str
-    statistics: TableStatistics
-
-    @property
-    def is_case_file(self) -> bool:
-        """Whether most rows are fraud, as at an investigation unit."""
-        return self.row_counts[0] > self.row_counts[1]
-
-    def has_same_rows(self, other: "DataProfile") -> bool:
-        """The statistics recognize rows that were exported again with other bytes."""
-        return self.checksum == other.checksum or (
-            self.row_counts == other.row_counts and self.statistics == other.statistics
-        )
+    def format_text(self) -> str:
+        return f"{self.message.text} ({self.detail})" if self.detail else self.message.text
 
 
-def list_findings(
-    profile: DataProfile, history: Sequence[DataProfile], spec: FeatureSpec
-) -> list[DataFinding]:
-    """`history` holds the earlier jobs that the member took part in, oldest first."""
-    findings = list(_check_columns(profile, history, spec))
-    if history:
-        findings += _check_volume(profile, history[-1])
-    if sum(profile.row_counts) and (history := [old for old in history if sum(old.row_counts)]):
-        findings += _check_label_rate(profile, history)
-    return findings
+class CheckResult(NamedTuple):
+    partitions: list[Partition]  # Those that have rows and no fault.
+    findings: list[LocalFinding]
+    job: JobRecord
 
 
-def _check_columns(
-    profile: DataProfile, history: Sequence[DataProfile], spec: FeatureSpec
-) -> Iterator[DataFinding]:
-    statistics = profile.statistics
-    shifts = find_shifts(statistics, spec.statistics)
-    if not shifts:
-        return
-    optional_columns = set(map(normalize_column_name, spec.optional_columns))
-    earlier = [old for old in history if old.statistics.row_count >= MIN_ROW_COUNT]
-    earlier_changes = [(old, find_shifts(statistics, old.statistics)) for old in earlier]
-    for (kind, column), shift in shifts.items():
-        if kind == "missing_values" and column in optional_columns:
-            continue
-        changes = [
-            (old.job_id, changes.get((kind, column)))
-            for old, changes in earlier_changes
-            if column in old.statistics.columns
-        ]
-        text = f"column {column!r:.200}: {shift.description} the held-out table"
-        if not changes:
-            is_fault = kind == "scale" and shift.size >= FIRST_JOB_FAULT_SCALE_FACTOR
-            is_fault &= not profile.is_case_file  # The held-out table is mostly legitimate.
-            is_fault &= statistics.columns[column].distinct_count >= FIRST_JOB_FAULT_DISTINCT_COUNT
-        else:
-            min_size = 0 if kind == "scale" else FAULT_SHARE_INCREASE
-            is_fault = all(change and change.size >= min_size for _, change in changes)
-            job_id, change = changes[-1]
-            text += f"; this is new since job {job_id}" if change else f", much as in job {job_id}"
-        # One new value in every row is usually a calendar column, such as the month.
-        if kind == "unknown_values" and statistics.columns[column].distinct_count == 1:
-            is_fault = False
-        yield DataFinding(kind=kind, column=column[:MAX_TEXT_LENGTH], text=text, is_fault=is_fault)
+def check_partitions(
+    job_id: int,
+    entries: Sequence[CacheEntry],
+    earlier_jobs: Sequence[JobRecord],
+    spec: FeatureSpec,
+    consent: Consent,
+) -> CheckResult:
+    entries = [entry for entry in entries if any(entry.partition.row_counts)]
+    column_keys = list(map(normalize_column_name, spec.column_names))
+    window = _create_window(entries, earlier_jobs, spec, column_keys)
+    findings: list[LocalFinding] = []
+    faulty: set[Partition] = set()
+    for message, profiles in _run_checks(window, earlier_jobs, spec):
+        partitions = [partition for profile in profiles for partition in profile.partitions]
+        if consent.allows_finding(message.kind, message.column):
+            message = replace(message, is_fault=False, is_steady=True)
+        if message.is_fault:
+            faulty.update(partitions)
+        findings.append(_name_partitions(message, partitions, len(entries)))
+
+    records = {entry.partition: _create_record(entry) for entry in entries}
+    new_data_job_id = job_id
+    if earlier_jobs and not _has_new_rows(list(records.values()), earlier_jobs):
+        new_data_job_id = earlier_jobs[-1].new_data_job_id
+        # A file of fraud cases may have no new case. A file of transactions changes daily.
+        is_case_file = not any(profile.main_class for profile in window.present)
+        is_steady = is_case_file or consent.allows_finding("unchanged", "")
+        text = f"the files have no new rows since job {new_data_job_id}"
+        if entries:
+            findings.append(
+                LocalFinding(DataFinding(kind="unchanged", text=text, is_steady=is_steady))
+            )
+    used = [partition for partition in records if partition not in faulty]
+    changed = [profile for profile in window.changed if faulty.isdisjoint(profile.partitions)]
+    job = JobRecord(
+        job_id=job_id,
+        new_data_job_id=new_data_job_id,
+        row_count=sum(sum_row_counts(list(records))),
+        partitions=[records[partition] for partition in used],
+        profile=ProfileRecord.encode_profile(changed[-1], column_keys) if changed else None,
+    )
+    return CheckResult(used, findings, job)
 
 
-def _check_volume(profile: DataProfile, previous: DataProfile) -> Iterator[DataFinding]:
-    count, previous_count = sum(profile.row_counts), sum(previous.row_counts)
-    low, high = sorted((count, previous_count))
-    if high >= VOLUME_FACTOR * low and _measure_fall(high, low, 1) >= FAULT_STANDARD_ERRORS:
-        text = f"{count:,} rows, against {previous_count:,} in job {previous.job_id}"
-        yield DataFinding(kind="volume", text=text)
+def _create_window(
+    entries: Sequence[CacheEntry],
+    earlier_jobs: Sequence[JobRecord],
+    spec: FeatureSpec,
+    column_keys: list[str],
+) -> Window:
+    checksums = {record.checksum for job in earlier_jobs for record in job.partitions}
+    small = [e.partition for e in entries if sum(e.partition.row_counts) < MIN_ROW_COUNT]
+    groups = [
+        group
+        for is_accepted in (True, False)
+        if (group := [item for item in small if (item.checksum in checksums) == is_accepted])
+    ]
+    summaries = list(map(summarize_partitions, groups))
+    for entry in entries:
+        if sum(entry.partition.row_counts) >= MIN_ROW_COUNT:
+            groups.append([entry.partition])
+            summaries.append(entry.summary)
+    profiles = create_profiles(groups, summaries, spec)
+    return Window(
+        [profile for profile in profiles if profile.partitions[0].checksum not in checksums],
+        [profile for profile in profiles if profile.partitions[0].checksum in checksums],
+        [job.profile.decode_profile(column_keys) for job in earlier_jobs if job.profile],
+    )
 
 
-def _check_label_rate(
-    profile: DataProfile, history: Sequence[DataProfile]
-) -> Iterator[DataFinding]:
-    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack."""
-    previous, total = history[-1], sum(profile.row_counts)
-    growth = total / sum(previous.row_counts)
-    is_warning = is_fault = False
-    for index, count in enumerate(profile.row_counts):
-        expected = previous.row_counts[index] * growth
-        fall = _measure_fall(expected, count, growth)
-        low, high = sorted((count, expected))
-        is_warning |= high >= LABEL_RATE_FACTOR * low and abs(fall) >= WARNING_STANDARD_ERRORS
-        # The count must fall too, so a bank that only adds legitimate rows takes part.
-        lowest = min(old.row_counts[index] * min(1, total / sum(old.row_counts)) for old in history)
-        is_fault |= (
-            FAULT_LABEL_RATE_FACTOR * (count + 1) <= lowest and fall >= FAULT_STANDARD_ERRORS
-        )
-    if is_warning:
-        text = (
-            f"{profile.row_counts[0]:,} of {total:,} rows are fraud, against "
-            f"{previous.row_counts[0]:,} of {sum(previous.row_counts):,} in job {previous.job_id}"
-        )
-        yield DataFinding(kind="label_rate", text=text, is_fault=is_fault)
+def _run_checks(
+    window: Window, earlier_jobs: Sequence[JobRecord], spec: FeatureSpec
+) -> Iterator[Finding]:
+    counts = {record.path: record.row_counts for job in earlier_jobs for record in job.partitions}
+    yield from label_checks.check_label_spellings(window, spec)
+    yield from label_checks.check_label_rates(window, {os.fsdecode(p): counts[p] for p in counts})
+    yield from label_checks.check_label_signal(window)
+    yield from label_checks.check_volume(
+        window, earlier_jobs[-1].row_count if earlier_jobs else None
+    )
+    yield from check_columns(window, spec)
 
 
-def _measure_fall(expected: float, count: float, growth: float) -> float:
-    """Return standard errors. `expected` is an earlier count times `growth`.
+def _name_partitions(message: DataFinding, partitions: list[Partition], total: int) -> LocalFinding:
+    if not partitions or total == 1 or message.is_steady:
+        return LocalFinding(message)
+    outcome = "left out" if message.is_fault else "affected"
+    text = f"{message.text}; partitions {outcome}: {len(partitions)} of {total}"
+    paths = sorted(partition.path for partition in partitions)
+    return LocalFinding(replace(message, text=text), " to ".join(sorted({paths[0], paths[-1]})))
 
-    The square root of a Poisson count has a variance of about 1/4.
-    """
-    return 2 * (math.sqrt(expected) - math.sqrt(count)) / math.sqrt(1 + growth)
+
+def _create_record(entry: CacheEntry) -> PartitionRecord:
+    partition, hashes = entry.partition, entry.summary.fraud_hashes
+    return PartitionRecord(
+        os.fsencode(partition.path), partition.checksum, partition.row_counts, hashes
+    )
+
+
+def _has_new_rows(records: Sequence[PartitionRecord], earlier_jobs: Sequence[JobRecord]) -> bool:
+    """The fraud rows identify a file that was exported again, also in part or in another order."""
+    earlier = {record.checksum: record for job in earlier_jobs for record in job.partitions}
+    known_hashes: set[int] = set().union(*(record.fraud_hashes for record in earlier.values()))
+    known_counts = {record.row_counts for record in earlier.values()}
+
+    def is_known(record: PartitionRecord) -> bool:
+        min_count = 1 if record.row_counts in known_counts else MIN_STALE_FRAUD_COUNT
+        hashes = record.fraud_hashes
+        return len(hashes) >= min_count and known_hashes.issuperset(hashes)
+
+    return not all(record.checksum in earlier or is_known(record) for record in records)

@@ -12,7 +12,7 @@ from fedauc.protocol.member_messages import Assignment, DataReport, Receipt, com
 logger = logging.getLogger(__name__)
 
 RECORD_DIRECTORY = "records"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # In format 1, `files_checksum` is that of the concatenated files.
 
 
 class SentRecord:

@@ -79,6 +79,7 @@ class LocalMembers:
             member_host.__name__,
             *(f"--{name}={value}" for name, value in options.items() if value is not None),
             "--log-payloads" if is_audited else "--no-log-payloads",
+            "--cache" if settings.has_member_cache else "--no-cache",
             "--",
             *(self._deployment_directory / "members" / name for name in self._files),
         ]

@@ -3,7 +3,8 @@
 - Members are spread over processes that fork after the imports, and so share that memory. Each
   member has its own certificate and connections. Each process reads files in one thread.
 - Hostile members share one process, because they collude through one `Coalition`.
-- A process prints `connected N` when its N members are connected to every replica.
+- A process prints `connected N` when its N members are connected to every replica, and have
+  prepared their files as any member does at its start.
 - On SIGTERM or SIGINT the members stop, and the history and a summary are written.
 """
 
@@ -28,7 +29,12 @@ from threadpoolctl import threadpool_limits
 
 from fedauc.client.submission import read_job_holdout
 from fedauc.data.loading import list_member_files
-from fedauc.deployment.config import MemberConfig, load_member_config, load_operator_config
+from fedauc.deployment.config import (
+    JobMinimums,
+    MemberConfig,
+    load_member_config,
+    load_operator_config,
+)
 from fedauc.errors import FedaucError
 from fedauc.process import run_service
 from fedauc.protocol.job import JobSpec
@@ -77,6 +83,7 @@ def host_members(
     seed: Annotated[int, typer.Option(help="Must be the same on every machine.")] = 0,
     process_count: Annotated[int | None, typer.Option("--processes", min=1)] = None,
     log_payloads: Annotated[bool, typer.Option(help="Write payloads beside the history.")] = False,
+    has_cache: Annotated[bool, typer.Option("--cache/--no-cache")] = True,
     allowed_modules: Annotated[list[str] | None, typer.Option("--allow-module")] = None,
     operator_directory: Annotated[
         Path | None, typer.Option("--operator", help="Its row ceilings balance the processes.")
@@ -95,6 +102,8 @@ def host_members(
         config.data = str(files[name].absolute())
         config.allowed_modules += allowed_modules or []
         config.allow_single_replica = len(config.replicas) == 1
+        config.job_minimums = JobMinimums(sum_noise=0, regularization=0, min_sum_rows=1)
+        config.cache = config.cache if has_cache else "off"
         configs[name] = config
     hostile_specs = {
         name: HostileSpec(group.attacks, group.start_version)
@@ -195,6 +204,7 @@ async def _announce_connections(supervisors: Sequence[MemberSupervisor]) -> None
         while (
             len(supervisor.member.connections) < replica_count
             or supervisor.member.session.leader_id is None
+            or not supervisor.member.is_prepared
         ):
             await asyncio.sleep(CONNECTION_POLL_SECONDS)
     gc.freeze()

@@ -25,3 +25,4 @@ class SimulationSettings:
     # Turn it on after a change to aggregation (journal/simulation-harness.md).
     audit: bool | None = None
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS
+    has_member_cache: bool = True  # Without it, members read nothing before the submission.

@@ -15,9 +15,9 @@ from fedauc.api import extend_consent
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.deployment.config import MemberConfig, ReplicaAddress, save_config
-from fedauc.member import intake
 from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE
+from fedauc.member.data_loader import DataLoader
 from tests.data.support import write_parquet
 from tests.support import wait_until
 
@@ -36,7 +36,7 @@ class Bank:
         self.directory, self.path = directory, directory / "d" / "rows.parquet"
         self.path.parent.mkdir()
         self.is_restarted = True
-        self.intake = intake.DataIntake(self.config)
+        self.loader = DataLoader(self.config)
         self._generator, self._job_ids = np.random.default_rng(0), itertools.count(1)
         self.fit_spec()
 
@@ -54,19 +54,17 @@ class Bank:
         path = write_parquet(self.directory / "holdout.parquet", self.draw_table(**changes))
         self.spec = read_holdout(path, "label", settings or FeatureSettings()).spec
 
-    def run_job(self, is_new_day=True, label="label"):
+    def run_job(self, label="label"):
         job_id = next(self._job_ids)
         if self.is_restarted:
-            self.intake = intake.DataIntake(self.config)
-        self.checked = self.intake.load_rows(job_id, label, self.spec, (999, 999), 0, is_new_day)
-        self.report = self.intake.register_rows(label, self.spec, self.checked)
-        if is_new_day:
-            self.intake.mark_new_data_job(job_id)
+            self.loader = DataLoader(self.config)
+        self.checked = self.loader.load_rows(job_id, label, self.spec, (999, 999), 0)
+        self.report = self.loader.register_rows(label, self.spec, self.checked)
         return {finding.kind: finding.is_fault for finding in self.report.findings}
 
-    def run_day(self, *counts, is_new_day=True, **changes):
+    def run_day(self, *counts, **changes):
         pq.write_table(self.draw_table(*counts, **changes), self.path)
-        return self.run_job(is_new_day)
+        return self.run_job()
 
 
 @pytest.fixture
@@ -79,7 +77,8 @@ def bank(tmp_path):
     [
         ("scale", {"amount": convert_to_cents}),
         ("scale", {"amount": lambda values: values / 10}),
-        ("scale", {"amount": lambda values: np.r_[values[:1300], values[1300:] * 100]}),
+        ("distribution", {"amount": np.negative}),
+        ("distribution", {"amount": lambda values: np.full_like(values, -999)}),
         ("missing_values", {"amount": lambda values: values * np.nan}),
         ("missing_values", {"channel": lambda values: ["NULL"] * len(values)}),
         ("zero_values", {"amount": np.zeros_like}),
@@ -110,6 +109,13 @@ def test_gross_change_is_a_fault_until_it_is_repaired_or_allowed(bank, kind, cha
 def test_change_of_volume_is_no_fault(bank, daily_counts):
     for counts in daily_counts:
         assert not any(bank.run_day(*counts).values())
+
+
+@pytest.mark.parametrize(("share", "factor"), [(0.2, 200), (0.2, 0.005), (0.35, 100)])
+def test_minority_of_extreme_amounts_is_a_finding_and_no_fault(bank, share, factor):
+    bank.run_day()
+    factors = np.where(np.arange(2000) < 2000 * share, factor, 1)[::-1]
+    assert bank.run_day(amount=lambda values: values * factors) == {"scale": False}
 
 
 def test_truncated_file_is_named(bank):
@@ -147,21 +153,17 @@ def test_calendar_columns_may_jump(bank):
     assert bank.run_day(**changes) == {"unknown_values": False}
 
 
-def test_old_rows_are_a_fault_on_a_new_day_but_not_in_a_rerun(bank):
-    bank.run_day(is_new_day=False)
+def test_old_rows_are_a_finding_in_any_order_and_format(bank):
+    bank.run_day()
     old_table = pq.read_table(bank.path)
-    assert bank.run_job(is_new_day=False) == {"unchanged": False}
-    assert bank.run_job() == {"unchanged": True} and not bank.report.has_new_data
+    for _ in range(12):
+        assert bank.run_job() == {"unchanged": False} and not bank.report.has_new_data
+    assert bank.report.findings[0].text.endswith("since job 1")
     assert bank.run_day() == {} and bank.report.has_new_data
     bank.path.unlink()
-    pyarrow.csv.write_csv(old_table, bank.path.with_suffix(".csv"))
-    assert bank.run_job() == {"unchanged": True}
-
-
-def test_file_that_arrived_before_the_others_is_still_new(bank):
-    bank.run_day()
-    bank.run_day(is_new_day=False)
-    assert bank.run_job() == {} and bank.report.has_new_data
+    pyarrow.csv.write_csv(old_table[::-1], bank.path.with_suffix(".csv"))
+    assert bank.run_job() == {"unchanged": False}
+    assert bank.report.row_counts == (40, 1960)
 
 
 def test_unchanged_fraud_cases_take_part(bank):
@@ -235,9 +237,11 @@ def test_member_with_a_read_only_directory_checks_from_memory(bank, monkeypatch)
         bank.run_job(label="is_foreign")
 
 
-def test_skipped_files_are_named(bank):
+def test_skipped_files_are_named_only_at_the_member(bank):
     for name in ("day2.xlsx", "_SUCCESS", ".day1.csv.crc", "~$day1.csv", "archive/day0.csv"):
         (bank.path.parent / name).parent.mkdir(exist_ok=True)
         (bank.path.parent / name).touch()
     assert bank.run_day() == {"source": False}
-    assert bank.report.findings[0].text.endswith(": day0.csv, day2.xlsx")
+    assert bank.checked.findings[0].detail.endswith(": day0.csv, day2.xlsx")
+    assert bank.report.findings[0].text.endswith(": 2")
+    assert b"day" not in msgspec.json.encode(bank.report)

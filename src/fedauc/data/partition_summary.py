@@ -1,0 +1,150 @@
+"""What the data checks need to know about one partition, per class.
+
+A summary depends on whether each column is numeric, but not on the rest of the feature spec. So a
+member computes it once per file, before the job if the file is there in time.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh32_intdigest
+
+from fedauc.data.batch import Batch
+from fedauc.data.column_statistics import QUANTILES, Values
+from fedauc.data.errors import DataError
+from fedauc.data.merging import merge_small_batches
+from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.data.profiling import hash_categories, measure_columns, read_texts
+from fedauc.data.spec import normalize_column_name
+
+SUMMARY_ROW_COUNT = 256  # Per class. No sample is smaller, unless it holds the whole class.
+MAX_HASHED_ROW_COUNT = 4096
+
+Column = tuple[str, bool]  # The normalized name, and whether the column is numeric.
+
+
+@dataclass(frozen=True)
+class PartitionSummary:
+    """The first axis of each array and list is the column."""
+
+    columns: list[Column]
+    row_counts: RowCounts  # Of the measured rows.
+    values: Values  # [column, class, field]; see `Profile`. UNKNOWN is not set.
+    category_counts: list[tuple[Counter[str], Counter[str]] | None]  # By class.
+    # A row's rank in a column is standardized, and a missing value has the lowest.
+    class_differences: Values  # The mean rank of the fraud rows minus that of the legitimate rows.
+    legitimate_ranks: NDArray[np.float16]  # [column, row].
+    fraud_cells: Values  # [column, row], of all fraud rows if the sample has them. Else no rows.
+
+    def select_columns(
+        self, columns: list[Column], *others: "PartitionSummary"
+    ) -> "PartitionSummary":
+        """`others` hold further columns of the same rows."""
+        parts = self, *others
+        names = [column for part in parts for column in part.columns]
+        indexes = list(
+            map({column: index for index, column in enumerate(names)}.__getitem__, columns)
+        )
+        category_counts = [counts for part in parts for counts in part.category_counts]
+        return PartitionSummary(
+            columns,
+            self.row_counts,
+            np.concatenate([part.values for part in parts])[indexes],
+            [category_counts[index] for index in indexes],
+            np.concatenate([part.class_differences for part in parts])[indexes],
+            np.concatenate([part.legitimate_ranks for part in parts])[indexes],
+            np.concatenate([part.fraud_cells for part in parts])[indexes],
+        )
+
+    @cached_property
+    def fraud_hashes(self) -> list[int]:
+        """Distinct, and of 32 bits. They depend on neither the order of rows nor the format."""
+        order = sorted(range(len(self.columns)), key=self.columns.__getitem__)
+        rows = np.ascontiguousarray(np.nan_to_num(self.fraud_cells[order].T, nan=np.inf))
+        return list({xxh32_intdigest(row.data) for row in rows})
+
+
+def summarize_partitions(
+    partitions: Sequence[Partition], previous: PartitionSummary | None = None
+) -> PartitionSummary:
+    """Summarize one partition, or several that have fewer than SUMMARY_ROW_COUNT rows each.
+
+    `previous` is a summary of the same samples under another request, whose columns are reused.
+    """
+    request = partitions[0].request
+    names = _list_columns(request, partitions[0].sample)
+    if previous is None:
+        return _measure_samples(partitions, names)
+    known_columns = set(previous.columns)
+    added = {column: name for column, name in names.items() if column not in known_columns}
+    others = [_measure_samples(partitions, added)] if added else []
+    return previous.select_columns(list(names), *others)
+
+
+def _list_columns(request: ColumnRequest, sample: Batch) -> dict[Column, str]:
+    """Return each column's name in `sample`. Before the first job, the types are a guess."""
+    if request.columns is not None and request.number_columns is not None:
+        numeric = set(request.number_columns)
+        return {(normalize_column_name(name), name in numeric): name for name in request.columns}
+    names, sample = {}, sample.take_rows(slice(SUMMARY_ROW_COUNT))
+    for name in sample.cells.column_names:
+        with suppress(DataError):
+            may_be_numeric = name in sample.untyped_columns or not sample.is_text(name)
+            if not (is_numeric := may_be_numeric and sample.parse_numbers(name)[1] is None):
+                sample.read_categories(name)
+            names[normalize_column_name(name), is_numeric] = name
+    return names
+
+
+def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) -> PartitionSummary:
+    fraud_count = sum(partition.row_counts[0] for partition in partitions)
+    sampled_count = sum(partition.sample_sizes[0] for partition in partitions)
+    is_complete = sampled_count == fraud_count <= MAX_HASHED_ROW_COUNT
+    limits = MAX_HASHED_ROW_COUNT if is_complete else SUMMARY_ROW_COUNT, SUMMARY_ROW_COUNT
+    positive_parts, negative_parts = (
+        [item.sample.take_rows(item.get_class_rows(index, limit)) for item in partitions]
+        for index, limit in enumerate(limits)
+    )
+    batches = list(merge_small_batches(filter(len, positive_parts + negative_parts)))
+    boundary, row_count = sum(map(len, positive_parts)), sum(map(len, batches))
+    positive = slice(min(boundary, SUMMARY_ROW_COUNT))
+    negative = slice(boundary, min(row_count, boundary + SUMMARY_ROW_COUNT))
+
+    cells = np.empty((len(names), row_count), np.float32)
+    category_counts: list[tuple[Counter[str], Counter[str]] | None] = [None] * len(names)
+    for index, ((_, is_numeric), name) in enumerate(names.items()):
+        if not is_numeric:
+            texts = [text for batch in batches for text in read_texts(batch, name)]
+            cells[index] = hash_categories(texts)
+            category_counts[index] = Counter(texts[positive]), Counter(texts[negative])
+        elif batches:
+            np.concatenate([batch.read_numbers(name) for batch in batches], out=cells[index])
+    category_indexes = [index for index, counts in enumerate(category_counts) if counts]
+    values = [measure_columns(cells[:, rows], category_indexes) for rows in (positive, negative)]
+    return PartitionSummary(
+        list(names),
+        (positive.stop, negative.stop - boundary),
+        np.stack(values, axis=1),
+        category_counts,
+        *_compare_classes(cells[:, positive], cells[:, negative], values[1][:, QUANTILES]),
+        cells[:, : boundary if is_complete else 0].copy(),
+    )
+
+
+def _compare_classes(
+    positive: Values, negative: Values, quantiles: Values
+) -> tuple[Values, NDArray[np.float16]]:
+    """Return `class_differences` and `legitimate_ranks`. `quantiles` are those of `negative`."""
+    if not (positive.shape[1] and negative.shape[1]):
+        return np.zeros(len(negative), np.float32), np.zeros((len(negative), 0), np.float16)
+    cells, boundary = np.hstack([positive, negative]), positive.shape[1]
+    ranks = (cells > quantiles.T[:, :, None]).sum(axis=0, dtype=np.uint8) + ~np.isnan(cells)
+    ranks = ranks.astype(np.float32)
+    ranks -= ranks[:, boundary:].mean(axis=1, keepdims=True)
+    ranks /= np.maximum(ranks.std(axis=1, keepdims=True), np.finfo(np.float32).tiny)
+    return ranks[:, :boundary].mean(axis=1), ranks[:, boundary:].astype(np.float16)

@@ -1,0 +1,144 @@
+"""The partition cache on disk, which saves a restarted member from reading every file.
+
+A file is the XXH3-128 of its body, then the body in MessagePack. Only the owner can read it. It can
+be recomputed, so it is not synced, and a damaged file or one of another format counts as absent.
+"""
+
+import logging
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from xxhash import xxh3_128_digest, xxh3_128_hexdigest
+
+from fedauc.data.batch import Batch, DecimalMark
+from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.errors import describe_error
+from fedauc.files import write_private_file
+
+logger = logging.getLogger(__name__)
+
+CACHE_DIRECTORY = "cache"
+_JOB_FILE = "last.job"
+_PARTITION_SUFFIX = ".partition"
+_DIGEST_BYTES = 16
+
+Fingerprint = tuple[int, int, int, int]  # A file's inode, size, modification time and change time.
+
+
+class JobRequest(msgspec.Struct, frozen=True):
+    """What the last job needed. The next one is expected to need the same."""
+
+    request: ColumnRequest
+    row_limits: RowCounts | None
+    format_version: Literal[1] = 1
+
+
+class _StoredPartition(msgspec.Struct):
+    fingerprint: Fingerprint | None
+    checksum: str
+    request: ColumnRequest
+    column_keys: frozenset[str]
+    label_spellings: frozenset[str]
+    row_counts: RowCounts
+    cells: bytes  # An Arrow IPC stream.
+    row_numbers: bytes
+    decimal_mark: DecimalMark | None
+    untyped_columns: list[str]
+    priorities: bytes
+    format_version: Literal[1] = 1
+
+
+_Stored = TypeVar("_Stored", JobRequest, _StoredPartition)
+
+
+class CacheDirectory:
+    def __init__(self, path: Path | None, is_enabled: bool = True) -> None:
+        """If it is not enabled, it only deletes. Without `path`, it does nothing."""
+        self._path, self._is_enabled = path, is_enabled
+        self._has_warned = False
+
+    def read_job(self) -> JobRequest | None:
+        return self._read_file(_JOB_FILE, JobRequest)
+
+    def write_job(self, job: JobRequest) -> None:
+        self._write_file(_JOB_FILE, job)
+
+    def read_partition(self, path: str) -> tuple[Partition, Fingerprint | None] | None:
+        if (stored := self._read_file(_get_file_name(path), _StoredPartition)) is None:
+            return None
+        cells = pa.ipc.open_stream(stored.cells).read_next_batch()
+        row_numbers = np.frombuffer(stored.row_numbers, np.int64)
+        partition = Partition(
+            path,
+            stored.checksum,
+            stored.request,
+            stored.column_keys,
+            stored.label_spellings,
+            stored.row_counts,
+            Batch(path, cells, row_numbers, stored.decimal_mark, stored.untyped_columns),
+            np.frombuffer(stored.priorities),
+        )
+        return partition, stored.fingerprint
+
+    def write_partition(self, partition: Partition, fingerprint: Fingerprint | None) -> None:
+        sample, stream = partition.sample, pa.BufferOutputStream()
+        with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
+            writer.write_batch(sample.cells)
+        stored = _StoredPartition(
+            fingerprint,
+            partition.checksum,
+            partition.request,
+            partition.column_keys,
+            partition.label_spellings,
+            partition.row_counts,
+            stream.getvalue().to_pybytes(),
+            sample.row_numbers.astype(np.int64).tobytes(),
+            sample.decimal_mark,
+            list(sample.untyped_columns),
+            partition.priorities.tobytes(),
+        )
+        self._write_file(_get_file_name(partition.path), stored)
+
+    def delete_others(self, kept_paths: Iterable[str]) -> None:
+        """Delete the files of all other partitions, and those that a crash left unfinished."""
+        if self._path is None:
+            return
+        kept_names = set(map(_get_file_name, kept_paths))
+        try:
+            with suppress(FileNotFoundError), os.scandir(self._path) as items:
+                for item in items:
+                    if _PARTITION_SUFFIX in item.name and item.name not in kept_names:
+                        Path(item).unlink(missing_ok=True)
+        except OSError as error:
+            self._log_error(error)
+
+    def _read_file(self, name: str, stored_type: type[_Stored]) -> _Stored | None:
+        if self._path and self._is_enabled:
+            with suppress(OSError, msgspec.DecodeError):
+                data = (self._path / name).read_bytes()
+                if xxh3_128_digest(body := data[_DIGEST_BYTES:]) == data[:_DIGEST_BYTES]:
+                    return msgspec.msgpack.decode(body, type=stored_type)
+        return None
+
+    def _write_file(self, name: str, stored: JobRequest | _StoredPartition) -> None:
+        if self._path and self._is_enabled:
+            body = msgspec.msgpack.encode(stored)
+            try:
+                write_private_file(self._path / name, xxh3_128_digest(body) + body)
+            except OSError as error:
+                self._log_error(error)
+
+    def _log_error(self, error: OSError) -> None:
+        if not self._has_warned:
+            logger.warning("cannot update the partition cache on disk: %s", describe_error(error))
+        self._has_warned = True
+
+
+def _get_file_name(path: str) -> str:
+    return xxh3_128_hexdigest(os.fsencode(path)) + _PARTITION_SUFFIX

@@ -1,0 +1,255 @@
+"""Reads a member's files for a job, within its consent, and checks them.
+
+Between jobs, `prepare_partitions` keeps the partition cache up to date for a job like the last one.
+Rows reach the disk only after a job has named the columns, and only those with consent.
+"""
+
+import shlex
+import threading
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from xxhash import xxh3_128_hexdigest
+
+from fedauc.data.errors import DataError
+from fedauc.data.partitions import ColumnRequest, Partition, RowCounts, encode_partitions
+from fedauc.data.rows import MemberRows, remove_copies
+from fedauc.data.sources import (
+    SourceFiles,
+    create_empty_source_error,
+    describe_skipped_files,
+    scan_source,
+)
+from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
+from fedauc.data.tables import open_table
+from fedauc.deployment.config import ConfigError, MemberConfig
+from fedauc.errors import FedaucError, escape_text
+from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
+from fedauc.member.consent import Consent, load_consent, save_consent
+from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
+from fedauc.member.data_history import JobRecord, load_history, save_history
+from fedauc.member.partition_cache import PartitionCache
+from fedauc.protocol.data_report import (
+    MAX_FINDING_COUNT,
+    MAX_FINDING_LENGTH,
+    DataFinding,
+    DataReport,
+)
+from fedauc.protocol.job import JobSpec
+
+
+class DataFaultError(FedaucError):
+    """The data checks left out every partition."""
+
+
+class CheckedRows(NamedTuple):
+    rows: MemberRows
+    job: JobRecord
+    findings: list[LocalFinding]  # Faults first, and steady findings last.
+
+    @property
+    def faults(self) -> list[DataFinding]:
+        return [message for message, _ in self.findings if message.is_fault]
+
+    @property
+    def is_usable(self) -> bool:
+        return bool(self.job.partitions) or not self.faults
+
+    @property
+    def checksum(self) -> str:
+        """That of the one used file, or else that of the used files' checksums in path order."""
+        checksums = [record.checksum for record in self.job.partitions]
+        return (
+            checksums[0] if len(checksums) == 1 else xxh3_128_hexdigest("".join(checksums).encode())
+        )
+
+    def create_fault_error(self) -> DataFaultError:
+        first, *others = self.faults
+        name = f"{first.kind}:{first.column}" if first.column else first.kind
+        cause = f"{first.text} (one of {len(others) + 1} faults)" if others else first.text
+        if first.kind == "unreadable":
+            return DataFaultError(cause)
+        return DataFaultError(
+            f"{cause}; if the files are right, the member's owner can run "
+            f"`fedauc allow DIRECTORY --finding {shlex.quote(name)}`"
+        )
+
+
+class DataLoader:
+    """`prepare_partitions` and `load_rows` may run in threads."""
+
+    def __init__(self, config: MemberConfig, is_read_only: bool = False) -> None:
+        """`is_read_only` leaves the cache directory to the member process that may be running."""
+        if config.data is None:
+            raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
+        self.source = str(config.directory / config.data)
+        self._config = config
+        self._history = load_history(config.directory)
+        self._unsaved_consent = Consent()  # Holds the pins if the directory is read-only.
+        path = None if is_read_only else config.directory / CACHE_DIRECTORY
+        self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
+        self._cache = PartitionCache(self._cache_directory)
+        self._last_job = self._stored_job = self._cache_directory.read_job()
+        self._cache_lock = threading.Lock()
+        self._is_job_waiting = threading.Event()
+
+    def prepare_partitions(self) -> None:
+        """Raises no error about the files or the consent: the next job reports it."""
+        is_cancelled = self._is_job_waiting.is_set
+        with self._cache_lock:
+            try:
+                job, paths = self._predict_job(), scan_source(self.source).paths
+            except (FedaucError, OSError):
+                return self._cache.clear_entries()
+            if self._config.cache == "off":
+                return self._cache.clear_entries()
+            self._cache.update(paths, job.request, job.row_limits, is_cancelled)
+            if job.row_limits and self._config.cache == "disk":
+                if job != self._stored_job:
+                    self._cache_directory.write_job(job)
+                self._stored_job = job
+                self._cache.store_entries(is_cancelled)
+            return None
+
+    def load_rows(
+        self, job_id: int, label: str, spec: FeatureSpec, row_limits: RowCounts, seed: int
+    ) -> CheckedRows:
+        """Changes only the cache, so a job that never starts leaves no trace."""
+        consent = self._load_consent()
+        withheld_columns = consent.check_job(label, spec)
+        request = ColumnRequest(
+            label,
+            spec.labels,
+            tuple(spec.column_names),
+            tuple(
+                feature.column for feature in spec.features if isinstance(feature, NumericFeature)
+            ),
+            tuple(withheld_columns),
+        )
+        self._is_job_waiting.set()
+        with self._cache_lock:
+            self._is_job_waiting.clear()
+            self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
+            self._cache.clear_errors()
+            self._cache.update(files.paths, request, row_limits)
+            try:
+                rows, result = self._select_rows(job_id, files, spec, consent, row_limits, seed)
+            finally:
+                if self._config.cache == "off":
+                    self._cache.clear_entries()
+            errors = files.errors + [
+                self._cache.errors[name] for name in sorted(self._cache.errors)
+            ]
+        if not (files.paths or errors):
+            raise create_empty_source_error(self.source)
+        if errors and not result.job.row_count:
+            raise errors[0]
+        findings = result.findings + self._list_source_findings(job_id, files, errors, request)
+        findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
+        job = replace(result.job, skipped_file_count=len(files.skipped_paths))
+        return CheckedRows(remove_copies(rows, self._config.min_class_rows), job, findings)
+
+    def register_rows(self, label: str, spec: FeatureSpec, checked: CheckedRows) -> DataReport:
+        """Pin the job's columns, and make its partitions a baseline for later jobs."""
+        history, job = self._history, checked.job
+        findings = [message for message, _ in checked.findings]
+        has_earlier_job = bool(history.list_jobs_before(job.job_id))
+        if checked.is_usable:
+            history.add_job(job)
+        consent = self._load_consent()
+        try:
+            if (pinned := consent.pin_job(label, spec)) != consent:
+                self._unsaved_consent = pinned
+                save_consent(self._config.directory, pinned)
+                self._unsaved_consent = Consent()
+            save_history(self._config.directory, history)
+        except OSError as error:
+            text = (
+                f"the member cannot write to its directory ({error.strerror}), so a restart "
+                "loses its pinned columns and data history"
+            )
+            findings.insert(len(checked.faults), DataFinding(kind="source", text=text))
+        return DataReport(
+            job_id=job.job_id,
+            row_counts=checked.rows.row_counts,
+            data_digest=history.compute_digest(checked.checksum),
+            findings=findings[:MAX_FINDING_COUNT],
+            has_new_data=has_earlier_job and job.new_data_job_id == job.job_id,
+        )
+
+    def summarize_error(self, error: DataError) -> str:
+        """Return text for the coordinator. It names no file but the configured source."""
+        return escape_text(error.summary if error.path == self.source else error.anonymous_summary)
+
+    def _select_rows(
+        self,
+        job_id: int,
+        files: SourceFiles,
+        spec: FeatureSpec,
+        consent: Consent,
+        row_limits: RowCounts,
+        seed: int,
+    ) -> tuple[MemberRows, CheckResult]:
+        """Adds the partitions that lack a column or have an invalid cell to the cache's errors."""
+        cache, earlier_jobs = self._cache, self._history.list_jobs_before(job_id)
+        required_columns = [name for name in spec.column_names if name not in spec.optional_columns]
+        required_keys = set(map(normalize_column_name, required_columns))
+        for name, entry in cache.entries.items():
+            if any(entry.partition.row_counts) and not required_keys <= entry.partition.column_keys:
+                cache.errors[name] = _create_column_error(entry.partition, required_columns)
+        while True:
+            names = [name for name in map(str, files.paths) if name not in cache.errors]
+            entries = [cache.entries[name] for name in names]
+            result = check_partitions(job_id, entries, earlier_jobs, spec, consent)
+            if cache.extend_samples(result.partitions, row_limits):
+                continue
+            try:
+                return encode_partitions(result.partitions, spec, row_limits, seed), result
+            except DataError as error:
+                if error.path is None or error.path not in names:
+                    raise
+                cache.errors[error.path] = error.with_traceback(None)
+
+    def _list_source_findings(
+        self, job_id: int, files: SourceFiles, errors: list[DataError], request: ColumnRequest
+    ) -> list[LocalFinding]:
+        earlier_jobs, findings = self._history.list_jobs_before(job_id), []
+        if errors:
+            total = len(files.paths) + len(files.errors)
+            text = f"partitions left out as unreadable: {len(errors)} of {total}; the first: "
+            text = (text + self.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
+            message = DataFinding(kind="unreadable", text=text, is_fault=True)
+            findings.append(LocalFinding(message, str(errors[0])))
+        for column in request.withheld_columns:
+            text = f"no consent to the optional column {column!r:.200}, so it is withheld"
+            message = DataFinding(kind="consent", column=column, text=text, is_steady=True)
+            findings.append(LocalFinding(message))
+        if count := len(files.skipped_paths):
+            is_steady = bool(earlier_jobs) and count <= earlier_jobs[-1].skipped_file_count
+            text = f"files skipped for their format or subdirectory: {count}"
+            message = DataFinding(kind="source", text=text, is_steady=is_steady)
+            findings.append(LocalFinding(message, describe_skipped_files(files.skipped_paths)))
+        return findings
+
+    def _predict_job(self) -> JobRequest:
+        """Return the last job as far as today's consent allows it, or else a guess."""
+        consent, job = self._load_consent(), self._last_job
+        if job and consent.allows_label(job.request.label):
+            withheld_columns = tuple(consent.list_refused_columns(job.request.columns or ()))
+            return replace(job, request=replace(job.request, withheld_columns=withheld_columns))
+        columns = None if consent.columns is None else tuple(consent.columns)
+        return JobRequest(ColumnRequest(consent.label or JobSpec().label, columns=columns), None)
+
+    def _load_consent(self) -> Consent:
+        consent, unsaved = load_consent(self._config.directory), self._unsaved_consent
+        return consent.fill_pins(unsaved.label, unsaved.columns)
+
+
+def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:
+    try:
+        table = open_table(Path(partition.path), [partition.request.label, *required_columns])
+        table.require_columns(required_columns)
+    except DataError as error:
+        return error
+    return DataError("the file changed while it was read", partition.path)

@@ -1,0 +1,199 @@
+"""Checks the labels and the row counts of the changed partitions. See journal/data-checks.md."""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import dropwhile, takewhile
+
+import numpy as np
+
+from fedauc.data.column_statistics import MIN_ROW_COUNT, Values
+from fedauc.data.labels import AMBIGUOUS_LABEL_REASON
+from fedauc.data.partitions import RowCounts
+from fedauc.data.spec import FeatureSpec
+from fedauc.member.partition_profiles import Finding, PartitionProfile, Window
+from fedauc.protocol.data_report import DataFinding
+
+LABEL_RATE_FACTOR = 5.0
+FAULT_LABEL_RATE_FACTOR = 10.0
+VOLUME_FACTOR = 3.0
+WARNING_STANDARD_ERRORS = 3.5
+FAULT_STANDARD_ERRORS = 5.0
+MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
+
+
+def check_label_spellings(window: Window, spec: FeatureSpec) -> Iterator[Finding]:
+    """`F` means false only if the member also writes `T`, or the held-out table writes `F`."""
+    if spec.labels.positive or (spec.statistics and spec.statistics.has_label_f):
+        return
+
+    def list_profiles(spelling: str) -> list[PartitionProfile]:
+        return [
+            profile
+            for profile in window.present
+            if any(spelling in partition.label_spellings for partition in profile.partitions)
+        ]
+
+    if (profiles := list_profiles("f")) and not list_profiles("t"):
+        message = DataFinding(kind="label_spelling", text=AMBIGUOUS_LABEL_REASON, is_fault=True)
+        yield Finding(message, profiles)
+
+
+def check_volume(window: Window, previous_total: int | None) -> Iterator[Finding]:
+    def has_changed(count: int, expected: int) -> bool:
+        return _has_changed(count, expected, VOLUME_FACTOR, FAULT_STANDARD_ERRORS)
+
+    total = sum(sum(profile.row_counts) for profile in window.present)
+    if previous_total is not None and has_changed(total, previous_total):
+        text = f"{total:,} rows, against {previous_total:,} in the previous job"
+        yield Finding(DataFinding(kind="volume", text=text))
+    elif counts := [sum(profile.row_counts) for profile in window.accepted]:
+        profiles = [
+            profile
+            for profile in window.changed
+            if all(has_changed(sum(profile.row_counts), count) for count in counts)
+        ]
+        if profiles:
+            text = (
+                f"a partition has {sum(profiles[-1].row_counts):,} rows, "
+                f"against {min(counts):,} to {max(counts):,} in earlier ones"
+            )
+            yield Finding(DataFinding(kind="volume", text=text), profiles)
+
+
+def check_label_rates(
+    window: Window, previous_counts: Mapping[str, RowCounts]
+) -> Iterator[Finding]:
+    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
+
+    `previous_counts` are those that the file at each path had in an earlier job.
+    """
+    if not window.baselines:
+        return
+    minima = {item: _compute_min_counts(item, window, previous_counts) for item in window.changed}
+
+    def has_vanished(profiles: list[PartitionProfile], index: int) -> bool:
+        count = sum(profile.row_counts[index] for profile in profiles)
+        minimum = sum(minima[profile][index] for profile in profiles)
+        is_low = FAULT_LABEL_RATE_FACTOR * (count + 1) <= minimum
+        return is_low and _has_changed(count, minimum, 1, FAULT_STANDARD_ERRORS)
+
+    faulty: list[PartitionProfile] = []
+    for index in range(2):
+        low = [item for item in window.changed if item.row_counts[index] < minima[item][index]]
+        is_general = has_vanished(window.changed, index)
+        faulty += [item for item in low if is_general or has_vanished([item], index)]
+    unusual = [
+        profile
+        for profile in window.changed
+        if all(_has_other_rate(profile, baseline) for baseline in window.baselines)
+    ]
+    if profiles := faulty or unusual or _list_unlabelled_profiles(window):
+        counts, expected = _sum_counts(profiles), _sum_counts(window.accepted or window.remembered)
+        text = (
+            f"{counts[0]:,} of {sum(counts):,} rows are fraud, "
+            f"against {expected[0]:,} of {sum(expected):,} in earlier files"
+        )
+        yield Finding(DataFinding(kind="label_rate", text=text, is_fault=bool(faulty)), profiles)
+
+
+def check_label_signal(window: Window) -> Iterator[Finding]:
+    """Finds labels that belong to other rows: the fraud rows then are like the legitimate ones."""
+    weights = np.array(list(map(_compute_pair_count, window.baselines)))
+    candidates = [profile for profile in window.changed if _compute_pair_count(profile)]
+    if not (candidates and weights.any()):
+        return
+    differences = [profile.class_differences for profile in window.baselines]
+    signal = np.average(differences, axis=0, weights=weights)
+    # The largest differences of many columns are overestimates, so take a lower bound of each.
+    error = 1 / math.sqrt(weights.sum())
+    signal *= np.abs(signal) >= WARNING_STANDARD_ERRORS * error
+    signal -= np.sign(signal) * error
+    if not signal.any():
+        return
+    groups = [candidates, *([profile] for profile in candidates)]
+    losses = [_measure_signal_loss(group, signal) for group in groups]
+    for limit in FAULT_STANDARD_ERRORS, WARNING_STANDARD_ERRORS:
+        lost_groups = [group for group, loss in zip(groups, losses, strict=True) if loss >= limit]
+        if profiles := [item for item in candidates if any(item in group for group in lost_groups)]:
+            text = (
+                "no column distinguishes the fraud rows from the legitimate rows, as some did in "
+                "earlier files, so the labels may belong to other rows"
+            )
+            is_fault = limit == FAULT_STANDARD_ERRORS
+            yield Finding(DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles)
+            return
+
+
+def _measure_signal_loss(profiles: Sequence[PartitionProfile], signal: Values) -> float:
+    """Return how many standard errors the class differences fall short of `signal`.
+
+    Return 0 if they are not consistent with random labels, as those of a new fraud pattern are not.
+    """
+    if min(_sum_counts(profiles)) < MIN_ROW_COUNT:
+        return 0
+    weights = list(map(_compute_pair_count, profiles))
+    scale = math.sqrt(sum(weights))
+    scores = np.dot(weights, [profile.class_differences for profile in profiles]) / scale
+    if np.abs(scores).max() >= FAULT_STANDARD_ERRORS:
+        return 0
+    ranks = (item.legitimate_ranks for item in profiles if item.legitimate_ranks is not None)
+    deviation = max(np.concatenate([signal @ part for part in ranks]).std(), np.linalg.norm(signal))
+    observed, expected = signal @ scores / deviation, signal @ signal * scale / deviation
+    return (
+        float(expected - observed) if observed < min(expected / 3, WARNING_STANDARD_ERRORS) else 0
+    )
+
+
+def _compute_pair_count(profile: PartitionProfile) -> float:
+    """Return the inverse of the variance of each of `profile.class_differences`."""
+    first, second = (item.row_count for item in profile.classes)
+    return first * second / max(first + second, 1)
+
+
+def _compute_min_counts(
+    profile: PartitionProfile, window: Window, previous_counts: Mapping[str, RowCounts]
+) -> Sequence[float]:
+    """Return the lowest usual count of each class. It is low if labels arrive late."""
+    total, previous = sum(profile.row_counts), previous_counts.get(profile.partitions[0].path)
+    if previous and sum(previous) == total and len(window.present) > 1:
+        return previous  # A partition that was written again has at least the labels that it had.
+    # The count must fall as well as the rate, so a bank that only adds legitimate rows takes part.
+    return [
+        min(old.row_counts[index] * min(1, total / sum(old.row_counts)) for old in window.baselines)
+        for index in range(2)
+    ]
+
+
+def _list_unlabelled_profiles(window: Window) -> list[PartitionProfile]:
+    """Return the newest partitions without fraud, if so many rows usually have some at once."""
+    newest_first = sorted(window.present, key=lambda item: item.partitions[-1].path, reverse=True)
+    profiles = list(takewhile(lambda item: not item.row_counts[0], newest_first))
+    counts = _sum_counts(
+        list(dropwhile(lambda item: not item.row_counts[0], window.remembered[::-1]))
+    )
+    earlier_share = sum(counts) / max(sum(counts) + sum(_sum_counts(profiles)), 1)
+    return profiles if earlier_share ** counts[0] < MIN_RUN_PROBABILITY else []
+
+
+def _has_other_rate(profile: PartitionProfile, baseline: PartitionProfile) -> bool:
+    growth = sum(profile.row_counts) / sum(baseline.row_counts)
+    return any(
+        _has_changed(count, old_count * growth, LABEL_RATE_FACTOR, WARNING_STANDARD_ERRORS, growth)
+        for count, old_count in zip(profile.row_counts, baseline.row_counts, strict=True)
+    )
+
+
+def _has_changed(
+    count: int, expected: float, factor: float, standard_errors: float, growth: float = 1
+) -> bool:
+    """`expected` is an earlier count times `growth`.
+
+    The square root of a Poisson count has a variance of about 1/4.
+    """
+    low, high = sorted((count, expected))
+    distance = 2 * (math.sqrt(high) - math.sqrt(low)) / math.sqrt(1 + growth)
+    return high >= factor * low and distance >= standard_errors
+
+
+def _sum_counts(profiles: Sequence[PartitionProfile]) -> list[int]:
+    return [sum(profile.row_counts[index] for profile in profiles) for index in range(2)]

@@ -1,0 +1,210 @@
+"""Keeps a sample and a summary of each partition, so that a job reads only the changed files.
+
+- The cache changes no result: a job gets the rows and findings that it would get without it.
+- An entry holds only the requested columns of a file that exists with that content. `update`
+  deletes every other entry, in memory and on disk.
+- A sample is the partition's share of the last job's row limits, with some headroom.
+"""
+
+import math
+import time
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import xxhash
+
+from fedauc.data.errors import DataError
+from fedauc.data.partition_summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
+from fedauc.data.partitions import (
+    ColumnRequest,
+    Partition,
+    RowCounts,
+    list_short_partitions,
+    read_partition,
+    sum_row_counts,
+)
+from fedauc.data.tables import report_read_errors
+from fedauc.member.cache_directory import CacheDirectory, Fingerprint
+
+# With at least SUMMARY_ROW_COUNT rows, this is six standard deviations above what a job takes.
+HEADROOM_FACTOR = 1.5
+# Until a job has stated its row limits, they are taken to be this share of the rows, within bounds.
+DEFAULT_ROW_SHARE, DEFAULT_ROW_LIMIT_RANGE = 1 / 6, (1 << 10, 1 << 18)
+# A file system may give two writes within this time the same timestamps.
+TIMESTAMP_RESOLUTION_SECONDS = 2.0
+_READ_BYTES = 1 << 16
+
+
+@dataclass
+class CacheEntry:
+    fingerprint: Fingerprint | None  # None if only the checksum can show that the file is the same.
+    partition: Partition
+    summary: PartitionSummary
+    is_stored: bool = False
+
+
+class PartitionCache:
+    def __init__(self, directory: CacheDirectory) -> None:
+        self.entries: dict[str, CacheEntry] = {}  # By path.
+        self.errors: dict[str, DataError] = {}  # Of the other paths of the last `update`.
+        self._directory = directory
+        self._failed_reads: dict[str, tuple[Fingerprint | None, ColumnRequest]] = {}
+        self._unused_paths: Collection[str] = ()  # The last job left these partitions out.
+
+    def update(
+        self,
+        paths: Sequence[Path],
+        request: ColumnRequest,
+        row_limits: RowCounts | None,
+        is_cancelled: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Afterwards, each of `paths` is in `entries` or in `errors`, unless it was cancelled."""
+        for name in (self.entries.keys() | self.errors.keys()) - set(map(str, paths)):
+            self._remove_entry(name)
+        changed_paths = [path for path in paths if not self._reuse_entry(path, request)]
+        self._directory.delete_others(name for name, e in self.entries.items() if e.is_stored)
+        totals = self._count_used_rows()
+        for path in changed_paths:
+            if is_cancelled():
+                return
+            totals = self._read_entry(path, request, row_limits, totals)
+        for entry in self.entries.values():
+            sizes = _compute_sample_sizes(entry.partition.row_counts, totals, row_limits)
+            if sum(entry.partition.sample_sizes) > 2 * sum(sizes):
+                entry.partition = entry.partition.shrink_sample(sizes)
+
+    def extend_samples(self, partitions: Sequence[Partition], row_limits: RowCounts) -> bool:
+        """Read those of a job's `partitions` again whose samples are short. Return if any was."""
+        self._unused_paths = self.entries.keys() - {partition.path for partition in partitions}
+        short_partitions, totals = (
+            list_short_partitions(partitions, row_limits),
+            sum_row_counts(partitions),
+        )
+        for partition in short_partitions:
+            counts, old_sizes = partition.row_counts, partition.sample_sizes
+            sizes = _compute_sample_sizes(counts, totals, row_limits)
+            other_counts = totals[0] - counts[0], totals[1] - counts[1]
+            if sizes[0] <= old_sizes[0] and sizes[1] <= old_sizes[1]:  # Short by chance.
+                other_counts = 0, 0
+            self._read_entry(Path(partition.path), partition.request, row_limits, other_counts)
+        return bool(short_partitions)
+
+    def clear_errors(self) -> None:
+        """Without this, `update` does not try an unchanged file again."""
+        self.errors, self._failed_reads = {}, {}
+
+    def clear_entries(self) -> None:
+        self.entries = {}
+        self._directory.delete_others([])
+
+    def store_entries(self, is_cancelled: Callable[[], bool]) -> None:
+        for entry in self.entries.values():
+            if not (entry.is_stored or is_cancelled()):
+                self._directory.write_partition(entry.partition, entry.fingerprint)
+                entry.is_stored = True
+
+    def _remove_entry(self, name: str) -> None:
+        for mapping in self.entries, self.errors, self._failed_reads:
+            mapping.pop(name, None)
+
+    def _count_used_rows(self) -> RowCounts:
+        entries = (entry for name, entry in self.entries.items() if name not in self._unused_paths)
+        return sum_row_counts([entry.partition for entry in entries])
+
+    def _reuse_entry(self, path: Path, request: ColumnRequest) -> bool:
+        """Return whether the file need not be read. If it must be, it has no entry afterwards."""
+        name = str(path)
+        entry = self.entries.pop(name, None)
+        try:
+            fingerprint = _read_fingerprint(path)
+            if fingerprint and self._failed_reads.get(name) == (fingerprint, request):
+                return True
+            found = (
+                (entry.partition, entry.fingerprint)
+                if entry
+                else self._directory.read_partition(name)
+            )
+            if found is None:
+                return False
+            old, old_fingerprint = found
+            is_unmodified = fingerprint and fingerprint == old_fingerprint
+            if not (is_unmodified or compute_checksum(path) == old.checksum):
+                return False
+            if (partition := old.convert_sample(request)) is None:
+                return False
+            summary = entry.summary if entry else None
+            if summary is None or partition is not old:
+                summary = summarize_partitions([partition], summary)
+        except (DataError, OSError):
+            return False  # Reading the file reports the error.
+        is_stored = (not entry or entry.is_stored) and (partition, fingerprint) == found
+        self.entries[name] = CacheEntry(fingerprint, partition, summary, is_stored)
+        return True
+
+    def _read_entry(
+        self,
+        path: Path,
+        request: ColumnRequest,
+        row_limits: RowCounts | None,
+        other_counts: RowCounts,
+    ) -> RowCounts:
+        """Return the sum of the file's row counts and `other_counts`, those of the other files."""
+
+        def add_counts(counts: RowCounts) -> RowCounts:
+            return counts[0] + other_counts[0], counts[1] + other_counts[1]
+
+        def compute_sizes(counts: RowCounts) -> RowCounts:
+            return _compute_sample_sizes(counts, add_counts(counts), row_limits)
+
+        name, fingerprint, unbounded = str(path), None, (1 << 62, 1 << 62)
+        self._remove_entry(name)
+        try:
+            with report_read_errors(name):
+                fingerprint, status = _read_fingerprint(path), _read_status(path)
+                max_sizes = _compute_sample_sizes(unbounded, unbounded, row_limits)
+                checksum = compute_checksum(path)
+                partition = read_partition(path, checksum, request, max_sizes, compute_sizes)
+                if _read_status(path) != status:
+                    raise DataError("the file changed while it was read", path)
+            summary = summarize_partitions([partition])
+        except DataError as error:
+            # A traceback would keep the rows alive.
+            error.__cause__ = error.__context__ = None
+            self.errors[name] = error.with_traceback(None)
+            self._failed_reads[name] = fingerprint, request
+            return other_counts
+        self.entries[name] = CacheEntry(fingerprint, partition, summary)
+        return add_counts(partition.row_counts)
+
+
+def compute_checksum(path: Path) -> str:
+    checksum = xxhash.xxh3_128()
+    with path.open("rb", buffering=0) as file:
+        while block := file.read(_READ_BYTES):
+            checksum.update(block)
+    return checksum.hexdigest()
+
+
+def _read_status(path: Path) -> Fingerprint:
+    status = path.stat()
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _read_fingerprint(path: Path) -> Fingerprint | None:
+    """Return None for a file so new that another write may not change its status."""
+    status = _read_status(path)
+    return status if abs(time.time() - status[-1] / 1e9) > TIMESTAMP_RESOLUTION_SECONDS else None
+
+
+def _compute_sample_sizes(
+    row_counts: RowCounts, totals: RowCounts, row_limits: RowCounts | None
+) -> RowCounts:
+    def compute_size(index: int) -> int:
+        count, total, (low, high) = row_counts[index], totals[index], DEFAULT_ROW_LIMIT_RANGE
+        default_limit = min(max(DEFAULT_ROW_SHARE * sum(totals), low), high)
+        limit = row_limits[index] if row_limits else default_limit
+        size = math.ceil(HEADROOM_FACTOR * limit * (count / max(total, count, 1)))
+        return min(max(size, SUMMARY_ROW_COUNT), count)
+
+    return compute_size(0), compute_size(1)

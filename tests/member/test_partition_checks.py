@@ -1,0 +1,301 @@
+"""The data checks on a sliding window: a fault leaves out its partitions, and nothing else."""
+
+import os
+
+import msgspec
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import extend_consent
+from fedauc.data.errors import DataError
+from fedauc.data.loading import count_member_rows
+from tests.member.support import DAY_COUNT, ROW_COUNT, WindowBank, convert_to_cents, replace_column
+
+WINDOW_ROW_COUNT = DAY_COUNT * ROW_COUNT
+CONTINUOUS_COLUMNS, TEXT_COLUMNS = ["amount", "age_days", "risk"], ["channel", "country"]
+
+
+@pytest.fixture
+def bank(tmp_path):
+    bank = WindowBank(tmp_path)
+    assert bank.run_job() == {}
+    return bank
+
+
+def change_fraud_rows(column, function):
+    return lambda c: {column: np.where(c["label"], function(c[column]), c[column])}
+
+
+@pytest.mark.parametrize(
+    ("expected", "change"),
+    [
+        (["scale:amount"], convert_to_cents),
+        (["unknown_values:channel"], lambda c: {"channel": np.char.add("X", c["channel"])}),
+        (["missing_values:velocity"], lambda c: {"velocity": c["velocity"] * np.nan}),
+        (["distribution:amount"], lambda c: {"amount": -c["amount"]}),
+        (["distribution:velocity"], lambda c: {"velocity": 0 * c["velocity"] - 999}),
+        (["scale:amount", "scale:risk"], lambda c: {"amount": c["risk"], "risk": c["amount"]}),
+        (["label_signal"], lambda c: {"label": np.roll(c["label"], 1)}),
+        (["label_rate"], lambda c: {"label": ~c["label"]}),
+        (["label_rate"], lambda c: {"label": 0 * c["label"]}),
+        (["scale:amount"], change_fraud_rows("amount", lambda cells: cells * 100)),
+        (["missing_values:risk"], change_fraud_rows("risk", lambda cells: cells * np.nan)),
+        (["unreadable"], lambda c: {"risk": None}),
+        (["unreadable"], lambda c: {"risk": c["channel"]}),
+        (["unreadable"], lambda c: {"label": np.where(c["label"], "F", "N")}),
+    ],
+)
+def test_bad_partitions_are_left_out_from_their_first_day(bank, expected, change):
+    for bad_count in 1, 2:
+        findings = bank.run_day(change)
+        assert all(map(findings.get, expected))
+        assert bank.row_count == WINDOW_ROW_COUNT - bad_count * ROW_COUNT
+    bank.restart()
+    assert bank.run_day()[expected[0]]
+    assert bank.row_count == WINDOW_ROW_COUNT - 2 * ROW_COUNT
+
+
+def draw_corruption(generator):
+    """Return a column, and a function that destroys most of its cells."""
+    number, text = generator.choice(CONTINUOUS_COLUMNS), generator.choice(TEXT_COLUMNS)
+    factor = 10 ** (generator.choice([-1, 1]) * generator.uniform(1.3, 6))
+    placeholder = generator.choice([0, -1, 9999, 2**31 - 1, np.nan, np.inf])
+    corruptions = [
+        (number, lambda cells: cells * factor),
+        (number, lambda cells: cells + 8 * cells.std()),
+        (number, lambda cells: (cells - cells.max()) * abs(factor)),
+        (number, lambda cells: np.where(generator.random(len(cells)) < 0.9, placeholder, cells)),
+        (number, lambda cells: 1.7e9 + np.arange(len(cells))),
+        (number, lambda cells: np.log(cells + 0.01)),
+        (text, lambda cells: np.unique(cells, return_inverse=True)[1]),
+        (text, lambda cells: [cell[::-1] for cell in cells]),
+        (text, lambda cells: np.where(generator.random(len(cells)) < 0.9, "N/A", cells)),
+    ]
+    return corruptions[generator.integers(len(corruptions))]
+
+
+def draw_valid_change(generator):
+    """Return an ordinary day's drift, with new extra columns and other types and spellings."""
+    factor, share = np.exp(generator.normal(0, 0.25)), generator.uniform(0, 0.3)
+
+    def change(columns):
+        is_selected = generator.random(len(columns["label"])) < share
+        changes = {
+            "amount": np.where(is_selected, 10 ** generator.uniform(-1, 4), columns["amount"]),
+            "age_days": (columns["age_days"] * factor).astype(np.int32),
+            "velocity": columns["velocity"].astype(str),
+            "risk": np.where(is_selected, np.nan, columns["risk"]).astype(np.float32),
+            "channel": np.where(is_selected, "instant", np.char.upper(columns["channel"])),
+            "case_note": columns["country"],
+        }
+        return {name: cells for name, cells in changes.items() if generator.random() < 0.5}
+
+    return change
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_exactly_the_corrupted_partitions_are_left_out(tmp_path, seed):
+    bank, generator = WindowBank(tmp_path, seed, day_count=5), np.random.default_rng([1, seed])
+    assert bank.run_job() == {}
+    valid_row_counts = [ROW_COUNT] * 5
+    for is_corrupted in generator.permutation([True, False, False, False]):
+        row_count = int(ROW_COUNT * 3 ** generator.uniform(-1, 1))
+        counts = {"row_count": row_count, "fraud_count": generator.binomial(row_count, 0.05)}
+        if is_corrupted:
+            column, corrupt = draw_corruption(generator)
+            findings = bank.run_day(lambda c, name=column, f=corrupt: {name: f(c[name])}, **counts)
+            assert [name.split(":")[1] for name in findings if findings[name]] == [column]
+        else:
+            bank.run_day(draw_valid_change(generator), **counts)
+        valid_row_counts = [*valid_row_counts[1:], 0 if is_corrupted else row_count]
+        assert bank.row_count == sum(valid_row_counts)
+
+
+@pytest.mark.parametrize(("amount", "label"), [(4000, False), (0.3, False), (0.3, True)])
+def test_salaries_and_card_testing_are_no_fault(tmp_path, amount, label):
+    def change(columns):
+        is_selected = np.arange(ROW_COUNT) < ROW_COUNT // 5
+        amounts = amount * np.linspace(0.5, 1.5, ROW_COUNT)
+        return {
+            "amount": np.where(is_selected, amounts, columns["amount"]),
+            "label": np.where(is_selected, label, columns["label"]),
+        }
+
+    bank = WindowBank(tmp_path, day_count=1)
+    bank.run_job()
+    assert not any(bank.run_day(change).values()) and bank.row_count == ROW_COUNT
+
+
+def test_new_fraud_pattern_is_no_fault(bank):
+    findings = bank.run_day(lambda c: {"label": c["age_days"] > np.quantile(c["age_days"], 0.95)})
+    assert "label_signal" not in findings and bank.row_count == WINDOW_ROW_COUNT
+
+
+def test_stopped_export_is_a_finding_while_retention_goes_on(bank):
+    for deleted_count in 1, 2:
+        bank.delete_oldest_day()
+        assert bank.run_job() == {"unchanged": False} and not bank.report.has_new_data
+        assert bank.row_count == WINDOW_ROW_COUNT - deleted_count * ROW_COUNT
+    assert bank.run_day() == {} and bank.report.has_new_data
+
+
+def test_repeated_day_in_another_order_is_a_finding(bank):
+    bank.add_day()
+    pq.write_table(pq.ParquetFile(bank.paths[-2]).read()[::-1], bank.paths[-1])
+    assert bank.run_job() == {"unchanged": False}
+
+
+def test_one_file_that_only_loses_rows_is_a_finding(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1, row_count=6000, fraud_count=300)
+    bank.run_job()
+    pq.write_table(pq.ParquetFile(bank.paths[0]).read()[200:], bank.paths[0])
+    assert bank.run_job() == {"unchanged": False}
+
+
+def test_labels_may_arrive_late_but_not_vanish(tmp_path):
+    def write_labels(path, has_labels):
+        table = tables.setdefault(path, pq.ParquetFile(path).read())
+        pq.write_table(replace_column(table, "label", table["label"].to_numpy() & has_labels), path)
+
+    bank, tables = WindowBank(tmp_path), {}
+    for _ in range(3):
+        write_labels(bank.paths[-1], True)
+        bank.add_day()
+        write_labels(bank.paths[-1], False)
+        assert bank.run_job() == {}
+    write_labels(bank.paths[2], False)
+    assert bank.run_job() == {"label_rate": True}
+    assert bank.row_count == (len(bank.paths) - 1) * ROW_COUNT
+
+
+def test_label_feed_that_stops_at_a_small_bank_is_a_finding(tmp_path):
+    bank = WindowBank(tmp_path, fraud_count=3)
+    for _ in range(7):
+        assert bank.run_day(fraud_count=3) == {}
+    assert [bank.run_day(fraud_count=0) for _ in range(3)] == [{}, {}, {"label_rate": False}]
+
+
+@pytest.mark.parametrize(("row_count", "file_count"), [(16, 1), (4, 6)])
+def test_investigation_unit_is_checked_despite_few_rows(tmp_path, row_count, file_count):
+    counts = {"row_count": row_count, "fraud_count": row_count}
+    bank = WindowBank(tmp_path, **counts)
+    assert not any(bank.run_job().values())
+    for _ in range(file_count):
+        bank.add_day(lambda c: {"risk": c["risk"] * np.nan}, **counts)
+    assert bank.run_job()["missing_values:risk"] and bank.row_count == DAY_COUNT * row_count
+
+
+def test_column_that_a_bank_always_lacks_is_steady_and_may_appear(tmp_path):
+    def remove_risk(columns):
+        return {"risk": columns["risk"] * np.nan}
+
+    bank = WindowBank(tmp_path, change=remove_risk)
+    assert bank.run_job() == bank.run_day(remove_risk) == {"missing_values:risk": False}
+    assert bank.report.findings[0].is_steady
+    assert not any(bank.run_day().values()) and bank.row_count == WINDOW_ROW_COUNT
+
+
+def test_column_that_follows_the_date_is_no_fault(tmp_path):
+    def draw_times(day):
+        return lambda c: {"risk": 20 + day + c["risk"]}
+
+    bank = WindowBank(tmp_path, day_count=1, change=draw_times(0))
+    for day in range(1, 5):
+        bank.fit_spec(draw_times(day - 2))
+        assert not any(bank.run_day(draw_times(day)).values())
+
+
+def test_unit_change_of_all_tables_leaves_out_the_old_unit(bank):
+    bank.fit_spec(convert_to_cents)
+    assert bank.run_day(convert_to_cents) == {"scale:amount": True}
+    assert bank.row_count == ROW_COUNT and bank.report.findings[0].direction == 0
+    for path in bank.paths[:-1]:
+        table = pq.ParquetFile(path).read()
+        pq.write_table(replace_column(table, "amount", table["amount"].to_numpy() * 100), path)
+    assert bank.run_job() == {} and bank.row_count == WINDOW_ROW_COUNT
+
+
+def test_column_that_all_tables_drop_is_no_finding(bank):
+    bank.fit_spec(lambda c: {"risk": None})
+    assert bank.run_day(lambda c: {"risk": None}) == {} and bank.row_count == WINDOW_ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("expected", "change"),
+    [
+        ("scale:amount", convert_to_cents),
+        ("distribution:risk", lambda c: {"risk": c["risk"] + 0.9}),
+        ("missing_values:risk", lambda c: {"risk": np.where(c["label"], c["risk"], np.nan)}),
+    ],
+)
+def test_wrong_held_out_table_is_a_steady_finding_with_a_direction(bank, expected, change):
+    bank.fit_spec(change)
+    assert bank.run_day() == {expected: False}
+    (finding,) = bank.report.findings
+    assert finding.is_steady and finding.is_gross and finding.direction == -1
+
+
+def test_waived_partitions_become_a_baseline(bank):
+    assert bank.run_day(convert_to_cents) == {"scale:amount": True}
+    extend_consent(bank.directory, findings=["scale:amount"])
+    assert bank.run_day(convert_to_cents) == {"scale:amount": False}
+    assert bank.row_count == WINDOW_ROW_COUNT
+
+
+@pytest.mark.parametrize("source", ["data", "data/*/*.parquet", "data/**/*.parquet", "data/day=*"])
+@pytest.mark.parametrize("damage", ["file_link", "directory_link", "permission", "truncation"])
+def test_unreadable_partition_is_a_fault(tmp_path, monkeypatch, source, damage):
+    bank = WindowBank(tmp_path, day_count=2, data=source)
+    path, scan_directory = bank.paths[1], os.scandir
+    (tmp_path / "data" / "lost+found").mkdir()
+
+    def scan_if_permitted(directory):
+        name = os.fspath(directory)
+        if name.endswith("lost+found") or (damage == "permission" and name == str(path.parent)):
+            raise PermissionError(13, "Permission denied", name)
+        return scan_directory(directory)
+
+    monkeypatch.setattr(os, "scandir", scan_if_permitted)  # File modes do not restrict root.
+    if damage == "truncation":
+        path.write_bytes(path.read_bytes()[:-9])
+    elif damage != "permission":
+        path.unlink()
+        if damage == "directory_link":
+            (path := path.parent).rmdir()
+        path.symlink_to(tmp_path / "unmounted")
+    assert bank.run_job() == {"unreadable": True} and bank.row_count == ROW_COUNT
+    with pytest.raises(DataError, match="day=001"):
+        count_member_rows(tmp_path / source, "label")
+
+
+@pytest.mark.parametrize("suffix", [".pdf", ".csv", ".parquet"])
+def test_name_of_an_unrelated_file_stays_at_the_member(bank, suffix):
+    (bank.paths[0].parent / f"report_Jane_Example{suffix}").write_text("Jane,Example\n1,2\n")
+    assert set(bank.run_job()) - {"unchanged"} and bank.row_count == WINDOW_ROW_COUNT
+    assert b"Jane" not in msgspec.json.encode(bank.report)
+
+
+def test_label_f_means_false_only_beside_t(tmp_path):
+    def spell_labels(positive, negative):
+        return lambda c: {"label": np.where(c["label"], positive, negative)}
+
+    bank = WindowBank(tmp_path, day_count=1, change=spell_labels("F", "F"))
+    bank.fit_spec(spell_labels("Y", "N"))
+    assert bank.run_job() == {"label_spelling": True} and bank.row_count == 0
+    bank.add_day(spell_labels("T", "F"))
+    assert bank.run_job() == {} and bank.row_count == 2 * ROW_COUNT
+
+
+def test_finding_does_not_count_the_rows_with_a_chosen_value(tmp_path):
+    def report_findings(known_count):
+        def change(columns):
+            is_known = np.arange(40) < known_count
+            return {"channel": np.where(is_known, "chip", np.char.add("X", columns["channel"]))}
+
+        options = {"day_count": 1, "change": change, "row_count": 40, "fraud_count": 40}
+        bank = WindowBank(tmp_path / str(known_count), **options)
+        assert "unknown_values:channel" in bank.run_job()
+        return bank.report.findings
+
+    assert report_findings(0) == report_findings(3) == report_findings(9)
