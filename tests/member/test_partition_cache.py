@@ -103,6 +103,16 @@ def test_sample_is_uniform_over_partitions_of_unequal_size(tmp_path):
     np.testing.assert_allclose(decile_counts, 1000, atol=4 * np.sqrt(1000))
 
 
+def test_file_of_unequal_row_groups_is_sampled_whole(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    table = bank.draw_table(row_count=15_000)
+    table = table.cast(pyarrow.schema([field.with_nullable(False) for field in table.schema]))
+    pq.write_table(table, bank.paths[0], row_group_size=6000)
+    bank.row_limits = (15_000, 15_000)
+    assert bank.run_job() == {}
+    assert len(np.unique(np.vstack(bank.checked.rows[:2]), axis=0)) == 15_000
+
+
 def test_job_reads_only_the_changed_files_also_after_a_restart(tmp_path, read_paths):
     bank = WindowBank(tmp_path)
     bank.loader.prepare_partitions()

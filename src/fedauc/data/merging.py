@@ -36,9 +36,14 @@ def merge_small_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
 def concatenate_batches(batches: list[Batch]) -> Batch:
     if len(batches) == 1:
         return batches[0]
-    table = pa.Table.from_batches([batch.cells for batch in batches])
+    parts = [batch.cells for batch in batches]
+    schema = parts[0].schema
     # The union of the dictionaries may not fit their index type.
-    columns = [c.cast(c.type.value_type) if pa.types.is_dictionary(c.type) else c for c in table]
+    if any(isinstance(data_type, pa.DictionaryType) for data_type in schema.types):
+        for index, field in enumerate(schema):
+            if isinstance(field.type, pa.DictionaryType):
+                schema = schema.set(index, field.with_type(field.type.value_type))
+        parts = pa.Table.from_batches(parts).cast(schema).to_batches()
     paths = [
         np.array([batch.path], object).repeat(len(batch))
         if batch.row_paths is None
@@ -47,7 +52,7 @@ def concatenate_batches(batches: list[Batch]) -> Batch:
     ]
     return replace(
         batches[0],
-        cells=pa.record_batch([c.combine_chunks() for c in columns], table.column_names),
+        cells=pa.concat_batches(parts),
         row_numbers=np.concatenate([batch.row_numbers for batch in batches]),
         row_paths=np.concatenate(paths),
     )

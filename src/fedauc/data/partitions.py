@@ -133,7 +133,7 @@ def read_partition(
         sampler.add_batch(*select_labelled_rows(batch, label, request.label_values))
     if result := sampler.take_sample(compute_sizes(sampler.row_counts)):
         sample, priorities = result
-        cells = _decode_dictionaries(sample.cells.select(columns))
+        cells = sample.cells.select(columns)
         untyped_columns = list(filter(set(sample.untyped_columns).__contains__, columns))
         sample = replace(sample, cells=cells, untyped_columns=untyped_columns, row_paths=None)
     else:
@@ -198,12 +198,3 @@ def _count_taken_rows(partitions: Sequence[Partition], row_limits: RowCounts) ->
             parts = [part[: part.searchsorted(threshold)] for part in parts]
         counts.append(list(map(len, parts)))
     return list(zip(counts[0], counts[1], strict=True))
-
-
-def _decode_dictionaries(cells: pa.RecordBatch) -> pa.RecordBatch:
-    """A dictionary would keep the values of rows that are not in the sample."""
-    for index, data_type in enumerate(cells.schema.types):
-        if isinstance(data_type, pa.DictionaryType):
-            values = cells.column(index).cast(data_type.value_type)
-            cells = cells.set_column(index, cells.schema.field(index).name, values)
-    return cells

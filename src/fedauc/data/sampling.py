@@ -6,9 +6,11 @@ Candidates stay unconverted, and take at most twice the sample's rows plus one b
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
@@ -55,11 +57,14 @@ class RowSampler:
         if not sum(self.sample_sizes):
             return None
         priorities = self._concatenate_priorities()
-        batches = merge_small_batches(batch for batch, _ in self._candidates)
-        batch = concatenate_batches([batch.complete_columns() for batch in batches])
+        merged = merge_small_batches(batch for batch, _ in self._candidates)
+        batches = [batch.complete_columns() for batch in merged]
+        batch = concatenate_batches(
+            list(map(_decode_dictionaries, batches)) if batches[1:] else batches
+        )
         order, boundary = priorities.argsort(), int(np.count_nonzero(priorities < 1))
         rows = np.r_[order[:boundary][: row_limits[0]], order[boundary:][: row_limits[1]]]
-        return batch.take_rows(rows), priorities[rows]
+        return _decode_dictionaries(batch.take_rows(rows)), priorities[rows]
 
     def drain_sample(self) -> Iterator[tuple[Batch, NDArray[np.intp]]]:
         """Yield batches with each row's index in the sample, which is shuffled within a class."""
@@ -96,3 +101,13 @@ class RowSampler:
         pending, self._candidates, self._candidate_count = self._candidates[::-1], [], 0
         while pending:
             yield pending.pop()
+
+
+def _decode_dictionaries(batch: Batch) -> Batch:
+    """A dictionary would keep the values of rows that are not in the sample."""
+    cells = batch.cells
+    for index, data_type in enumerate(cells.schema.types):
+        if isinstance(data_type, pa.DictionaryType):
+            values = cells.column(index).cast(data_type.value_type)
+            cells = cells.set_column(index, cells.field(index).with_type(values.type), values)
+    return replace(batch, cells=cells)
