@@ -10,7 +10,7 @@ from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import Assignment, Model
-from fedauc.protocol.operator_messages import SubmitJob
+from fedauc.protocol.operator_messages import Baseline, SubmitJob
 from fedauc.rounds.records import compute_digest
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
@@ -49,7 +49,7 @@ class Consortium:
     def create_engine(self) -> Engine:
         return TrainingEngine() if self.uses_real_engine else TracingEngine()
 
-    def create_request(self, job_id: int) -> SubmitJob:
+    def create_request(self, job_id: int, promoted_version: int) -> SubmitJob:
         random = self._random
         spec = JobSpec(
             rounds=random.randint(2, 16),
@@ -63,7 +63,10 @@ class Consortium:
             slow_member_timeout_seconds=random.choice((0.05, 0.6)),
         )
         digests = [compute_digest(chunk) for chunk in self.chunks]
-        return SubmitJob(f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests)
+        baseline = Baseline(promoted_version, error="not scored") if promoted_version else None
+        return SubmitJob(
+            f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests, baseline=baseline
+        )
 
     def compute_update(self, assignment: Assignment, model: Model) -> Update:
         member_index = assignment.plan.member_index

@@ -19,11 +19,13 @@ from fedauc.protocol.member_messages import (
     Update,
     WorkerHost,
 )
+from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.rounds.ingest import MemberLink
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.simulated_member import create_conflicting_update
 from fedauc.training import payload
 from testing.deterministic.coordinator_host import WorkerProcess
+from testing.deterministic.model_store import VirtualModelStore
 from testing.deterministic.privacy_checker import PrivacyChecker
 from testing.deterministic.scheduler import Channel, Process, Scheduler
 
@@ -83,6 +85,7 @@ class MemberHost:
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
         self.may_damage_masks = False  # Only where the others are a quorum.
         self.connections: list[Connection] = []
+        self.model_store = VirtualModelStore(scheduler, name, recorder)
         self._scheduler = scheduler
         self._recorder = recorder
         self._replica_count = replica_count
@@ -104,6 +107,8 @@ class MemberHost:
 
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
         self.session.handle_message(replica_id, message)
+        if isinstance(message, PromotedModel):
+            self.session.promoted_digest = self.model_store.handle_promotion(message)
         if isinstance(message, Reply) and message.receipt:
             self._counts[f"receipt: {message.receipt.status}"] += 1
             if self._scheduler.draw_boolean(self.misbehaviour_probability / 2):
@@ -132,6 +137,7 @@ class MemberHost:
             lambda connection: connection.outbound.send(Unsubscribe()),
         )
         self._worker_hosts: dict[int, WorkerHost | None] = {}
+        self.session.promoted_digest = self.model_store.start_follower(self.process)
         self._is_computing = False
         for replica_id in range(self._replica_count):
             self._connect_later(replica_id, None)

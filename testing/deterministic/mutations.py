@@ -6,7 +6,10 @@ from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+import msgspec
+
 from fedauc.masking.leader import LeaderAggregator
+from fedauc.member.promoted_model import PromotionFollower
 from fedauc.member.session import MemberSession
 from fedauc.replication import records, startup
 from fedauc.replication.election import Election
@@ -14,13 +17,16 @@ from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.store import LogStore
+from fedauc.rounds import leader as job_leader
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.masked_sum import MaskedSum
+from fedauc.rounds.promotion_delivery import PromotionDelivery
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import _Epoch
+from fedauc.rounds.state import ReplicatedState
 from fedauc.training import planner
 from testing.deterministic.schedule import WorkloadName
 
@@ -121,7 +127,46 @@ def _tag_scores_with_previous_version(original: Any, *arguments: object) -> obje
     return segment
 
 
+def _accept_any_promotion(original: Any, follower: Any, message: object) -> None:
+    follower._min_log_index = 0
+    original(follower, message)
+
+
+def _write_model_once(original: Any, follower: Any) -> object:
+    previous, follower.attempted = vars(follower).get("attempted"), follower.promoted
+    return None if previous == follower.promoted else original(follower)
+
+
+def _apply_promotion_retry(original: Any, state: ReplicatedState, record: Any) -> None:
+    original(state, msgspec.structs.replace(record, format_version=2))
+
+
+def _promote_every_job(original: Any, *arguments: object) -> object:
+    return msgspec.structs.replace(original(*arguments), is_promoted=True)
+
+
 MUTATIONS = {
+    "no-promotion-order": Mutation(
+        "system", PromotionFollower, "handle_promotion", _accept_any_promotion
+    ),
+    "promotion-before-read": Mutation(
+        "system",
+        PromotionDelivery,
+        "add_subscriber",
+        lambda original, *arguments: original(*arguments[:-1], 0),
+    ),
+    "no-model-file-repair": Mutation(
+        "system", PromotionFollower, "update_store", _write_model_once
+    ),
+    "repeated-promotion": Mutation(
+        "system", ReplicatedState, "_add_manual_promotion", _apply_promotion_retry
+    ),
+    "job-overrides-operator": Mutation(
+        "system", ReplicatedState, "_is_overridden", lambda *arguments: False
+    ),
+    "promotion-without-comparison": Mutation(
+        "system", job_leader, "decide_promotion", _promote_every_job
+    ),
     "no-fsync": Mutation("system", LogStore, "_queue_syncs", lambda original, store: None),
     "acknowledge-before-fsync": Mutation(
         "system", Follower, "_get_durable_index", lambda original, follower: follower.matched_index

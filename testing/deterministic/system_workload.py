@@ -19,6 +19,7 @@ from testing.deterministic.consortium import Consortium
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
 from testing.deterministic.faults import Faults
 from testing.deterministic.member_host import Connection, MemberHost
+from testing.deterministic.promotions import PromotionWorkload
 from testing.deterministic.role_network import RoleNetwork
 from testing.deterministic.scheduler import ViolationError
 from testing.deterministic.tracing_engine import check_aggregate
@@ -60,6 +61,7 @@ class SystemWorkload:
             for enrollment in self._consortium.enrollments
         ]
         self._members[-1].may_damage_masks = self._consortium.is_last_member_optional
+        self._promotions = PromotionWorkload(scheduler, self._recorder, self._members)
         self._last_job_id: int | None = None  # The operator submits no job after this one.
         self.faults: Faults = {
             "worker kill": self._kill_worker,
@@ -67,6 +69,8 @@ class SystemWorkload:
             "member crash": lambda: random.choice(self._members).crash(),
             "member crash behind a paused leader": self._crash_member_behind_paused_leader,
             "connection reset or stall": self._disturb_connections,
+            "promotion behind a paused leader": self._promote_behind_paused_leader,
+            "model file fault": self._promotions.damage_model_file,
             "job cancellation attempt": self._cancel_job,
             **self._worker_hosts.faults,
         }
@@ -74,6 +78,7 @@ class SystemWorkload:
         scheduler.call_later(0, self._poll_replicas)
 
     def stop_faults(self) -> None:
+        self._promotions.is_active = False
         for member in self._members:
             member.misbehaviour_probability = 0.0
 
@@ -93,6 +98,7 @@ class SystemWorkload:
         self._scheduler.run_until(
             lambda: all(state.applied_index >= len(entries) for state in states), "applying the log"
         )
+        self._promotions.inspect_model_files(states[0])
         entries = [entry.data for entry in self._cluster.checker.committed]
         uses_real_engine = self._consortium.uses_real_engine
         read_payload = self._read_payload if uses_real_engine else None
@@ -115,6 +121,7 @@ class SystemWorkload:
             if job.state == "failed":
                 raise ViolationError(f"job {job.job_id} failed: {job.reason}")
             self._cluster.counts[f"job {job.state}"] += 1
+        self._cluster.counts["manual promotion"] += len(states[0].manual_promotions)
         self._cluster.counts["version"] += states[0].version
 
     def _have_members_seen_the_end(self) -> bool:
@@ -181,6 +188,7 @@ class SystemWorkload:
                 self._recorder.record_version(summary)
         except EntryUnavailableError:
             return
+        self._promotions.run_operator_step(coordinator)
         job_id = len(state.jobs) + 1
         if not state.roster:
             coordinator.propose_record(MembersEnrolled(consortium.enrollments))
@@ -189,8 +197,8 @@ class SystemWorkload:
         elif not state.chunk_indexes:
             coordinator.propose_record(ChunkStored(consortium.chunks[0]))
         elif not state.get_running_job() and job_id <= (self._last_job_id or job_id):
-            request, engine = consortium.create_request(job_id), consortium.create_engine()
-            now = self._scheduler.now
+            request = consortium.create_request(job_id, state.promoted_version)
+            engine, now = consortium.create_engine(), self._scheduler.now
             with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
                 coordinator.propose_record(create_job_record(request, state, archive, engine, now))
 
@@ -222,6 +230,12 @@ class SystemWorkload:
             self._scheduler.call_later(4.0, host.process.resume)
             for member in self._random.sample(self._members, 2):
                 self._scheduler.call_later(self._random.uniform(0.8, 3.5), member.crash)
+
+    def _promote_behind_paused_leader(self) -> None:
+        if host := self._draw_host():
+            host.process.pause()
+            self._scheduler.call_later(5.0, host.process.resume)
+            self._promotions.return_members_to_replica(host.process.replica_id)
 
     def _disturb_connections(self) -> None:
         connections: list[Connection] = [

@@ -167,11 +167,11 @@ def test_promoted_model_is_scored_on_the_new_table(cluster, first_job, tmp_path)
     assert job.promotion.is_promoted
 
 
-def test_model_that_cannot_score_the_new_table_is_replaced(cluster, tmp_path):
+def test_model_that_cannot_score_the_new_table_is_kept(cluster, tmp_path):
     column = cluster.client.get_model().feature_spec.column_names[0]
     pq.write_table(pq.read_table(cluster.holdout).drop(column), tmp_path / "holdout.parquet")
     promotion = run_job(cluster, holdout=tmp_path / "holdout.parquet").promotion
-    assert promotion.is_promoted
+    assert not promotion.is_promoted
     assert "cannot score this held-out table" in promotion.reason
     assert column in promotion.reason
 

@@ -51,6 +51,12 @@ def test_removal_of_crash_vectors_is_detected():
         ("read-confirmed-by-host", "linearizable-read"),
         ("incomplete-host-sum", "did not sum exactly"),
         ("wrong-pool-tag", "score-pool"),
+        ("no-promotion-order", "model-file-order"),
+        ("promotion-before-read", "model-file-order"),
+        ("no-model-file-repair", "model-file-convergence"),
+        ("repeated-promotion", "promotion-read"),
+        ("job-overrides-operator", "model-file-origin"),
+        ("promotion-without-comparison", "promotion-evidence"),
     ],
 )
 def test_mutation_is_detected(name, expected_message):

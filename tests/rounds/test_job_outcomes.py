@@ -7,9 +7,8 @@ import pytest
 from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.rows import MemberRows
 from fedauc.pki.identity import Enrollment
-from fedauc.protocol.member_messages import DataFinding, DataReport, PromotedModel
-from fedauc.protocol.operator_messages import ManualPromotion
-from fedauc.rounds.records import MembersEnrolled, MembersReported, VersionPromoted
+from fedauc.protocol.member_messages import DataFinding, DataReport
+from fedauc.rounds.records import MembersEnrolled, MembersReported
 from fedauc.rounds.report_collector import MAX_RECORDED_MESSAGES
 from tests.rounds.harness import System, generate_rows
 
@@ -139,41 +138,3 @@ def test_member_cannot_fill_the_log_with_reports():
         report_data(system.members[0], data_digest=str(round_index))
         system.send_updates()
     assert len(system.list_records(MembersReported)) == MAX_RECORDED_MESSAGES
-
-
-def test_member_receives_each_promoted_version_unless_it_holds_it():
-    system = System()
-    member, versions = system.members[0], []
-    handle_message = member.session.handle_message
-
-    def store_promoted_model(replica_id, message):
-        if isinstance(message, PromotedModel):
-            versions.append(message.model.version)
-            member.session.promoted_version = message.model.version
-        handle_message(replica_id, message)
-
-    member.session.handle_message = store_promoted_model
-    system.start_job(rounds=2)
-    finish_job(system, range(6))
-    system.restart()
-    member.connect()
-    assert versions == [2]
-    member.disconnect()
-    system.coordinator.propose_record(VersionPromoted(ManualPromotion(1, "admin", 0.0, "attempt")))
-    system.run_until_idle()
-    member.connect()
-    assert versions == [2, 1]
-
-
-def test_uncommitted_manual_promotion_overrides_that_of_the_last_version():
-    system = System()
-    system.start_job(rounds=2)
-    system.send_updates()
-    system.log.has_majority = False
-    system.coordinator.propose_record(VersionPromoted(ManualPromotion(1, "admin", 0.0, "request")))
-    system.send_updates()
-    system.log.has_majority = True
-    system.run_until_idle()
-    state = system.coordinator.state
-    assert (state.version, state.promoted_version) == (2, 1)
-    assert not state.jobs[-1].promotion.is_promoted

@@ -21,7 +21,7 @@ def test_events_and_payloads_are_read_back(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "text", ['{"event":"MemberSt', '{"event":"RecordingStarted","time":0,"format_version":2}']
+    "text", ['{"event":"MemberSt', '{"event":"RecordingStarted","time":0,"format_version":99}']
 )
 def test_torn_or_newer_history_is_refused(tmp_path, text):
     path = tmp_path / "history.jsonl"

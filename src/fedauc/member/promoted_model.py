@@ -1,34 +1,114 @@
-"""The copy of the promoted model in a member's directory."""
+"""The copy of the promoted model in a member's directory.
 
+The member keeps the newest promotion in memory, and makes the file equal to it: at once, and then
+at intervals, so that a failed write or a damaged file is repaired without the cluster.
+"""
+
+import asyncio
 import logging
+from contextlib import suppress
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 
-from fedauc.client.model_file import ModelFileError, TrainedModel, load_model, save_model
+from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.errors import FedaucError, describe_error
+from fedauc.protocol.promoted_model import (
+    PromotedModel,
+    compute_model_digest,
+    decode_stored_model,
+    encode_stored_model,
+)
 from fedauc.protocol.stored_model import StoredModel
 
 logger = logging.getLogger(__name__)
 
 MODEL_FILE = "model.safetensors"
+CHECK_INTERVAL_SECONDS = 10.0
 
 
-def read_promoted_version(directory: Path) -> int:
-    """Return 0 if the file is missing or damaged, so that the leader sends the model again."""
-    try:
-        return load_model(directory / MODEL_FILE).version
-    except ModelFileError:
-        return 0
+class ModelStore(Protocol):
+    def read_model(self) -> bytes:
+        """Return the encoded `StoredModel`, or b"" if there is none that can be read."""
+
+    def write_model(self, promoted: PromotedModel) -> bool:
+        """Replace the model atomically, and return whether that succeeded."""
 
 
-def store_promoted_model(directory: Path, stored: StoredModel) -> int:
-    """Return the version, or 0 if it could not be written."""
-    path = directory / MODEL_FILE
-    try:
-        save_model(TrainedModel(**msgspec.structs.asdict(stored)), path, is_durable=False)
-    except (OSError, FedaucError) as error:
-        logger.warning("cannot store the promoted model: %s", describe_error(error))
-        return 0
-    logger.info("stored the promoted version %d in %s", stored.version, path)
-    return stored.version
+class PromotionFollower:
+    """Holds the promotion with the highest log index that any replica has sent."""
+
+    def __init__(self, store: ModelStore) -> None:
+        self._store = store
+        self._has_changed = asyncio.Event()
+        data = store.read_model()
+        self.promoted = PromotedModel(0, compute_model_digest(data), data)
+        self._min_log_index = 0
+
+    def handle_promotion(self, message: PromotedModel) -> None:
+        if message.log_index < self._min_log_index:
+            return
+        self._min_log_index = message.log_index
+        data = self.promoted.data if message.digest == self.promoted.digest else message.data
+        if data:
+            self.promoted = msgspec.structs.replace(message, data=data)
+            self._has_changed.set()
+
+    def update_store(self) -> PromotedModel | None:
+        """Return the promotion, if it had to be written and that succeeded."""
+        promoted = self.promoted
+        is_due = promoted.log_index and self._store.read_model() != promoted.data
+        return promoted if is_due and self._store.write_model(promoted) else None
+
+    def observe_write(self, promoted: PromotedModel) -> None:
+        """Called on the event loop after each write, for a subclass that records it."""
+
+    async def maintain_store(self) -> None:
+        """Run until cancelled."""
+        while True:
+            timeout_seconds = CHECK_INTERVAL_SECONDS if self.promoted.log_index else None
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await self._has_changed.wait()
+            self._has_changed.clear()
+            if promoted := await asyncio.to_thread(self.update_store):
+                self.observe_write(promoted)
+
+
+class ModelFile:
+    """The `ModelStore` in a member's directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / MODEL_FILE
+        self._cached_digest = self._cached_data = b""  # Of the file's bytes, and their model.
+        self._logged_error = ""
+
+    def read_model(self) -> bytes:
+        try:
+            if (digest := self._compute_file_digest()) != self._cached_digest:
+                fields = msgspec.structs.asdict(load_model(self._path))
+                self._cached_data = encode_stored_model(StoredModel(**fields))
+                self._cached_digest = digest
+        except (OSError, FedaucError):
+            return b""
+        return self._cached_data
+
+    def write_model(self, promoted: PromotedModel) -> bool:
+        try:
+            model = decode_stored_model(promoted.data)
+            save_model(TrainedModel(**msgspec.structs.asdict(model)), self._path)
+            self._cached_digest, self._cached_data = self._compute_file_digest(), promoted.data
+        except (OSError, FedaucError, msgspec.DecodeError) as error:
+            # An `OSError` names the temporary file, which differs in each attempt.
+            reason = getattr(error, "strerror", None) or describe_error(error)
+            if reason != self._logged_error:
+                logger.warning("cannot store the promoted model in %s: %s", self._path, reason)
+            self._logged_error = reason
+            return False
+        self._logged_error = ""
+        logger.info("stored the promoted version %d in %s", model.version, self._path)
+        return True
+
+    def _compute_file_digest(self) -> bytes:
+        return compute_model_digest(self._path.read_bytes())

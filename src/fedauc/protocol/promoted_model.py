@@ -1,12 +1,35 @@
-"""The promoted model on its way to the members."""
+"""The promoted model on its way to the members.
 
-from fedauc.protocol.message import Message, Number
+A promotion is a committed log entry. Its index orders it, because a rollback promotes an older
+version. A digest identifies its model, because a restored backup reuses version numbers.
+"""
+
+import hashlib
+from typing import Annotated
+
+import msgspec
+
+from fedauc.protocol.message import Message
 from fedauc.protocol.stored_model import StoredModel
 
-HeldPromotion = Number  # The version of the `PromotedModel` that a member holds, or 0.
+ModelDigest = Annotated[bytes, msgspec.Meta(max_length=32)]  # Empty if there is no model.
 
 
 class PromotedModel(Message, frozen=True):
-    """Sent by the leader to a member that holds another version."""
+    """The newest promotion. It precedes the first `Model` of each subscription."""
 
-    model: StoredModel
+    log_index: int
+    digest: ModelDigest  # Empty while the leader waits for a repair of the version's log entry.
+    data: bytes  # An encoded `StoredModel`. Empty if the member's `Subscribe` named `digest`.
+
+
+def encode_stored_model(model: StoredModel) -> bytes:
+    return msgspec.msgpack.encode(model)
+
+
+def decode_stored_model(data: bytes) -> StoredModel:
+    return msgspec.msgpack.decode(data, type=StoredModel)
+
+
+def compute_model_digest(data: bytes) -> ModelDigest:
+    return hashlib.sha256(data).digest() if data else b""

@@ -26,7 +26,7 @@ def decide_promotion(
         return Promotion(True, "no version was promoted before")
     if baseline.error:
         reason = f"version {baseline.version} cannot score this held-out table: {baseline.error}"
-        return Promotion(True, reason, baseline.version)
+        return Promotion(False, reason, baseline.version)
 
     chunks = [archive.read_chunk(job.chunk_indexes[digest]) for digest in baseline.chunk_digests]
     baseline_scores = np.frombuffer(b"".join(chunks), np.float32)

@@ -1,38 +1,62 @@
-"""A worker's delivery of the promoted model to its subscribers, during one term."""
+"""A worker's delivery of the newest promotion to its subscribers, during one term.
+
+A member that has restarted does not know the log index of the model in its file. So it is answered
+only after a linearizable read, which a deposed leader cannot complete.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from fedauc.protocol.promoted_model import HeldPromotion, PromotedModel
-from fedauc.rounds.worker_messages import SetPromotedModel
+import msgspec
+
+from fedauc.protocol.promoted_model import ModelDigest, PromotedModel
 
 
 @dataclass(slots=True)
 class _Subscriber:
     send: Callable[[PromotedModel], None]
-    held: HeldPromotion
+    digest: ModelDigest  # From its `Subscribe`, until that is answered.
+    read_id: int
+    log_index: int = 0  # Of the newest promotion whose model it has.
 
 
 class PromotionDelivery:
     def __init__(self) -> None:
         self._promoted: PromotedModel | None = None
         self._subscribers: dict[str, _Subscriber] = {}
+        self._confirmed_read_id = 0
 
-    def set_model(self, message: SetPromotedModel) -> None:
-        self._promoted = PromotedModel(message.model)
+    def set_promotion(self, promoted: PromotedModel) -> None:
+        self._promoted = promoted
         for subscriber in list(self._subscribers.values()):
-            self._send_model(subscriber)
+            self._send_promotion(subscriber)
+
+    def confirm_read(self, read_id: int) -> None:
+        previous_read_id, self._confirmed_read_id = self._confirmed_read_id, read_id
+        for subscriber in list(self._subscribers.values()) if self._promoted else []:
+            if subscriber.read_id > previous_read_id:
+                self._send_promotion(subscriber)
 
     def add_subscriber(
-        self, name: str, send: Callable[[PromotedModel], None], held: HeldPromotion
+        self, name: str, send: Callable[[PromotedModel], None], digest: ModelDigest, read_id: int
     ) -> None:
-        self._subscribers[name] = _Subscriber(send, held)
-        self._send_model(self._subscribers[name])
+        """`read_id` is 0 if the subscription needs no linearizable read."""
+        self._subscribers[name] = _Subscriber(send, digest, read_id)
+        self._send_promotion(self._subscribers[name])
 
     def remove_subscriber(self, name: str) -> None:
         del self._subscribers[name]
 
-    def _send_model(self, subscriber: _Subscriber) -> None:
-        if self._promoted and subscriber.held != self._promoted.model.version:
-            subscriber.held = self._promoted.model.version
-            subscriber.send(self._promoted)
+    def _send_promotion(self, subscriber: _Subscriber) -> None:
+        promoted = self._promoted
+        if (
+            promoted is None
+            or promoted.log_index == subscriber.log_index
+            or subscriber.read_id > self._confirmed_read_id
+        ):
+            return
+        if promoted.digest == subscriber.digest:
+            promoted = msgspec.structs.replace(promoted, data=b"")
+        if promoted.digest:
+            subscriber.log_index, subscriber.digest = promoted.log_index, b""
+        subscriber.send(promoted)

@@ -46,6 +46,7 @@ class ReplicatedState(msgspec.Struct):
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
 
     promoted_version: int = 0  # 0 until a version is promoted.
+    promotion_index: int = 0  # The log index of the newest promotion.
     manual_promotions: list[ManualPromotion] = []
     members_with_new_data: set[str] = set()  # In the newest job.
     # Each member's newest declaration in a finished job, unless it was empty.
@@ -87,13 +88,19 @@ class ReplicatedState(msgspec.Struct):
                 )
                 self._update_job()
             case VersionPromoted():
-                self.promoted_version = record.promotion.version
-                self.manual_promotions.append(record.promotion)
+                self._add_manual_promotion(record)
             case VersionCommitted() | ArchivedVersion():
                 self._add_version(record, compute_digest(entry))
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._update_job(state=record.state, reason=record.reason)
+
+    def _add_manual_promotion(self, record: VersionPromoted) -> None:
+        promotion = record.promotion
+        is_retry = any(item.attempt_id == promotion.attempt_id for item in self.manual_promotions)
+        if not is_retry or record.format_version < 3:
+            self.promoted_version, self.promotion_index = promotion.version, self.applied_index
+            self.manual_promotions.append(promotion)
 
     def _start_job(self, record: JobDescription) -> None:
         if self.get_running_job() or record.job_id != len(self.jobs) + 1:
@@ -152,20 +159,24 @@ class ReplicatedState(msgspec.Struct):
 
     def _finish_job(self, record: VersionRecord) -> None:
         promotion = record.promotion
-        # Only the log's order shows whether an operator's promotion precedes this version.
-        if (
-            promotion
-            and record.format_version > 1
-            and self.promoted_version != (promotion.baseline_version or 0)
-        ):
+        if promotion and self._is_overridden(promotion, record.format_version):
             reason = f"an operator promoted version {self.promoted_version} during the job"
             promotion = Promotion(False, reason)
         self._update_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
-            self.promoted_version = record.version
+            self.promoted_version, self.promotion_index = record.version, self.applied_index
         for member_index, update in self.accepted.items():
             if update.job_id == record.job_id and any(update.row_counts):
                 self.usual_row_counts[member_index] = update.row_counts
+
+    def _is_overridden(self, promotion: Promotion, format_version: int) -> bool:
+        """Return whether an operator has promoted a version since the job's submission.
+
+        Only the log's order shows that. A record keeps the effect that it had in its own release.
+        """
+        if format_version >= 3 and self.promotion_index > self.jobs[-1].start_index:
+            return True
+        return format_version >= 2 and self.promoted_version != (promotion.baseline_version or 0)
 
     def _require_running_job(self, job_id: int) -> None:
         job = self.get_running_job()

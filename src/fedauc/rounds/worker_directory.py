@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from fedauc.protocol.member_messages import Decline, Model, WorkerHost
 from fedauc.protocol.operator_messages import Job
+from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
@@ -42,6 +43,7 @@ class _Worker:
     has_roster: bool = False
     job_id: int = 0
     term: int = 0
+    promoted: PromotedModel | None = None
     subscribers: dict[str, Decline | None] = field(default_factory=dict)
 
 
@@ -51,7 +53,7 @@ class WorkerDirectory:
         self._workers = {index: _Worker() for index in range(environment.worker_count)}
         # The updates accepted since the last `Publish`, or None if no `Publish` is due.
         self._unpublished: list[UpdateRecord] | None = None
-        self._published_promotion = 0  # The promoted version that every worker holds.
+        self._promoted: PromotedModel | None = None
 
     def add_worker(self, worker_index: int) -> None:
         """Register a process without state. It replaces any earlier one of that index."""
@@ -130,18 +132,28 @@ class WorkerDirectory:
             epoch_messages = leader.list_epoch_messages() if leader else []
             for message in (SetTerm(term), publication, *epoch_messages):
                 environment.send(indexes, message)
-            self._published_promotion = 0
             for index in indexes:
-                workers[index].term = term
+                workers[index].term, workers[index].promoted = term, None
         if self._unpublished is not None:
             environment.broadcast_message(self._create_publication(self._unpublished, leader))
             self._unpublished = None
-        if self._published_promotion != state.promoted_version:
+        promoted = self._load_promotion()
+        if indexes := [i for i, worker in workers.items() if worker.promoted is not promoted]:
+            assert promoted is not None
+            environment.send(indexes, SetPromotedModel(promoted))
+            for index in indexes:
+                workers[index].promoted = promoted
+
+    def _load_promotion(self) -> PromotedModel | None:
+        log_index = self._state.promotion_index
+        if log_index != (self._promoted.log_index if self._promoted else 0):
+            self._promoted = PromotedModel(log_index, b"", b"")
+        if self._promoted and not self._promoted.data:
             # An old version that waits for a repair must not stop the running job.
             with suppress(EntryUnavailableError):
-                model = self._archive.read_model(state.promoted_version)
-                environment.broadcast_message(SetPromotedModel(model))
-                self._published_promotion = model.version
+                data = encode_stored_model(self._archive.read_model(self._state.promoted_version))
+                self._promoted = PromotedModel(log_index, compute_model_digest(data), data)
+        return self._promoted
 
     def _announce_hosts(self) -> None:
         hosts = [worker.host for worker in self._workers.values() if worker.host]

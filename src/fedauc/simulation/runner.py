@@ -6,7 +6,7 @@ Members read their files after that. A job that fails or stalls is checked and r
 
 import asyncio
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from tempfile import TemporaryFile
 
@@ -28,6 +28,7 @@ from fedauc.simulation.job_observer import JobObserver
 from fedauc.simulation.local_cluster import LocalCluster
 from fedauc.simulation.local_members import LocalMembers
 from fedauc.simulation.memory import monitor_memory
+from fedauc.simulation.model_files import ModelFileInspector
 from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import assign_behaviors, load_scenario, validate_replica_count
@@ -117,6 +118,13 @@ class _Simulation:
         self._recording = stack.enter_context(ExitStack())
         recorder = self._recording.enter_context(open_recorder(self._operator_history_path))
         self._observer = JobObserver(self._client, recorder)
+        # A hostile member, or one whose outage outlasts the job, need not get the model.
+        member_directories = {
+            name: self._cluster.deployment_directory / "members" / name
+            for name, behavior in self._behaviors.items()
+            if not (behavior.hostile_group or behavior.faults)
+        }
+        self._inspector = ModelFileInspector(self._client, recorder, member_directories)
         self._injector = FaultInjector(scenario, self._cluster, recorder, directory, spec.seed)
         self._watchdog = Watchdog(self._get_groups, lambda: self._injector.has_active_fault)
         self._entries = stack.enter_context(closing(_EntrySpool(directory)))
@@ -131,6 +139,7 @@ class _Simulation:
         await self._run_job()
         if not self._stall_reason:
             await self._check_recovery()
+            await self._check_promotions()
         self._final_statuses = await self._cluster.get_statuses(self._cluster.replica_ids)
         await supervise_task(self._members.stop(), lambda: "the members have not stopped")
         await supervise_task(self._fetch_results(), lambda: "the log cannot be read")
@@ -208,6 +217,25 @@ class _Simulation:
             )
         except SimulationError as error:
             self._violations.append(str(error))
+
+    async def _check_promotions(self) -> None:
+        """Record the members' model files. An audited run also rolls back, and forward again."""
+        await self._inspect_model_files()
+        job = self._observer.status.job
+        if self._is_audited and job.promotion and job.promotion.is_promoted:
+            for version in (job.start_version + 1, job.last_version):
+                await self._watchdog.supervise_task(
+                    self._client.promote_version(version), lambda: "a promotion is not committed"
+                )
+                await self._inspect_model_files()
+
+    async def _inspect_model_files(self) -> None:
+        watchdog, inspector = self._watchdog, self._inspector
+        with suppress(SimulationError):  # The history checker names the members.
+            await watchdog.supervise_task(
+                inspector.wait_for_files(watchdog.record_progress), lambda: "a model file is stale"
+            )
+        await watchdog.supervise_task(inspector.record_files(), lambda: "no replica leads")
 
     def _handle_progress(self, progress: Progress) -> None:
         self._watchdog.record_progress()

@@ -21,6 +21,7 @@ from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.member.member import Member
+from fedauc.member.promoted_model import ModelFile
 from fedauc.protocol.member_messages import (
     Assignment,
     MemberMessage,
@@ -30,7 +31,7 @@ from fedauc.protocol.member_messages import (
 from fedauc.simulation.attacks.coalition import Coalition
 from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.member_link import DelayedLink
-from fedauc.simulation.recording import RecordedSession, Recorder
+from fedauc.simulation.recording import RecordedFollower, RecordedSession, Recorder
 from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.update_queue import Stage, UpdateQueue
 from fedauc.simulation.version_gate import VersionGate
@@ -130,6 +131,9 @@ class SimulatedMember(Member):
         super().__init__(supervisor.config, context.executor)
         self.session: RecordedSession = _ReceiveRecordingSession(
             self.config, self._send_and_record, context.recorder
+        )
+        self.promotion_follower = RecordedFollower(
+            self.name, ModelFile(self.config.directory), context.recorder
         )
         self.is_terminated = False
         self._supervisor = supervisor

@@ -19,6 +19,7 @@ from fedauc.simulation.checker.events import (
     ModelReceived,
     PayloadLocation,
     Position,
+    PromotionEvent,
     ReceiptReceived,
     RecordingStarted,
     SubscribeSent,
@@ -69,6 +70,7 @@ class ClientHistory:
         self.members: dict[str, MemberHistory] = defaultdict(MemberHistory)
         self.models: dict[ModelKey, ModelReceived] = {}  # The first delivery of each.
         self.observations: list[VersionObserved] = []
+        self.promotion_events: list[PromotionEvent] = []
         self.outages: list[MajorityLost] = []
         self.first_reads: list[tuple[float, ModelReceived]] = []  # With the member's start time.
         self.replica_ids: set[int] = set()  # Those that a member has heard from.
@@ -99,9 +101,11 @@ class ClientHistory:
             self.members[event.member].start_time = event.time
         elif isinstance(event, VersionObserved):
             self.observations.append(event)
+        elif isinstance(event, PromotionEvent):
+            self.promotion_events.append(event)
         elif isinstance(event, MajorityLost):
             self.outages.append(event)
-        elif isinstance(event, RecordingStarted) and event.format_version != HISTORY_FORMAT_VERSION:
+        elif isinstance(event, RecordingStarted) and event.format_version > HISTORY_FORMAT_VERSION:
             raise HistoryError(f"history format_version={event.format_version} is not supported")
 
     def _add_update(self, event: UpdateSent) -> None:

@@ -14,7 +14,7 @@ import msgspec
 
 from fedauc.errors import FedaucError
 
-HISTORY_FORMAT_VERSION = 1
+HISTORY_FORMAT_VERSION = 2  # Version 2 only adds events.
 READ_SIZE_BYTES = 1 << 20
 
 Position = tuple[int, int, bool]  # (job_id, version, whether the job has ended)
@@ -98,6 +98,34 @@ class VersionObserved(BaseEvent, frozen=True):
     holdout_auc: float
 
 
+class PromotionObserved(BaseEvent, frozen=True):
+    """An operator was told the promoted version, or 0, when the log ended at `log_index`."""
+
+    log_index: int
+    version: int
+
+
+class ModelFileWritten(BaseEvent, frozen=True):
+    """The member replaced its model file, for the promotion at `log_index`."""
+
+    member: str
+    log_index: int
+    version: int
+    weights_crc32: int
+
+
+class ModelFileInspected(BaseEvent, frozen=True):
+    """The member's file, once it had time to follow the log to `log_index`; 0 if unreadable."""
+
+    member: str
+    log_index: int
+    version: int
+    weights_crc32: int
+
+
+PromotionEvent = PromotionObserved | ModelFileWritten | ModelFileInspected
+
+
 class FaultInjected(BaseEvent, frozen=True):
     """For the reader of a history. No check depends on it."""
 
@@ -125,6 +153,7 @@ Event = (
     | ReceiptReceived
     | ModelReceived
     | VersionObserved
+    | PromotionEvent
     | FaultInjected
     | MajorityLost
 )

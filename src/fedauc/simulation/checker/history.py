@@ -36,6 +36,7 @@ def check_history(
     for entry in entries:
         log.check_entry(entry)
     _check_reported_versions(clients, log, violations)
+    log.promotions.check_events(clients.promotion_events)
     _check_receipts(clients, violations)
     _check_first_reads(clients, clock_error_seconds, violations)
     _check_outages(clients, log, clock_error_seconds, violations)

@@ -12,6 +12,7 @@ import numpy as np
 from fedauc.simulation.checker.clients import ClientHistory, ModelKey, SentUpdate
 from fedauc.simulation.checker.events import HistoryError, PayloadLocation
 from fedauc.simulation.checker.payloads import PayloadChecker
+from fedauc.simulation.checker.promotions import PromotionChecker
 from fedauc.simulation.checker.records import (
     GENESIS_DIGEST,
     CertificatesRevoked,
@@ -23,6 +24,7 @@ from fedauc.simulation.checker.records import (
     Snapshot,
     Update,
     VersionCommitted,
+    VersionPromoted,
     decode_record,
 )
 from fedauc.simulation.checker.violations import Violations
@@ -43,6 +45,7 @@ class Version:
 @dataclass
 class _Job:
     spec: JobSpec
+    start_index: int
     start_version: int
     member_names: dict[int, str]
     class_weights: ClassWeights
@@ -59,6 +62,7 @@ class LogChecker:
     ) -> None:
         self.versions: dict[int, Version] = {}
         self.models: set[ModelKey] = set()  # Every model that a member may receive.
+        self.promotions = PromotionChecker(violations)
         self._clients = clients
         self._read_payload = read_payload
         self._violations = violations
@@ -87,6 +91,9 @@ class LogChecker:
                 self._start_job(record)
             case VersionCommitted() if job and record.job_id == self._job_id:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
+                self.promotions.add_version(self._index, record, job.spec, job.start_index)
+            case VersionPromoted():
+                self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:
                 self._publish_model(None)
             case VersionCommitted() | JobAborted():
@@ -98,6 +105,7 @@ class LogChecker:
         row_ceilings = [member.row_ceilings for member in self._roster.values()]
         self._job = _Job(
             record.spec,
+            self._index,
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),

@@ -41,6 +41,8 @@ class Snapshot(msgspec.Struct):
 
 
 class JobSpec(msgspec.Struct):
+    label: str
+    promote: bool
     quorum_fraction: float
     quorum_weight_fraction: float
     min_sum_rows: int
@@ -61,6 +63,21 @@ class Metrics(msgspec.Struct):
     average_precision: float
     recall_at_0_1_percent: float
     recall_at_1_percent: float
+
+
+class Estimate(msgspec.Struct):
+    high: float
+
+
+class Promotion(msgspec.Struct):
+    is_promoted: bool
+    baseline_version: int | None
+    auc_difference: Estimate | None
+
+
+class ManualPromotion(msgspec.Struct):
+    version: int
+    attempt_id: str
 
 
 class BaseRecord(msgspec.Struct, tag=True):
@@ -84,7 +101,7 @@ class MembersReported(BaseRecord):
 
 
 class VersionPromoted(BaseRecord):
-    pass
+    promotion: ManualPromotion
 
 
 class JobStarted(BaseRecord):
@@ -103,6 +120,7 @@ class VersionCommitted(BaseRecord):
     snapshot: Snapshot
     metrics: Metrics
     masking: Masking
+    promotion: Promotion | None
 
 
 class JobAborted(BaseRecord):

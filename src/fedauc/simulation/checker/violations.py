@@ -22,6 +22,11 @@ Rule = Literal[
     "aggregate",
     "score-pool",
     "role-separation",
+    "promotion-evidence",
+    "promotion-read",
+    "model-file-origin",
+    "model-file-order",
+    "model-file-convergence",
 ]
 
 
