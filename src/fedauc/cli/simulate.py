@@ -46,6 +46,9 @@ def simulate_job(
     stall_timeout_seconds: Annotated[
         float, typer.Option("--stall-timeout", min=1, help="Seconds without progress to accept.")
     ] = DEFAULT_STALL_TIMEOUT_SECONDS,
+    member_cache: Annotated[
+        bool, typer.Option(help="Members sample their files before the job, as real ones do.")
+    ] = True,
 ) -> None:
     """Run a job on a local cluster of real replicas and members, and check its history."""
     # As in the child processes, a user's attack or model can be in the working directory.
@@ -64,6 +67,7 @@ def simulate_job(
             member_process_count=member_process_count,
             audit=audit,
             stall_timeout_seconds=stall_timeout_seconds,
+            has_member_cache=member_cache,
         )
     )
 
