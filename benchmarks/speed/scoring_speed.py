@@ -12,14 +12,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.network import list_continuous_inputs
 from fedauc.api import Predictor, TrainedModel, export_onnx
+from fedauc.data.batch import Batch
 from fedauc.data.loading import find_holdout, read_holdout
 from fedauc.data.spec import FeatureSettings, FeatureSpec
 
@@ -33,7 +34,7 @@ def create_steps(
 ) -> dict[str, Callable[[], int]]:
     """Each step returns the number of rows that it scored."""
     settings = ModelSettings(hidden_sizes=hidden_sizes)
-    network = create_model(settings, spec.input_width, list_continuous_inputs(spec))
+    network = create_spec_model(settings, spec)
     model = TrainedModel(
         version=1,
         job_name="speed",
@@ -48,7 +49,7 @@ def create_steps(
     session = onnxruntime.InferenceSession(directory / "model.onnx", options)
     table = pq.read_table(path)[:EXPLAINED_ROW_COUNT]
     row = {
-        item.name: table[item.name][:1].cast(pa.float32()).to_numpy()
+        item.name: Batch(str(path), table[:1], np.ones(1, np.int64)).read_numbers(item.name)
         if item.type == "tensor(float)"
         else table[item.name][:1].cast(pa.string()).fill_null("").to_numpy()
         for item in session.get_inputs()

@@ -43,15 +43,15 @@ def add_digest_indexes(
     builder: GraphBuilder, indexes: str, hashes: str, indexes_by_digest: dict[int, int]
 ) -> str:
     """Replace each -1 in `indexes` by the index of the longest digest that matches."""
+    matches = indexes
     for bit_count in list_bit_counts(indexes_by_digest):
         modulus = builder.add_integers(1 << bit_count)
         digests = builder.add_node("Add", builder.add_node("Mod", hashes, modulus), modulus)
-        is_missing = builder.add_node("Less", hashes, builder.add_integers(0))
-        digests = builder.add_node("Where", is_missing, hashes, digests)
-        indexes = builder.replace_negative(
-            indexes, builder.map_integers(digests, indexes_by_digest)
+        matches = builder.replace_negative(
+            matches, builder.map_integers(digests, indexes_by_digest)
         )
-    return indexes
+    is_missing = builder.add_node("Less", hashes, builder.add_integers(0))
+    return builder.add_node("Where", is_missing, indexes, matches)
 
 
 class _CharacterMatrix:

@@ -1,5 +1,7 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
+from collections.abc import Callable
+from itertools import count
 from typing import Any
 
 import numpy as np
@@ -19,6 +21,7 @@ class GraphBuilder:
         self.inputs: list[onnx.ValueInfoProto] = []
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[TensorProto] = []
+        self._node_indexes = count()
 
     def add_input(self, column: str, element_type: int) -> None:
         self.inputs.append(helper.make_tensor_value_info(column, element_type, ["row_count"]))
@@ -46,6 +49,23 @@ class GraphBuilder:
         is_negative = self.add_node("Less", value, self.add_integers(0))
         return self.add_node("Where", is_negative, replacement, value)
 
+    def replace_negative_lazily(self, value: str, add_replacement: Callable[[], str]) -> str:
+        """Run the nodes that `add_replacement` adds only if `value` has a negative element."""
+        is_needed = self.add_node("Less", self.add_node("ReduceMin", value), self.add_integers(0))
+
+        def create_branch(add_result: Callable[[], str]) -> onnx.GraphProto:
+            start = len(self.nodes)
+            result = helper.make_tensor_value_info(add_result(), TensorProto.INT64, None)
+            nodes, self.nodes = self.nodes[start:], self.nodes[:start]
+            return helper.make_graph(nodes, result.name, [], [result])
+
+        return self.add_node(
+            "If",
+            is_needed,
+            then_branch=create_branch(lambda: self.replace_negative(value, add_replacement())),
+            else_branch=create_branch(lambda: self.add_node("Identity", value)),
+        )
+
     def list_opsets(self) -> list[onnx.OperatorSetIdProto]:
         domains = sorted({node.domain for node in self.nodes})
         return [helper.make_opsetid(domain, _DOMAIN_VERSIONS[domain]) for domain in domains]
@@ -56,7 +76,7 @@ class GraphBuilder:
         return name
 
     def add_node(self, operator: str, *inputs: str, **attributes: Any) -> str:
-        name = f"fedauc/{operator}_{len(self.nodes)}"
+        name = f"fedauc/{operator}_{next(self._node_indexes)}"
         self.nodes.append(helper.make_node(operator, inputs, [name], **attributes))
         return name
 

@@ -141,13 +141,17 @@ def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature) -> s
     for key, index in matcher.indexes_by_key.items():
         if index < category_count:
             keys.setdefault(index, []).append(key)
-    if not keys:
-        return indexes
-    matches = [add_node("RegexFullMatch", text, pattern=build_pattern(k)) for k in keys.values()]
-    positions = builder.add_constant([index + 1 for index in keys], np.float32)
-    positions = add_node("MatMul", positions, builder.add_cast(builder.stack_vectors(matches)))
-    positions = builder.add_cast(positions, TensorProto.INT64)
-    return builder.replace_negative(indexes, add_node("Sub", positions, builder.add_integers(1)))
+
+    def match_patterns() -> str:
+        matches = [
+            add_node("RegexFullMatch", text, pattern=build_pattern(k)) for k in keys.values()
+        ]
+        positions = builder.add_constant([index + 1 for index in keys], np.float32)
+        positions = add_node("MatMul", positions, builder.add_cast(builder.stack_vectors(matches)))
+        positions = builder.add_cast(positions, TensorProto.INT64)
+        return add_node("Sub", positions, builder.add_integers(1))
+
+    return builder.replace_negative_lazily(indexes, match_patterns) if keys else indexes
 
 
 def _add_categorical_feature(
