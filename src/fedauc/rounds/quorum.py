@@ -48,6 +48,8 @@ class Quorum:
         self._row_counts = np.zeros_like(self._row_ceilings)
         self._has_declared = np.zeros(len(row_ceilings), np.bool_)
         self._weights: NDArray[np.float64] | None = None
+        self._shares: NDArray[np.float64] | None = None  # [2, member_count]
+        self._known_quorum: NDArray[np.bool_] | None = None  # Every superset is a quorum too.
         self.is_member = np.zeros(len(row_ceilings), np.bool_)
         self.member_count = self.required_count = 0
 
@@ -58,17 +60,19 @@ class Quorum:
         # The tolerance keeps 2/3 of 300 at 200 despite floating-point rounding.
         fraction = self._spec.quorum_fraction - 1e-9
         self.required_count = max(1, math.ceil(fraction * self.member_count))
-        self._weights = None
+        self._clear_caches()
 
     def declare_row_counts(self, member_indexes: Integers, row_counts: Integers) -> None:
         is_known = self._has_declared[member_indexes].all()
         if not (is_known and np.array_equal(self._row_counts[member_indexes], row_counts)):
             self._row_counts[member_indexes] = row_counts
             self._has_declared[member_indexes] = True
-            self._weights = self._depleted_weights = None
+            self._clear_caches()
 
     def find_shortfall(self, has_reported: NDArray[np.bool_]) -> str | None:
         """Return why the members in `has_reported` are not a quorum, or None if they are."""
+        if self._known_quorum is not None and (has_reported >= self._known_quorum).all():
+            return None
         count = int(np.count_nonzero(has_reported & self.is_member))
         if count < self.required_count:
             return f"{count} of {self.member_count} members; {self.required_count} are required"
@@ -86,13 +90,19 @@ class Quorum:
                     f"members with {share:.1%} of the {name} rows; {required:.0%} is required"
                     + self._describe_depletion(depleted * self._has_declared)
                 )
+        self._known_quorum = has_reported.copy()
         return None
 
     def compute_share(self, is_selected: NDArray[np.bool_]) -> float:
         """Return the largest of the selected members' shares: of the members, and of each class."""
-        weights = self._get_weights()
-        class_shares = (is_selected @ weights) / weights.sum(axis=0)
+        if self._shares is None:
+            weights = self._get_weights()
+            self._shares = np.ascontiguousarray((weights / weights.sum(axis=0)).T)
+        class_shares = self._shares @ is_selected
         return float(max(np.count_nonzero(is_selected) / self.member_count, *class_shares))
+
+    def _clear_caches(self) -> None:
+        self._weights = self._depleted_weights = self._shares = self._known_quorum = None
 
     def _describe_depletion(self, weights: NDArray[np.float64]) -> str:
         indexes = np.argsort(-weights, kind="stable")[: np.count_nonzero(weights)]
