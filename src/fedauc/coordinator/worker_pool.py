@@ -4,9 +4,6 @@ A silent worker that uses no CPU time is replaced at once. A silent worker that 
 for a disk, may be in an endless loop or in a long step. It first makes the pool unavailable, which
 costs one election, and is replaced much later. The busy timeout then grows with each long step, so
 a job whose steps are long cannot cause elections for ever.
-
-Messages about single members are delivered in batches, so the owner's work grows with a round's
-duration and not with its message count. Any other message ends the batch at once.
 """
 
 import asyncio
@@ -24,16 +21,11 @@ import psutil
 
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.fork_server import PID, ForkServer
+from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.coordinator.worker import HEARTBEAT_SECONDS, Heartbeat
 from fedauc.protocol.member_messages import encode_message
-from fedauc.rounds.role_messages import NoisyProducts
 from fedauc.rounds.worker_messages import (
-    Arrivals,
     CoordinatorMessage,
-    MemberReport,
-    Presence,
-    Refusal,
-    RequestRead,
     WorkerMessage,
 )
 
@@ -48,9 +40,6 @@ RESTART_DELAY_SECONDS = 0.1
 # A worker that ends this often within the window is in a crash loop.
 CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
 CRASH_LOOP_DELAY_SECONDS = 1.0
-BATCH_INTERVAL_SECONDS = 0.008
-
-_BatchedMessage = Arrivals | NoisyProducts | Refusal | Presence | MemberReport | RequestRead
 
 _decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | Heartbeat).decode
 
@@ -86,7 +75,6 @@ class _Slot:
     absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
     silence: _Silence = field(default_factory=_Silence)
     member_names: list[str] = field(default_factory=list)
-    undelivered: list[WorkerMessage] = field(default_factory=list)
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
 
     def is_in_crash_loop(self) -> bool:
@@ -106,10 +94,10 @@ class WorkerPool:
         self.pids: dict[int, int] = {}
         self._fork_server = fork_server
         self._slots = [_Slot() for _ in range(worker_count)]
-        self._on_messages = on_messages
+        self._batcher = MessageBatcher(on_messages)
         self._on_start = on_start
         self._busy_timeout_seconds = BUSY_TIMEOUT_SECONDS
-        self._batch_timer: asyncio.TimerHandle | None = None
+        self._connected_members: frozenset[str] | None = None  # None after a change.
 
     def send(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         frame = encode_message(message)
@@ -128,28 +116,20 @@ class WorkerPool:
                 return f"its worker {index} does not respond"
         return ""
 
-    def get_connected_members(self) -> set[str] | None:
+    def get_connected_members(self) -> frozenset[str] | None:
         """Return the members with a live connection, or None if a worker's list is out of date."""
         for slot in self._slots:
             is_silent = slot.silence.interval_count > TOLERATED_SILENT_INTERVALS
             if is_silent or slot.absence_time or slot.is_in_crash_loop():
                 return None
-        return {name for slot in self._slots for name in slot.member_names}
+        if self._connected_members is None:
+            self._connected_members = frozenset().union(
+                *(slot.member_names for slot in self._slots)
+            )
+        return self._connected_members
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))
-
-    def _deliver_batch(self) -> None:
-        if self._batch_timer:
-            self._batch_timer.cancel()
-            self._batch_timer = None
-        if any(slot.undelivered for slot in self._slots):
-            loop = asyncio.get_running_loop()
-            self._batch_timer = loop.call_later(BATCH_INTERVAL_SECONDS, self._deliver_batch)
-        for worker_index, slot in enumerate(self._slots):
-            messages, slot.undelivered = slot.undelivered, []
-            if messages:
-                self._on_messages(worker_index, messages)
 
     async def _supervise_worker(self, worker_index: int) -> None:
         slot = self._slots[worker_index]
@@ -196,15 +176,15 @@ class WorkerPool:
             self._busy_timeout_seconds = max(
                 self._busy_timeout_seconds, 2 * slot.silence.busy_seconds
             )
-            slot.silence, is_due = _Silence(), self._batch_timer is None
+            slot.silence, messages = _Silence(), []
             for message in map(_decode_worker_message, frames):
                 if isinstance(message, Heartbeat):
+                    if message.member_names != slot.member_names:
+                        self._connected_members = None
                     slot.absence_time, slot.member_names = None, message.member_names
                 else:
-                    slot.undelivered.append(message)
-                    is_due |= not isinstance(message, _BatchedMessage)
-            if is_due:
-                self._deliver_batch()
+                    messages.append(message)
+            self._batcher.add_messages(worker_index, messages)
 
         channel = Channel(handle_frames, lambda: closed.set_result(None))
         try:
@@ -214,7 +194,8 @@ class WorkerPool:
             await self._wait_while_responsive(slot, process, closed)
             return "has exited" if closed.done() else "stopped responding and is killed"
         finally:
-            slot.channel, slot.undelivered = None, []
+            slot.channel = None
+            self._batcher.discard_messages(worker_index)
             with suppress(psutil.NoSuchProcess):
                 process.kill()
 
