@@ -24,6 +24,7 @@ from fedauc.data.spec import normalize_column_name
 
 SUMMARY_ROW_COUNT = 256  # Per class. No sample is smaller, unless it holds the whole class.
 MAX_HASHED_ROW_COUNT = 4096
+_MIN_DEVIATION = 0.001  # Of a moment. A smaller one is a rounding error in a constant column.
 
 Column = tuple[str, bool]  # The normalized name, and whether the column is numeric.
 
@@ -36,9 +37,9 @@ class PartitionSummary:
     row_counts: RowCounts  # Of the measured rows.
     values: Values  # [column, class, field]; see `Profile`. UNKNOWN is not set.
     category_counts: list[tuple[Counter[str], Counter[str]] | None]  # By class.
-    # A row's rank in a column is standardized, and a missing value has the lowest.
-    class_differences: Values  # The mean rank of the fraud rows minus that of the legitimate rows.
-    legitimate_ranks: NDArray[np.float16]  # [column, row].
+    # A cell has two standardized moments: its rank in the column, and the square of that.
+    class_differences: Values  # [column, moment]: the fraud rows' mean minus the legitimate rows'.
+    legitimate_moments: NDArray[np.float16]  # [column, moment, row], for their covariance.
     fraud_cells: Values  # [column, row], of all fraud rows if the sample has them. Else no rows.
 
     def select_columns(
@@ -57,7 +58,7 @@ class PartitionSummary:
             np.concatenate([part.values for part in parts])[indexes],
             [category_counts[index] for index in indexes],
             np.concatenate([part.class_differences for part in parts])[indexes],
-            np.concatenate([part.legitimate_ranks for part in parts])[indexes],
+            np.concatenate([part.legitimate_moments for part in parts])[indexes],
             np.concatenate([part.fraud_cells for part in parts])[indexes],
         )
 
@@ -139,12 +140,14 @@ def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) 
 def _compare_classes(
     positive: Values, negative: Values, quantiles: Values
 ) -> tuple[Values, NDArray[np.float16]]:
-    """Return `class_differences` and `legitimate_ranks`. `quantiles` are those of `negative`."""
+    """Return `class_differences` and `legitimate_moments`. `quantiles` are those of `negative`."""
     if not (positive.shape[1] and negative.shape[1]):
-        return np.zeros(len(negative), np.float32), np.zeros((len(negative), 0), np.float16)
+        return np.zeros((len(negative), 2), np.float32), np.zeros((len(negative), 2, 0), np.float16)
     cells, boundary = np.hstack([positive, negative]), positive.shape[1]
     ranks = (cells > quantiles.T[:, :, None]).sum(axis=0, dtype=np.uint8) + ~np.isnan(cells)
     ranks = ranks.astype(np.float32)
-    ranks -= ranks[:, boundary:].mean(axis=1, keepdims=True)
-    ranks /= np.maximum(ranks.std(axis=1, keepdims=True), np.finfo(np.float32).tiny)
-    return ranks[:, :boundary].mean(axis=1), ranks[:, boundary:].astype(np.float16)
+    ranks -= ranks.mean(axis=1, keepdims=True)
+    moments = np.stack([ranks, ranks**2], axis=1)
+    moments -= moments[..., boundary:].mean(axis=2, keepdims=True)
+    moments /= np.maximum(moments.std(axis=2, keepdims=True), _MIN_DEVIATION)
+    return moments[..., :boundary].mean(axis=2), moments[..., boundary::2].astype(np.float16)

@@ -47,8 +47,8 @@ class ProfileRecord(msgspec.Struct, frozen=True):
     class_differences: bytes
 
     def __post_init__(self) -> None:
-        length = 2 * len(self.column_keys)
-        if (len(self.class_differences), len(self.values)) != (length, 2 * FIELD_COUNT * length):
+        length = 4 * len(self.column_keys)
+        if (len(self.class_differences), len(self.values)) != (length, FIELD_COUNT * length):
             raise ValueError("the arrays of a profile do not match its column_keys")
 
     @classmethod
@@ -68,7 +68,8 @@ class ProfileRecord(msgspec.Struct, frozen=True):
         values = decode_values(self.values).reshape(2, -1, FIELD_COUNT)[:, indexes]
         values[:, indexes < 0] = np.nan
         positive, negative = map(Profile, self.measured_row_counts, values)
-        differences = decode_values(self.class_differences)[indexes] * (indexes >= 0)
+        differences = decode_values(self.class_differences).reshape(-1, 2)[indexes]
+        differences[indexes < 0] = 0
         return PartitionProfile(self.row_counts, (positive, negative), differences)
 
 
@@ -113,7 +114,7 @@ class _Format1Profile(msgspec.Struct):
         classes = TableStatistics(0, {}).create_profile(keys), self.statistics.create_profile(keys)
         if self.row_counts[0] > self.row_counts[1]:
             classes = classes[::-1]
-        profile = PartitionProfile(self.row_counts, classes, np.zeros(len(keys), np.float32))
+        profile = PartitionProfile(self.row_counts, classes, np.zeros((len(keys), 2), np.float32))
         return JobRecord(
             job_id=self.job_id,
             new_data_job_id=self.job_id,

@@ -18,6 +18,7 @@ FAULT_LABEL_RATE_FACTOR = 10.0
 VOLUME_FACTOR = 3.0
 WARNING_STANDARD_ERRORS = 3.5
 FAULT_STANDARD_ERRORS = 5.0
+SIGNAL_WARNING_STANDARD_ERRORS = 4.0
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 
@@ -103,16 +104,10 @@ def check_label_signal(window: Window) -> Iterator[Finding]:
     if not (candidates and weights.any()):
         return
     differences = [profile.class_differences for profile in window.baselines]
-    signal = np.average(differences, axis=0, weights=weights)
-    # The largest differences of many columns are overestimates, so take a lower bound of each.
-    error = 1 / math.sqrt(weights.sum())
-    signal *= np.abs(signal) >= WARNING_STANDARD_ERRORS * error
-    signal -= np.sign(signal) * error
-    if not signal.any():
-        return
+    signal = np.average(differences, axis=0, weights=weights).ravel()
     groups = [candidates, *([profile] for profile in candidates)]
-    losses = [_measure_signal_loss(group, signal) for group in groups]
-    for limit in FAULT_STANDARD_ERRORS, WARNING_STANDARD_ERRORS:
+    losses = [_measure_signal_loss(group, signal, weights.sum()) for group in groups]
+    for limit in FAULT_STANDARD_ERRORS, SIGNAL_WARNING_STANDARD_ERRORS:
         lost_groups = [group for group, loss in zip(groups, losses, strict=True) if loss >= limit]
         if profiles := [item for item in candidates if any(item in group for group in lost_groups)]:
             text = (
@@ -124,24 +119,34 @@ def check_label_signal(window: Window) -> Iterator[Finding]:
             return
 
 
-def _measure_signal_loss(profiles: Sequence[PartitionProfile], signal: Values) -> float:
+def _measure_signal_loss(
+    profiles: Sequence[PartitionProfile], signal: Values, pair_count: float
+) -> float:
     """Return how many standard errors the class differences fall short of `signal`.
 
+    `signal` holds the class differences of the baselines, with the variance 1 / `pair_count`.
     Return 0 if they are not consistent with random labels, as those of a new fraud pattern are not.
     """
     if min(_sum_counts(profiles)) < MIN_ROW_COUNT:
         return 0
     weights = list(map(_compute_pair_count, profiles))
     scale = math.sqrt(sum(weights))
-    scores = np.dot(weights, [profile.class_differences for profile in profiles]) / scale
-    if np.abs(scores).max() >= FAULT_STANDARD_ERRORS:
+    scores = np.dot(weights, [item.class_differences.ravel() for item in profiles]) / scale
+    direction = np.sign(signal) * np.maximum(np.abs(signal) - pair_count**-0.5, 0)
+    if not direction.any() or np.abs(scores).max() >= FAULT_STANDARD_ERRORS:
         return 0
-    ranks = (item.legitimate_ranks for item in profiles if item.legitimate_ranks is not None)
-    deviation = max(np.concatenate([signal @ part for part in ranks]).std(), np.linalg.norm(signal))
-    observed, expected = signal @ scores / deviation, signal @ signal * scale / deviation
-    return (
-        float(expected - observed) if observed < min(expected / 3, WARNING_STANDARD_ERRORS) else 0
-    )
+    projections = [
+        direction @ profile.legitimate_moments.reshape(len(direction), -1)
+        for profile in profiles
+        if profile.legitimate_moments is not None
+    ]
+    deviation = max(np.concatenate(projections).std(), np.linalg.norm(direction))
+    # Stein's unbiased estimate, because `direction` was fitted to the noise of `signal`.
+    expected = (direction @ signal - np.count_nonzero(direction) / pair_count) * scale / deviation
+    observed = direction @ scores / deviation
+    if observed >= min(expected / 3, WARNING_STANDARD_ERRORS):
+        return 0
+    return float((expected - observed) / math.sqrt(1 + sum(weights) / pair_count))
 
 
 def _compute_pair_count(profile: PartitionProfile) -> float:

@@ -28,7 +28,7 @@ class PartitionProfile:
     classes: tuple[Profile, Profile]  # Their columns are the features of the job.
     class_differences: Values  # See `PartitionSummary`.
     # A profile from the history has none of the following.
-    legitimate_ranks: NDArray[np.float16] | None = None
+    legitimate_moments: NDArray[np.float16] | None = None
     partitions: Sequence[Partition] = field(default_factory=list)
 
     @property
@@ -80,7 +80,7 @@ def create_profiles(
                 Profile(summary.row_counts[1], part[:, 1]),
             ),
             summary.class_differences,
-            summary.legitimate_ranks,
+            summary.legitimate_moments,
             group,
         )
         for group, summary, part in zip(groups, summaries, values, strict=True)
