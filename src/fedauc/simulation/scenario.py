@@ -100,6 +100,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     round_trip_ms: Milliseconds | MillisecondsRange = 0
     replica_round_trip_ms: Milliseconds = 0
     member_megabits_per_second: Annotated[float, Meta(ge=0.1)] = math.inf
+    replica_megabits_per_second: Annotated[float, Meta(ge=0.5)] = math.inf
     hostile: list[HostileGroup] = []
     slow: list[SlowGroup] = []
     faults: Annotated[list[Fault], Meta(max_length=MAX_FAULT_COUNT)] = msgspec.field(
