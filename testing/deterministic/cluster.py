@@ -10,6 +10,7 @@ from typing import Protocol
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import MissingFileError
+from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT, MAX_BUSY_SECONDS
 from fedauc.replication.messages import Message
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.scrub import verify_record
@@ -75,10 +76,18 @@ class ReplicaProcess(Process):
         self._tick_time = self.get_time()
         self._checked_index = self._led_term = 0
         self._reported: object = None
+        self._heartbeat_expiry_time = 0.0  # While the process is paused.
         self.call_later(0, self._handle_tick)
+        self._repeat_heartbeats()
 
     def get_time(self) -> float:
         return self.scheduler.now + self.clock_offset_seconds
+
+    def block_event_loop(self, seconds: float) -> None:
+        """Pause everything but the heartbeat thread, as a long computation does."""
+        self.pause()
+        self._heartbeat_expiry_time = self.scheduler.now + min(seconds, MAX_BUSY_SECONDS)
+        self.scheduler.call_later(seconds, self.resume)
 
     def scrub_log(self) -> bool:
         """Return whether everything durable is intact."""
@@ -102,6 +111,15 @@ class ReplicaProcess(Process):
         else:
             self.node.replace_store(self.store)
             self._checked_index = 0
+
+    def _repeat_heartbeats(self) -> None:
+        if not self.is_running:
+            return
+        if not self.is_paused or self.scheduler.now < self._heartbeat_expiry_time:
+            for peer_id, message in self.node.list_heartbeats():
+                self._cluster.send(self.replica_id, peer_id, message)
+        interval_seconds = ELECTION_TIMEOUT_SECONDS / HEARTBEATS_PER_TIMEOUT
+        self.scheduler.call_later(interval_seconds, self._repeat_heartbeats)
 
     def _handle_tick(self) -> None:
         try:

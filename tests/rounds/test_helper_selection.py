@@ -4,28 +4,50 @@ from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.role_messages import Pong
 
 
-def create_epochs(replica_count, get_time=lambda: 0):
+def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda peer_id: True):
     environment = SimpleNamespace(
         replica_id=0,
         replica_count=replica_count,
         peer_timeout_seconds=1,
         get_monotonic_time=get_time,
+        is_peer_responsive=is_peer_responsive,
         send_to_peer=lambda peer_id, message: None,
     )
     return Epochs(environment, job_id=1)
 
 
-def test_helper_does_not_time_out_while_uploads_fill_the_link():
-    now = 0
-    epochs = create_epochs(3, lambda: now)
+def test_helper_without_answers_fails_only_once_its_heartbeats_stop():
+    now, responsive_ids = 0, {1}
+    epochs = create_epochs(3, lambda: now, responsive_ids.__contains__)
     epochs.start_epoch((1, 1))
     epochs.record_reply(1, Pong(epochs.epoch_id, b"", b"", True, True, 0, True))
-    for upload_count, is_broken in [(30, False), (3, True)]:
-        for _ in range(8):
+    for _ in range(100):
+        now = epochs.deadline
+        epochs.advance_state()
+    assert not epochs.is_broken
+    responsive_ids.clear()
+    now = epochs.deadline
+    epochs.advance_state()
+    assert epochs.is_broken
+
+
+def test_helper_that_reaches_no_follower_is_replaced_once_per_peer():
+    now, helper_ids = 0, []
+    epochs = create_epochs(5, lambda: now)
+    for epoch_number in range(5):
+        epochs.start_epoch((1, epoch_number))
+        for _ in range(12):
+            for peer_id in range(1, 5):
+                has_seed = peer_id == epochs.helper_id
+                epochs.record_reply(
+                    peer_id, Pong(epochs.epoch_id, b"", b"", has_seed, True, 0, True)
+                )
             now = epochs.deadline
-            epochs.record_uploads(upload_count)
-            epochs.advance_state()
-        assert epochs.is_broken == is_broken
+            if not epochs.is_broken:
+                epochs.advance_state()
+        helper_ids.append(epochs.helper_id)
+        assert epochs.is_broken == (epoch_number < 4)
+    assert sorted(helper_ids[:4]) == [1, 2, 3, 4]
 
 
 def test_screener_is_the_first_peer_that_reports_the_seed():

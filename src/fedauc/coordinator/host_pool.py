@@ -48,6 +48,7 @@ class _HostRecord:
     failure: str = "its workers are starting"
     change_time: float = 0.0  # When the connection opened or closed.
     failure_count: int = 0
+    receive_time: float = 0.0  # The connection's, at the last check.
     silent_intervals: int = 0
     timeout_intervals: int = MIN_TIMEOUT_INTERVALS
 
@@ -115,6 +116,8 @@ class HostPool:
                     self._check_silence(record, record.connection)
 
     def _check_silence(self, record: _HostRecord, connection: Connection) -> None:
+        if record.receive_time != connection.receive_time:  # A report may wait for credit.
+            record.receive_time, record.silent_intervals = connection.receive_time, 0
         record.silent_intervals += 1
         if record.silent_intervals > record.timeout_intervals:
             seconds = record.timeout_intervals * REPORT_INTERVAL_SECONDS
@@ -145,7 +148,7 @@ class HostPool:
 
     def _handle_report(self, record: _HostRecord, worker_index: int, data: bytes) -> None:
         report = decode_host_report(data)
-        record.silent_intervals, record.member_count = 0, report.member_count
+        record.member_count = report.member_count
         for message in report.messages:
             self._coordinator.handle_worker_message(worker_index, message)
         if report.messages:

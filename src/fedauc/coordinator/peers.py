@@ -1,6 +1,7 @@
 """A replica's connections to the other replicas. Delivery is best effort.
 
-Both sides dial, and send on the newest connection, so a restarted peer is reached at once.
+Both sides dial, and send on the newest connection, so a restarted peer is reached at once. A
+peer's heartbeat connection only receives.
 """
 
 import asyncio
@@ -9,15 +10,15 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
+from fedauc.coordinator.heartbeats import HEARTBEAT_PATH
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.transport.endpoints import Accept, Connection, Limits, maintain_connection
+from fedauc.transport.link import Link
 
 logger = logging.getLogger(__name__)
 
 # A replica's event loop never blocks this long, so the connection is at fault.
 SILENCE_TIMEOUT_SECONDS = 4.5
-# Precedes the topic's number, except in the log's messages. None of those can start with it.
-_TOPIC_PREFIX = b"\xff" * 16
 
 
 class Topic(enum.IntEnum):
@@ -31,12 +32,13 @@ class Peers:
     def __init__(self, config: ReplicaConfig) -> None:
         # Each gets the peer's id and the data. A message of a topic without a handler is dropped.
         self.handlers: dict[int, Callable[[int, bytes], None]] = {}
+        self.on_partial_message: Callable[[int], None] = lambda peer_id: None
         self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
         self._config = config
         self._connections: dict[int, list[Connection]] = {id_: [] for id_ in self.peer_ids}
         self._logged_errors: dict[int, str] = {}
 
-    async def run(self, limits: Limits, accept: Accept) -> None:
+    async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
         """Dial every peer until cancelled. `accept` authorizes, then calls `add_connection`."""
         config = self._config
         await asyncio.gather(
@@ -49,12 +51,17 @@ class Peers:
                     peer_id,
                     accept,
                     on_error=partial(self._log_error, peer_id),
+                    link=link,
                 )
                 for peer_id in self.peer_ids
             )
         )
 
     def add_connection(self, peer_id: int, connection: Connection) -> None:
+        connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+        if connection.path == HEARTBEAT_PATH:
+            connection.on_message = partial(self.handlers[Topic.LOG], peer_id)
+            return
         connections = self._connections[peer_id]
 
         def handle_close(reason: str) -> None:
@@ -65,20 +72,17 @@ class Peers:
         connections.append(connection)
         connection.on_message = partial(self._handle_message, peer_id)
         connection.on_close = handle_close
-        connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+        connection.on_partial_message = partial(self.on_partial_message, peer_id)
         if self._logged_errors.pop(peer_id, None):
             logger.info("connected to replica %d", peer_id)
 
     def send(self, peer_id: int, data: bytes, topic: Topic = Topic.LOG) -> None:
         if connections := self._connections[peer_id]:
-            connections[-1].send(_TOPIC_PREFIX + bytes([topic]) + data if topic else data)
+            connections[-1].send(bytes([topic]) + data)
 
     def _handle_message(self, peer_id: int, data: bytes) -> None:
-        topic: int = Topic.LOG
-        if data.startswith(_TOPIC_PREFIX):
-            topic, data = data[len(_TOPIC_PREFIX)], data[len(_TOPIC_PREFIX) + 1 :]
-        if handler := self.handlers.get(topic):
-            handler(peer_id, data)
+        if data and (handler := self.handlers.get(data[0])):
+            handler(peer_id, data[1:])
 
     def _log_error(self, peer_id: int, reason: str) -> None:
         if self._logged_errors.get(peer_id) != reason:

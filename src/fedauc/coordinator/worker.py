@@ -6,31 +6,26 @@ A worker keeps nothing that it could not get again, and exits when its replica d
 
 import asyncio
 import logging
-import math
 import os
 import socket
-import time
 
 import msgspec
 
 from fedauc.coordinator.channel import Channel
-from fedauc.coordinator.upload_pacer import PacedMember, UploadPacer
 from fedauc.deployment.config import ServerConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import (
     MAX_UPDATE_BYTES,
-    HelperKey,
     ReplicaMessage,
-    Reply,
-    Update,
     decode_member_message,
     encode_message,
 )
 from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
-from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, Publish
+from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
+from fedauc.transport.link import open_link
 
 logger = logging.getLogger(__name__)
 
@@ -64,10 +59,8 @@ class Worker:
         self._connections: set[Connection] = set()
         self._job_id = 0
         self._flush_timer: asyncio.TimerHandle | None = None
-        self._pacer = UploadPacer(config.get_worker_count(), time.monotonic)
-        self._release_timer: asyncio.TimerHandle | None = None
 
-    async def run(self, channel_socket: socket.socket) -> None:
+    async def run(self, channel_socket: socket.socket, link_descriptor: int) -> None:
         config = self._config
         await self._channel.open_socket(channel_socket)
         await serve(
@@ -77,6 +70,7 @@ class Worker:
             MEMBER_LIMITS,
             self._accept_connection,
             reuse_port=True,
+            link=open_link(link_descriptor, config.get_worker_count()),
         )
         while True:
             names = [item.identity.name for item in self._connections if not item.is_stalled]
@@ -89,11 +83,9 @@ class Worker:
             raise RefusedError(
                 f"this port serves members; the certificate's role is {identity.role}"
             )
-        member = PacedMember(connection.send)
 
         def send_message(message: ReplicaMessage) -> None:
-            is_paced = not connection.is_local and _requests_upload(message)
-            self._pacer.send_message(member, encode_message(message), is_paced)
+            connection.send(encode_message(message))
 
         link = MemberLink(identity.name, identity.serial, send_message, connection.close)
         try:
@@ -102,11 +94,7 @@ class Worker:
             raise RefusedError(str(error)) from error
 
         def handle_message(data: bytes) -> None:
-            message = decode_member_message(data)
-            if isinstance(message, Update):
-                self._pacer.record_upload(member)
-            self._ingest.handle_member_message(link, message)
-            self._release_messages()
+            self._ingest.handle_member_message(link, decode_member_message(data))
             self._schedule_flush()
 
         def handle_close(reason: str) -> None:
@@ -121,22 +109,11 @@ class Worker:
             message = _decode_coordinator_message(frame)
             if isinstance(message, LoadJob):
                 self._job_id = message.job_id
-            elif isinstance(message, Publish):
-                self._pacer.start_round()
             try:
                 self._ingest.handle_coordinator_message(message)
             except Exception as error:
                 self._report_failure(error)
-            self._release_messages()
         self._schedule_flush()
-
-    def _release_messages(self) -> None:
-        if self._release_timer:
-            self._release_timer.cancel()
-            self._release_timer = None
-        if (deadline := self._pacer.release_messages()) < math.inf:
-            delay_seconds = max(deadline - time.monotonic(), MIN_TIMER_SECONDS)
-            self._release_timer = self._loop.call_later(delay_seconds, self._release_messages)
 
     def _schedule_flush(self) -> None:
         if self._ingest.is_flush_due():
@@ -152,7 +129,6 @@ class Worker:
             self._ingest.flush_updates()
         except Exception as error:
             self._report_failure(error)
-        self._release_messages()
 
     def _report_failure(self, error: Exception) -> None:
         """Fail the job, because a restarted worker would meet the same error."""
@@ -160,15 +136,8 @@ class Worker:
         self._channel.send(encode_message(Failure(self._job_id, describe_error(error))))
 
 
-def _requests_upload(message: ReplicaMessage) -> bool:
-    """An assignment only makes a member read its files. The upload waits for the job's key."""
-    if isinstance(message, Reply):
-        return bool(message.model and message.model.broadcast and not message.assignment)
-    return isinstance(message, HelperKey)
-
-
-def run_worker(config: ServerConfig, channel_socket: socket.socket) -> None:
+def run_worker(config: ServerConfig, channel_socket: socket.socket, link_descriptor: int) -> None:
     async def main() -> None:
-        await Worker(config).run(channel_socket)
+        await Worker(config).run(channel_socket, link_descriptor)
 
     run_service(main())

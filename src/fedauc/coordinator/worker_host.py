@@ -22,6 +22,7 @@ from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
+from fedauc.transport.link import open_link
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +59,7 @@ async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> No
             config.replica_id,
             accept_connection,
             on_error=log_error,
+            link=open_link(fork_server.link_descriptor, config.get_worker_count()),
         )
 
 

@@ -7,6 +7,9 @@ import msgspec
 
 from fedauc.errors import FedaucError
 
+HEARTBEATS_PER_TIMEOUT = 4
+MAX_BUSY_SECONDS = 2.0  # A replica whose event loop blocks for longer sends no more heartbeats.
+
 
 class EntryUnavailableError(FedaucError):
     """The local copy is damaged and is being repaired from a peer. Retry later."""
@@ -20,6 +23,15 @@ class LogStatus(msgspec.Struct, frozen=True):
     last_index: int
     detail: str = ""  # Why this replica cannot make progress, for operators.
     impairment: str = ""  # Why this replica should not lead. `detail` includes it.
+
+
+class HeartbeatSender(Protocol):
+    """A second path to the peers, which waits neither for the first nor for the caller."""
+
+    def set_heartbeats(self, heartbeats: list[tuple[int, bytes]]) -> None:
+        """Repeat each (peer id, message) until the next call, or for `MAX_BUSY_SECONDS`."""
+
+    def send_vote(self, peer_id: int, data: bytes) -> None: ...
 
 
 class ReplicatedLog(Protocol):

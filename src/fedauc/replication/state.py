@@ -7,6 +7,7 @@ timeout, so a replica that was paused does not blame its peers for the silence.
 from random import Random
 from typing import NamedTuple
 
+from fedauc.replication.failure_detector import FailureDetector
 from fedauc.replication.messages import Body, Message
 from fedauc.replication.quorum import Trust
 from fedauc.replication.store import LogStore
@@ -31,6 +32,7 @@ class ReplicaState:
         self.replica_count = len(store.metadata.incarnations)
         self.peer_ids = [index for index in range(self.replica_count) if index != self.replica_id]
         self.election_timeout_seconds = election_timeout_seconds
+        self.failure_detector = FailureDetector(election_timeout_seconds)
         self.random = random
         self.now = 0.0
         self.trust = Trust.RECOVERING
@@ -65,11 +67,11 @@ class ReplicaState:
             self.current_write_seconds += elapsed_seconds
 
     def send(self, peer_id: int, body: Body) -> None:
-        self.outbox.append((peer_id, self._create_message(body)))
+        self.outbox.append((peer_id, self.create_message(body)))
 
     def send_after_sync(self, peer_id: int, body: Body) -> None:
         """Send `body` once the current term and crash vector are durable."""
-        self._held_messages.append((peer_id, self._create_message(body)))
+        self._held_messages.append((peer_id, self.create_message(body)))
 
     def take_messages(self) -> list[tuple[int, Message]]:
         if self._held_messages and self.store.is_metadata_durable:
@@ -91,7 +93,7 @@ class ReplicaState:
             self.metadata.has_lost_data = False
             self.store.save_metadata()
 
-    def _create_message(self, body: Body) -> Message:
+    def create_message(self, body: Body) -> Message:
         return Message(
             self.metadata.term,
             self.metadata.incarnations,

@@ -25,6 +25,8 @@ class Environment:
     sign_key: Callable[[bytes], bytes]  # See `Credentials.sign_key`.
     get_monotonic_time: Callable[[], float]
     get_wall_time: Callable[[], float]
+    # Whether the peer's heartbeats arrive. Its role messages may still wait behind a transfer.
+    is_peer_responsive: Callable[[int], bool] = lambda peer_id: False
     has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)

@@ -2,6 +2,9 @@
 
 There is one recovery path: when `is_broken`, the caller discards the open round and starts a new
 epoch. Intervals are counted, not timed, so a leader that stalls does not blame its peers.
+
+Pings queue behind transfers, so missing answers alone prove nothing. A peer has failed only if the
+log's failure detector agrees, which has its own connections and backs off.
 """
 
 import logging
@@ -14,9 +17,6 @@ from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequ
 logger = logging.getLogger(__name__)
 
 PINGS_PER_TIMEOUT = 4
-MAX_TIMEOUT_DOUBLINGS = 4
-# An interval with this many uploads is not counted, because they may have displaced a peer's reply.
-BUSY_UPLOAD_COUNT = 16
 
 
 @dataclass
@@ -24,16 +24,18 @@ class _Peer:
     is_live: bool = True
     has_workers: bool = True
     missed_count: int = 0
-    failure_count: int = 0  # Since the last commit. Each doubles the timeout.
+    has_withheld_seed: bool = False  # As the helper, it reached none of the other peers.
+    failure_count: int = 0  # Since the last commit.
     # In this epoch:
     pong: Pong | None = None
+    lacks_seed: bool = False
     sent_count: int = 0
     received_count: int = 0
 
     @property
-    def rank(self) -> tuple[bool, int]:
+    def rank(self) -> tuple[bool, bool, int]:
         """The peer with the lowest rank is the best helper."""
-        return not self.has_workers, self.failure_count
+        return not self.has_workers, self.has_withheld_seed, self.failure_count
 
 
 class Epochs:
@@ -47,7 +49,6 @@ class Epochs:
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self._helper_key = b""
-        self._upload_count = 0  # In the current interval.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
@@ -60,6 +61,7 @@ class Epochs:
         self._seed_holder_ids = {}
         for peer in self._peers.values():
             peer.pong, peer.sent_count, peer.received_count = None, 0, 0
+            peer.lacks_seed = False
         self._send_pings()
 
     def get_helper_pong(self) -> Pong | None:
@@ -101,7 +103,8 @@ class Epochs:
         else:
             self._seed_holder_ids.pop(peer_id, None)
         # A peer that the helper's seed does not reach is of no use, and times out.
-        if message.has_noise_seed or self.helper_id in (None, peer_id):
+        peer.lacks_seed = not message.has_noise_seed and self.helper_id not in (None, peer_id)
+        if not peer.lacks_seed:
             peer.is_live, peer.missed_count = True, 0
         if not message.is_intact or message.sent_count != peer.received_count:
             peer.failure_count += not self.is_broken
@@ -111,18 +114,13 @@ class Epochs:
         if peer_id == self.helper_id and not peer.has_workers and has_successor:
             self._break_epoch(f"a worker of replica {peer_id} is unavailable")
 
-    def record_uploads(self, count: int) -> None:
-        self._upload_count += count
-
     def record_commit(self) -> None:
         for peer in self._peers.values():
             peer.failure_count = 0
 
     def advance_state(self) -> None:
         if self._environment.get_monotonic_time() >= self.deadline:
-            if self._upload_count < BUSY_UPLOAD_COUNT:
-                self._count_missed_pings()
-            self._upload_count = 0
+            self._count_missed_pings()
             self._send_pings()
         if self.helper_id is None:
             self._select_helper()
@@ -130,12 +128,25 @@ class Epochs:
     def _count_missed_pings(self) -> None:
         for peer_id, peer in self._peers.items():
             peer.missed_count += 1
-            limit = PINGS_PER_TIMEOUT << min(peer.failure_count, MAX_TIMEOUT_DOUBLINGS)
-            if peer.is_live and peer.missed_count > limit:
+            is_suspected = peer.lacks_seed or not self._environment.is_peer_responsive(peer_id)
+            if peer.is_live and peer.missed_count > PINGS_PER_TIMEOUT and is_suspected:
                 peer.is_live = False
                 peer.failure_count += 1
                 if peer_id in (self.helper_id, self.awaited_screener_id):
                     self._break_epoch(f"replica {peer_id} does not answer")
+        self._replace_isolated_helper()
+
+    def _replace_isolated_helper(self) -> None:
+        """A helper that reaches no screener would screen alone, although two others might not."""
+        if self.helper_id is None or self.select_screener() != self.helper_id:
+            return
+        helper, is_responsive = self._peers[self.helper_id], self._environment.is_peer_responsive
+        count = sum(peer.lacks_seed and is_responsive(id_) for id_, peer in self._peers.items())
+        if count >= 2 and not helper.has_withheld_seed:
+            helper.has_withheld_seed = True
+            for peer in self._peers.values():
+                peer.is_live, peer.missed_count = True, 0
+            self._break_epoch(f"replica {self.helper_id} reaches no other follower")
 
     def _select_helper(self) -> None:
         """Take the first to answer, which is the nearest, of the peers that have failed least."""

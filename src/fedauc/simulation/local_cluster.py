@@ -6,6 +6,7 @@ listen on it.
 """
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
@@ -75,9 +76,12 @@ class LocalCluster:
             fault.action == "partition" and fault.target != "worker-host"
             for _, fault in scenario.list_cluster_faults()
         )
-        if has_partition or scenario.replica_round_trip_ms:
+        megabits_per_second = scenario.replica_megabits_per_second
+        if has_partition or scenario.replica_round_trip_ms or megabits_per_second < math.inf:
             ports = [address.control_port for address in self._connection.config.replicas]
-            self.network = PeerNetwork(ports, scenario.replica_round_trip_ms / 1000)
+            self.network = PeerNetwork(
+                ports, scenario.replica_round_trip_ms / 1000, megabits_per_second
+            )
             self._stack.callback(self.network.close)
         for replica_id in self.replica_ids:
             config = load_replica_config(self.get_replica_directory(replica_id))
@@ -86,11 +90,17 @@ class LocalCluster:
                 if self.network and peer_id != replica_id:
                     port = await self.network.open_proxy(replica_id, peer_id)
                     config.replicas[peer_id] = msgspec.structs.replace(address, control_port=port)
+                elif self.network and self.network.is_limited:
+                    port = reserve_port(self._stack)
+                    await self.network.open_link_proxy(None, replica_id, port, address.member_port)
+                    config.replicas[peer_id] = msgspec.structs.replace(address, member_port=port)
             save_config(config)
             self.start_replica(replica_id)
             for label in range(worker_host_count):
                 port = reserve_port(self._stack)
-                await self.hosts.add_host(f"{replica_id}.{label}", port, worker_count, scenario)
+                await self.hosts.add_host(
+                    f"{replica_id}.{label}", port, worker_count, scenario, self.network
+                )
 
     def start_replica(self, replica_id: int) -> None:
         self.groups[replica_id] = self._start_group(

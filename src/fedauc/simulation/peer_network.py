@@ -16,6 +16,7 @@ from functools import partial
 from fedauc.simulation.bottleneck import Bottleneck, Stream
 
 HOST = "127.0.0.1"
+PROXIED_HOST = "127.0.0.2"  # For a server whose port on `HOST` belongs to its proxy.
 READ_SIZE_BYTES = 1 << 20
 MAX_UNDELIVERED_BYTES = 16 << 20  # Per direction of a connection.
 
@@ -29,6 +30,7 @@ class _Route:
     port: int
     delay_seconds: float = 0.0
     is_reachable: Sequence[asyncio.Event] = ()
+    host: str = HOST
 
 
 class PeerNetwork:
@@ -57,10 +59,15 @@ class PeerNetwork:
         return await self._listen(route, 0)
 
     async def open_link_proxy(
-        self, source: Hashable, destination: Hashable, port: int, listen_port: int = 0
+        self,
+        source: Hashable,
+        destination: Hashable,
+        port: int,
+        listen_port: int = 0,
+        host: str = HOST,
     ) -> int:
         """Return a port that leads to `port` through the links of two machines (see `_Route`)."""
-        return await self._listen(_Route(source, destination, port), listen_port)
+        return await self._listen(_Route(source, destination, port, host=host), listen_port)
 
     def isolate(self, replica_ids: Iterable[int]) -> None:
         for replica_id in replica_ids:
@@ -93,7 +100,7 @@ class PeerNetwork:
     ) -> None:
         try:
             peer_reader, peer_writer = await asyncio.open_connection(
-                HOST, route.port, limit=READ_SIZE_BYTES
+                route.host, route.port, limit=READ_SIZE_BYTES
             )
         except OSError:
             writer.close()

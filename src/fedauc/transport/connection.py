@@ -1,19 +1,23 @@
 """One authenticated, message-oriented connection: binary WebSocket over mutual TLS.
 
 - Nothing blocks, and no method but `supersede` calls the owner's callbacks before it returns.
-- A message above `FRAME_BYTES` travels as fragments of that size. A frame that is larger, or that
-  takes its message above `max_message_bytes`, is refused from its header.
+- Messages pass through a `CreditFlow`, whose reports travel as unsolicited pongs.
+- A message travels as fragments of at most `FRAME_BYTES`. A frame that is larger, or that takes
+  its message above `max_message_bytes`, is refused from its header.
 - A text frame carries the reason for closing, because a close frame holds only 123 bytes.
 - Liveness is measured in received bytes, not frames, so a slow transfer is never silence. The
   client pings in every interval. Its pings queue behind an upload, so the server also acknowledges
   any interval in which it received bytes. The server sends no heartbeat otherwise, so a loss in
-  either direction is silence at the client.
+  either direction is silence at the client, whose pings then tell the server so.
 - Silence is counted in timer ticks, not in seconds, so a process that was paused does not
   conclude that its peers are dead.
 """
 
 import asyncio
 import logging
+import random
+import socket
+import struct
 import time
 from collections.abc import Callable
 from typing import cast
@@ -30,14 +34,19 @@ from websockets.uri import parse_uri
 from fedauc.errors import FedaucError
 from fedauc.pki.authority import read_identity
 from fedauc.pki.identity import Identity
+from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
+from fedauc.transport.link import Link
 
 FRAME_BYTES = 256 * 1024
 MAX_REASON_LENGTH = 1000
 PING_INTERVAL_SECONDS = 1.5
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
+REPORT_INTERVAL_COUNT = 8
 
 _PARSE_BYTES = 16 * 1024  # The rate limit is applied after parsing each slice of this size.
 _PING_PAYLOAD = b"p"  # Distinguishes the answer to a ping from the server's acknowledgement.
+_STALLED_PING_PAYLOAD = b"s"
+_TCP_INFO = struct.Struct("52xI")  # Up to `tcpi_last_data_recv`, in milliseconds.
 
 logger = logging.getLogger(__name__)
 
@@ -53,17 +62,24 @@ class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
-    is_local: bool  # Whether both ends have the same address.
+    path = ""  # On the server: of the client's request.
+    _flow: CreditFlow
 
     def __init__(
-        self, limits: Limits, on_connected: Callable[["Connection"], None], uri: str | None = None
+        self,
+        limits: Limits,
+        on_connected: Callable[["Connection"], None],
+        link: Link | None,
+        uri: str | None = None,
     ) -> None:
-        """A connection with a `uri` is the client's side."""
+        """A connection with a `uri` is the client's side. See `CreditFlow` for `link`."""
         self.on_message: Callable[[bytes], None] = lambda data: None
         self.on_close: Callable[[str], None] = lambda reason: None
         self.on_stall_change: Callable[[], None] = lambda: None
+        self.on_partial_message: Callable[[], None] = lambda: None
+        self.receive_time = time.monotonic()  # Of the last received byte.
         self.silence_timeout_seconds = 30.0
-        # The monotonic time at which a ping was last queued behind a transfer in progress.
+        # The monotonic time at which a transfer last delayed a ping or waited for credit.
         self.congestion_time = 0.0
         self._loop = asyncio.get_running_loop()
         # Resolves to None once both sides have accepted the connection, or to the reason why not.
@@ -71,7 +87,7 @@ class Connection(asyncio.Protocol):
         # Resolves to the reason. Await it through `asyncio.shield`, so that it is not cancelled.
         self.closed: asyncio.Future[str] = self._loop.create_future()
         self.is_open = False
-        self._limits = limits
+        self._limits, self._link = limits, link
         self._on_connected = on_connected
         self._on_first_frame: Callable[[], None] | None = None
         max_size = limits.max_message_bytes, FRAME_BYTES
@@ -83,27 +99,26 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._fragments = bytearray()
         self._has_received = self._has_sent = False  # In the current interval.
-        self._silent_intervals = self._unanswered_ping_count = 0
+        self._silent_intervals = self._unanswered_ping_count = self._interval_count = 0
+        self._is_peer_stalled = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
 
     @property
     def is_stalled(self) -> bool:
-        return self._silent_intervals >= STALL_INTERVAL_COUNT
+        """Whether bytes have recently failed to arrive, in either direction."""
+        return self._silent_intervals >= STALL_INTERVAL_COUNT or self._is_peer_stalled
 
     def send(self, data: bytes) -> None:
         if self._check_writable():
-            view = memoryview(data)
-            self._websocket.send_binary(view[:FRAME_BYTES], len(data) <= FRAME_BYTES)
-            for start in range(FRAME_BYTES, len(data), FRAME_BYTES):
-                end = start + FRAME_BYTES
-                self._websocket.send_continuation(view[start:end], end >= len(data))
-            self._flush_frames()
+            self._flow.send_message(data)
 
     def close(self, reason: str) -> None:
-        """Send what is buffered, then `reason`. No further message is delivered."""
-        if self.is_open and self._websocket.state is State.OPEN:
-            self._websocket.send_text(reason[:MAX_REASON_LENGTH].encode(errors="replace"))
+        """Send what has credit, then `reason`. No further message is delivered."""
+        websocket = self._websocket
+        is_between_messages = not websocket.expect_continuation_frame
+        if self.is_open and websocket.state is State.OPEN and is_between_messages:
+            websocket.send_text(reason[:MAX_REASON_LENGTH].encode(errors="replace"))
         self._disconnect_peer(reason)
 
     def abort(self, reason: str) -> None:
@@ -120,8 +135,7 @@ class Connection(asyncio.Protocol):
     def confirm_acceptance(self) -> None:
         """On the server: release the client's `await_acceptance`."""
         if self._check_writable():
-            self._websocket.send_pong(b"")
-            self._flush_frames()
+            self._flow.open()
             self._resolve_established(None)
 
     def await_acceptance(self, callback: Callable[[], None]) -> None:
@@ -143,9 +157,9 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         was_stalled = self.is_stalled
         self._has_received, self._silent_intervals = True, 0
-        websocket = self._websocket
+        self.receive_time, websocket = time.monotonic(), self._websocket
         try:
-            if was_stalled:
+            if was_stalled and not self.is_stalled:
                 self.on_stall_change()
             for start in range(0, len(data), _PARSE_BYTES):
                 if self.closed.done():
@@ -169,11 +183,18 @@ class Connection(asyncio.Protocol):
         websocket = self._websocket
         if isinstance(websocket, ServerProtocol) and isinstance(event, Request):
             websocket.send_response(websocket.accept(event))
+            self.path = event.path
         if websocket.handshake_exc is None and self._transport:
             certificate = self._transport.get_extra_info("ssl_object").getpeercert(True)
             self.identity = read_identity(x509.load_der_x509_certificate(certificate))
-            peer, own = map(self._transport.get_extra_info, ("peername", "sockname"))
-            self.is_local = bool(peer and own and peer[0] == own[0])
+            self._flow = CreditFlow(
+                self._link,
+                random.getrandbits(32),
+                self.identity.role == "member",
+                time.monotonic,
+                self._write_report,
+                self._write_slice,
+            )
             self.is_open = True
             self._schedule_liveness_check()
             self._on_connected(self)
@@ -187,31 +208,79 @@ class Connection(asyncio.Protocol):
             self._disconnect_peer(_decode_reason(bytes(frame.data[2:])))
         elif self._on_first_frame is not None:
             callback, self._on_first_frame = self._on_first_frame, None
+            self._flow.open()
             callback()
             self._resolve_established(None)
-        if not self.is_open or frame.opcode is Opcode.PING:
+        if not self.is_open:
             return
-        if frame.opcode is Opcode.PONG:
-            self._unanswered_ping_count -= frame.data == _PING_PAYLOAD
-        elif frame.fin and not self._fragments:
-            self.on_message(bytes(frame.data))
+        if frame.opcode is Opcode.PING:
+            if self._is_peer_stalled != (frame.data == _STALLED_PING_PAYLOAD):
+                self._is_peer_stalled = not self._is_peer_stalled
+                self.on_stall_change()
+        elif frame.opcode is not Opcode.PONG:
+            self._handle_fragment(frame)
+        elif len(frame.data) == REPORT_FORMAT.size:
+            report = CreditReport(*REPORT_FORMAT.unpack(frame.data))
+            self._flow.handle_report(report, self._get_arrival_time())
         else:
-            self._fragments += frame.data
-            if frame.fin:
-                message, self._fragments = bytes(self._fragments), bytearray()
-                self.on_message(message)
+            self._unanswered_ping_count -= bool(frame.data)
+
+    def _handle_fragment(self, frame: Frame) -> None:
+        is_whole_message = frame.fin and frame.opcode is Opcode.BINARY
+        self._flow.handle_slice(len(frame.data), is_whole_message)
+        if is_whole_message:
+            self.on_message(bytes(frame.data))
+            return
+        self._fragments += frame.data
+        if frame.fin:
+            message, self._fragments = bytes(self._fragments), bytearray()
+            self.on_message(message)
+        else:
+            self.on_partial_message()
+
+    def _get_arrival_time(self) -> float:
+        """Return when the kernel received the newest bytes. A busy process is not a full link."""
+        assert self._transport is not None
+        try:
+            info = self._transport.get_extra_info("socket").getsockopt(
+                socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size
+            )
+        except (
+            OSError,
+            AttributeError,
+        ):  # The socket was closed before its last bytes were parsed.
+            return self.receive_time
+        return min(self.receive_time, time.monotonic() - int(_TCP_INFO.unpack(info)[0]) / 1000)
+
+    def _write_report(self, report: CreditReport) -> None:
+        if self._check_writable():
+            self._websocket.send_pong(REPORT_FORMAT.pack(*report))
+            self._flush_frames()
+
+    def _write_slice(self, report: CreditReport | None, data: bytes, start: int, end: int) -> None:
+        websocket, view = self._websocket, memoryview(data)
+        if websocket.state is not State.OPEN:
+            return
+        if report:
+            websocket.send_pong(REPORT_FORMAT.pack(*report))
+        for offset in range(start, max(end, 1), FRAME_BYTES):
+            part = view[offset : min(offset + FRAME_BYTES, end)]
+            send_frame = websocket.send_continuation if offset else websocket.send_binary
+            send_frame(part, offset + len(part) == len(data))
+            self._flush_frames()
 
     def _check_writable(self) -> bool:
-        limit = self._limits.max_buffered_bytes
-        if self.is_open and self._transport and self._transport.get_write_buffer_size() > limit:
-            self.abort(f"peer is not reading: over {limit} bytes are unsent")
+        if self.is_open and self._transport:
+            limit = self._limits.max_buffered_bytes
+            if self._transport.get_write_buffer_size() + self._flow.queued_bytes > limit:
+                self.abort(f"peer is not reading: over {limit} bytes are unsent")
         return self.is_open and self._websocket.state is State.OPEN
 
     def _flush_frames(self) -> None:
-        for data in self._websocket.data_to_send():
-            if data and self._transport and not self._transport.is_closing():
-                self._has_sent = True
-                self._transport.write(data)
+        parts = [data for data in self._websocket.data_to_send() if data]
+        if parts and self._transport and not self._transport.is_closing():
+            self._has_sent = True
+            self._transport.writelines(parts)
 
     def _limit_rate(self, max_rate: float) -> None:
         now = time.monotonic()
@@ -253,11 +322,14 @@ class Connection(asyncio.Protocol):
     def _send_heartbeat(self) -> None:
         if not self._check_writable():
             return
+        self._interval_count += 1
+        if self._interval_count % REPORT_INTERVAL_COUNT == 1:
+            self._flow.send_report()
         if isinstance(self._websocket, ClientProtocol):
-            if self._unanswered_ping_count > 0 and self._has_received:
+            if (self._unanswered_ping_count > 0 or self._flow.queued_bytes) and self._has_received:
                 self.congestion_time = time.monotonic()
             self._unanswered_ping_count += 1
-            self._websocket.send_ping(_PING_PAYLOAD)
+            self._websocket.send_ping(_STALLED_PING_PAYLOAD if self.is_stalled else _PING_PAYLOAD)
         elif self._has_received and not self._has_sent:
             self._websocket.send_pong(b"")
         self._flush_frames()
@@ -276,6 +348,7 @@ class Connection(asyncio.Protocol):
         if self.is_open:
             self.is_open = False
             self._fragments = bytearray()
+            self._flow.close()
             self._timer.cancel()
             self._loop.call_soon(self._notify_close, reason)
         self._resolve_established(reason)

@@ -26,6 +26,7 @@ from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import parse_replica_id
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
+from fedauc.transport.link import Link
 from fedauc.transport.listener import Listener, bind_socket
 
 __all__ = [
@@ -78,10 +79,11 @@ class Server:
         credentials: Credentials,
         limits: Limits,
         accept: Accept,
+        link: Link | None,
     ) -> None:
         self.port: int = listening_socket.getsockname()[1]
         self._credentials = credentials
-        self._limits = limits
+        self._limits, self._link = limits, link
         self._accept = accept
         self._connections: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
         self._member_tokens: dict[str, tuple[float, float]] = {}  # Token count, time of counting.
@@ -98,7 +100,7 @@ class Server:
                 connection.close("the server is shutting down")
 
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
-        connection = Connection(self._limits, self._admit_connection)
+        connection = Connection(self._limits, self._admit_connection, self._link)
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 await self._loop.connect_accepted_socket(
@@ -154,10 +156,11 @@ async def serve(
     limits: Limits,
     accept: Accept,
     reuse_port: bool = False,
+    link: Link | None = None,
 ) -> Server:
     """Listen on `port`, or on a free port (`Server.port`) if it is 0."""
     credentials.get_server_context()  # Unusable credentials fail here, not at the first client.
-    return Server(bind_socket(host, port, reuse_port), credentials, limits, accept)
+    return Server(bind_socket(host, port, reuse_port), credentials, limits, accept, link)
 
 
 async def connect(
@@ -169,6 +172,8 @@ async def connect(
     accept: Accept,
     proxy: str | None = None,
     host_serial: int | None = None,
+    link: Link | None = None,
+    path: str = "/",
 ) -> Connection:
     """Connect to replica `replica_id`, through the HTTP proxy at the URL `proxy` if given.
 
@@ -181,7 +186,10 @@ async def connect(
             f"the certificate in {credentials.directory} has expired; renew it"
         )
     connection = Connection(
-        limits, partial(_verify_server, replica_id, host_serial, accept), f"wss://{address}/"
+        limits,
+        partial(_verify_server, replica_id, host_serial, accept),
+        link,
+        f"wss://{address}{path}",
     )
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
@@ -209,6 +217,8 @@ async def maintain_connection(
     proxy: str | None = None,
     on_error: Callable[[str], None] | None = None,
     host_serial: int | None = None,
+    link: Link | None = None,
+    path: str = "/",
 ) -> None:
     """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
     current: Connection | None = None
@@ -244,6 +254,8 @@ async def maintain_connection(
                     accept_if_required,
                     proxy,
                     host_serial,
+                    link,
+                    path,
                 )
             except TransportError as error:
                 if on_error is not None and not is_connected():

@@ -28,7 +28,11 @@ def bind_socket(host: str, port: int, reuse_port: bool = False) -> socket.socket
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         return socket.create_server(
-            (host, port), family=family, backlog=4096, reuse_port=reuse_port
+            (host, port),
+            family=family,
+            backlog=4096,
+            reuse_port=reuse_port,
+            dualstack_ipv6=host == "::" and socket.has_dualstack_ipv6(),
         )
     except OSError as error:
         raise ListenError(f"cannot listen on {host}:{port}: {error.strerror}") from error

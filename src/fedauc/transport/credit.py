@@ -1,0 +1,220 @@
+"""Flow control for one end of a connection, without I/O. Messages stay in order.
+
+- A sender announces its demand, and sends no byte beyond the receiver's credit. A message of at
+  most `UNMETERED_BYTES` needs none, because asking for credit would cost as much.
+- An end with a `Link` grants credit, and uses the credit that it has, at that link's rates. An end
+  without one, such as a member, has few connections and grants unlimited credit.
+- Some credit is granted in advance, so that a link with spare capacity adds no round trip: a
+  window for each replica, worker host and operator, and one message for some members.
+- A `CreditReport` precedes each slice of a message. Its timestamp, less the connection's lowest,
+  gives the slice's queueing delay. The clocks of the two ends need not agree.
+"""
+
+import math
+import struct
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from fedauc.errors import FedaucError
+from fedauc.transport.link import Link, Transfer
+
+UNMETERED_BYTES = 1024
+UNLIMITED_BYTES = (1 << 64) - 1
+# Unused credit is at most this, or what the sender has sent so far. That bounds a false demand.
+INITIAL_WINDOW_BYTES = 2 << 20
+ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
+MAX_CLOCK_DRIFT = 1e-4
+REPORT_FORMAT = struct.Struct("<QQQqq")
+
+
+class CreditError(FedaucError):
+    """The connection is closed with this message."""
+
+
+class CreditReport(NamedTuple):
+    """Byte counts are totals over the connection's metered messages."""
+
+    demand_bytes: int  # Sent or waiting.
+    credit_bytes: int
+    received_bytes: int
+    send_microseconds: int
+    transit_microseconds: int  # Of the last report received: arrival time minus send time.
+
+
+class _DelayFilter:
+    """Subtracts the propagation delay and the clocks' offset from transit times."""
+
+    def __init__(self) -> None:
+        self._base_seconds, self._base_time = math.inf, 0.0
+
+    def compute_delay(self, transit_microseconds: int, now: float) -> float:
+        seconds = transit_microseconds / 1e6
+        drift_seconds = MAX_CLOCK_DRIFT * (now - self._base_time)
+        self._base_seconds, self._base_time = min(seconds, self._base_seconds + drift_seconds), now
+        return seconds - self._base_seconds
+
+
+class CreditFlow:
+    def __init__(
+        self,
+        link: Link | None,
+        connection_id: int,
+        is_peer_member: bool,
+        get_time: Callable[[], float],
+        write_report: Callable[[CreditReport], None],
+        write_slice: Callable[[CreditReport | None, bytes, int, int], None],
+    ) -> None:
+        """`write_slice` gets the report to write first, a message, and a range of its bytes."""
+        self.queued_bytes = 0
+        self._link, self._connection_id, self._is_peer_member = link, connection_id, is_peer_member
+        self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
+        self._is_open = True
+        self._peer = CreditReport(0, 0, 0, 0, 0)
+        self._reported = CreditReport(0, 0, 0, 0, 0)
+
+        self._messages: deque[bytes] = deque()  # The first one is metered.
+        self._offset = 0  # In the first message.
+        self._demand_bytes = self._sent_bytes = 0
+        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes)
+        self._outbound_filter = _DelayFilter()
+
+        self._credit_bytes = 0 if link else UNLIMITED_BYTES
+        self._received_bytes = self._advance_bytes = 0
+        self._inbound = Transfer(self._count_grantable_bytes, self._grant_bytes)
+        self._inbound_filter = _DelayFilter()
+        self._transit_microseconds = (1 << 63) - 1
+        self._inbound_delay_seconds = 0.0
+
+    def open(self) -> None:
+        if self._link and not self._is_peer_member:
+            self._credit_bytes = min(self._link.get_advance_limit(), INITIAL_WINDOW_BYTES)
+        self.send_report()
+
+    def close(self) -> None:
+        """Discard the messages that wait."""
+        self._is_open = False
+        self._messages.clear()
+        if self._link:
+            self._advance_bytes = self._link.exchange_advance_credit(self._advance_bytes, 0)
+
+    def send_message(self, message: bytes) -> None:
+        if len(message) > UNMETERED_BYTES:
+            self._demand_bytes += len(message)
+        elif not self._messages:
+            self._write_slice(None, message, 0, len(message))
+            return
+        self._messages.append(message)
+        self.queued_bytes += len(message)
+        self._start_sending()
+        if self._demand_bytes > max(self._peer.credit_bytes, self._reported.demand_bytes):
+            self.send_report()
+
+    def send_report(self) -> None:
+        """Also call this every few seconds, so that an idle connection follows clock drift."""
+        self._write_report(self._create_report())
+
+    def handle_report(self, report: CreditReport, arrival_time: float) -> None:
+        previous, self._peer = self._peer, report
+        if not previous.received_bytes <= report.received_bytes <= self._sent_bytes:
+            raise CreditError(
+                f"the peer acknowledges {report.received_bytes} bytes; "
+                f"expected {previous.received_bytes} to {self._sent_bytes}"
+            )
+        if report.send_microseconds < 0:
+            raise CreditError(f"the peer's timestamp {report.send_microseconds} is negative")
+        self._transit_microseconds = int(arrival_time * 1e6) - report.send_microseconds
+        if link := self._link:
+            self._measure_delays(link, report, report.received_bytes - previous.received_bytes)
+            if self._is_peer_member and report.demand_bytes > previous.demand_bytes:
+                byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
+                self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
+            link.inbound.add_transfer(self._inbound)
+        if not previous.send_microseconds:
+            self.send_report()  # The peer learns the transit time of an idle connection.
+        self._start_sending()
+
+    def handle_slice(self, byte_count: int, is_whole_message: bool) -> None:
+        """Call this before the message is delivered."""
+        if is_whole_message and byte_count <= UNMETERED_BYTES:
+            return
+        self._received_bytes += byte_count
+        if self._received_bytes > self._credit_bytes:
+            raise CreditError(
+                f"the peer sent {self._received_bytes} bytes with credit for {self._credit_bytes}; "
+                "install the same release of fedauc"
+            )
+        if link := self._link:
+            link.inbound.rate.record_delivery(
+                self._connection_id, byte_count, self._inbound_delay_seconds, self._get_time()
+            )
+            if self._received_bytes == self._peer.demand_bytes:
+                advance_end = self._received_bytes + self._advance_bytes
+                self._credit_bytes = max(self._credit_bytes, advance_end)
+            link.inbound.add_transfer(self._inbound)
+        has_peer_link = self._peer.credit_bytes != UNLIMITED_BYTES
+        if self._credit_bytes > self._reported.credit_bytes or (
+            has_peer_link and self._received_bytes > self._reported.received_bytes
+        ):
+            self.send_report()
+
+    def _measure_delays(self, link: Link, report: CreditReport, acknowledged_bytes: int) -> None:
+        now = self._get_time()
+        self._inbound_delay_seconds = self._inbound_filter.compute_delay(
+            self._transit_microseconds, now
+        )
+        delay_seconds = self._outbound_filter.compute_delay(report.transit_microseconds, now)
+        if acknowledged_bytes:
+            link.outbound.rate.record_delivery(
+                self._connection_id, acknowledged_bytes, delay_seconds, now
+            )
+
+    def _create_report(self) -> CreditReport:
+        self._reported = CreditReport(
+            self._demand_bytes,
+            self._credit_bytes,
+            self._received_bytes,
+            max(int(self._get_time() * 1e6), 1),
+            self._transit_microseconds,
+        )
+        return self._reported
+
+    def _count_grantable_bytes(self) -> int:
+        if not (self._is_open and self._link):
+            return 0
+        end = self._peer.demand_bytes
+        max_window_bytes = max(INITIAL_WINDOW_BYTES, self._received_bytes)
+        if not self._is_peer_member:
+            end = max(end, self._received_bytes + self._link.get_advance_limit())
+        return min(end, self._received_bytes + max_window_bytes) - self._credit_bytes
+
+    def _grant_bytes(self, byte_count: int) -> None:
+        self._credit_bytes += byte_count
+        self.send_report()
+
+    def _count_sendable_bytes(self) -> int:
+        end = min(self._demand_bytes, self._peer.credit_bytes)
+        return end - self._sent_bytes if self._is_open else 0
+
+    def _start_sending(self) -> None:
+        if self._link:
+            self._link.outbound.add_transfer(self._outbound)
+        else:
+            self._send_bytes(self._count_sendable_bytes())
+
+    def _send_bytes(self, byte_count: int) -> None:
+        """Send `byte_count` metered bytes, and the unmetered messages that follow them."""
+        while self._messages:
+            message, start, report = self._messages[0], self._offset, None
+            end = len(message)
+            if end > UNMETERED_BYTES:
+                if byte_count <= 0:
+                    return
+                end, report = min(end, start + byte_count), self._create_report()
+                byte_count -= end - start
+                self._sent_bytes += end - start
+            self.queued_bytes -= end - start
+            self._offset = end if end < len(message) else 0
+            if not self._offset:
+                self._messages.popleft()
+            self._write_slice(report, message, start, end)

@@ -1,0 +1,183 @@
+"""Estimates the rate at which one direction of a machine's link can take bytes, without I/O.
+
+Many simultaneous transfers overflow a link's queue, and each lost packet then stalls its connection
+for a retransmission timeout. TCP cannot prevent that, because a transfer ends before its connection
+has seen a loss. So the rate is controlled across connections, by their queueing delay:
+
+- While the delay is low, the rate grows: at first to twice the delivery rate, and after the first
+  congestion only while transfers wait, by a factor that starts small.
+- While it is high on many connections and transfers wait, the link is busy, so its delivery rate is
+  its capacity. The rate stays below that until the queue has drained.
+- Any other high delay may be that of a few slow paths, which TCP handles. It only limits the rate
+  to what the link has recently delivered.
+- Jitter, and a queue that draining does not shorten, raise the delay that counts as high.
+
+All processes of a machine share the state, without a lock, so a paused process blocks nobody. The
+state holds only statistics, in which a lost update is noise. See journal/flow-control.md.
+"""
+
+import ctypes
+import math
+
+INITIAL_BYTES_PER_SECOND = 1.25e6
+MIN_BYTES_PER_SECOND = 4e3
+INTERVAL_SECONDS = 0.01
+TARGET_DELAY_SECONDS = 0.012
+DRAIN_SECONDS = 0.15  # A queue is drained within this time, but at no less than half the capacity.
+BURST_SECONDS = 0.01  # Unused time that may be made up for.
+STARTUP_GAIN = 2.0
+MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.2, 4.0
+MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
+MIN_MEASURED_SECONDS = 0.04
+MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
+MAX_JITTER_SECONDS = 0.15  # A longer delay includes a retransmission.
+JITTER_SAMPLE_COUNT = 32
+MEMORY_SECONDS = 15.0  # Of the peak and the tolerated delay. After this idle time, all is reset.
+_SLOT_COUNT = 64
+
+
+class RateState(ctypes.Structure):
+    """All zeros is a valid initial state. Times are on the monotonic clock."""
+
+    _fields_ = (
+        ("capacity", ctypes.c_double),  # In bytes per second, as are the other rates.
+        ("drain_share", ctypes.c_double),  # Of `capacity`, left unused.
+        ("delivery_rate", ctypes.c_double),
+        ("peak_rate", ctypes.c_double),
+        ("tolerated_delay", ctypes.c_double),  # That of other traffic.
+        ("last_delay", ctypes.c_double),
+        ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
+        ("has_congested", ctypes.c_bool),
+        ("free_time", ctypes.c_double),  # When all reservations have ended.
+        ("wait_time", ctypes.c_double),  # The start of the last reservation that had to wait.
+        ("waited_seconds", ctypes.c_double),  # Since the delay last crossed the target.
+        ("delivery_time", ctypes.c_double),
+        ("interval_start_time", ctypes.c_double),
+        ("interval_end_time", ctypes.c_double),
+        ("interval_bytes", ctypes.c_double),
+        ("interval_waited_seconds", ctypes.c_double),
+        ("congestion_time", ctypes.c_double),  # Since when the delay is high, or 0.
+        ("congestion_bytes", ctypes.c_double),
+        ("congestion_seconds", ctypes.c_double),
+        ("congestion_rate", ctypes.c_double),
+        # The newest sample of each connection, so that no connection outvotes the others.
+        ("sample_times", ctypes.c_double * _SLOT_COUNT),
+        ("sample_delays", ctypes.c_double * _SLOT_COUNT),
+    )
+
+
+class LinkRate:
+    def __init__(self, state: RateState) -> None:
+        self._state = state
+
+    def get_rate(self) -> float:
+        """Return the bytes per second that are admitted now."""
+        state = self._state
+        rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
+        return max(rate, MIN_BYTES_PER_SECOND)
+
+    def reserve_bytes(self, byte_count: int, now: float) -> float:
+        """Return the time from which `byte_count` bytes may be sent."""
+        state = self._state
+        if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
+            capacity = min(self.get_rate(), INITIAL_BYTES_PER_SECOND)
+            ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
+            state.capacity, state.interval_start_time = capacity, now
+        if now > state.free_time + DRAIN_SECONDS:
+            self._start_phase(0)
+        seconds = byte_count / self.get_rate()
+        start_time: float = max(state.free_time, now - BURST_SECONDS)
+        state.free_time = start_time + seconds
+        if start_time > now:
+            state.wait_time = start_time
+            state.interval_waited_seconds += seconds
+        return start_time
+
+    def record_delivery(
+        self, connection_id: int, byte_count: int, delay_seconds: float, now: float
+    ) -> None:
+        """`delay_seconds` is the time that the first of these bytes spent in queues."""
+        state, slot = self._state, connection_id % _SLOT_COUNT
+        state.sample_times[slot], state.sample_delays[slot] = now, delay_seconds
+        state.delivery_time = now
+        if delay_seconds < MAX_JITTER_SECONDS:
+            difference = min(abs(delay_seconds - state.last_delay), self._get_high_delay())
+            state.jitter += (difference - state.jitter) / JITTER_SAMPLE_COUNT
+            state.last_delay = delay_seconds
+        # An interval includes the gap before it, in which a busy process left its bytes unread.
+        if not state.interval_bytes:
+            state.interval_end_time = now + INTERVAL_SECONDS
+        state.interval_bytes += byte_count
+        if now >= state.interval_end_time:
+            self._end_interval(now)
+
+    def _end_interval(self, now: float) -> None:
+        state = self._state
+        start_time, state.interval_start_time = state.interval_start_time, now
+        byte_count, state.interval_bytes = state.interval_bytes, 0
+        waited_seconds, state.interval_waited_seconds = state.interval_waited_seconds, 0
+        seconds, delays = now - start_time, self._list_delays(start_time)
+        if seconds < INTERVAL_SECONDS / 2 or not delays:
+            return  # Another process has just ended this interval.
+        decay = math.exp(-seconds / MEMORY_SECONDS)
+        weight = -math.expm1(-seconds / MIN_MEASURED_SECONDS)
+        state.delivery_rate += weight * (byte_count / seconds - state.delivery_rate)
+        state.peak_rate = max(decay * state.peak_rate, state.delivery_rate)
+        state.tolerated_delay *= decay
+        delay = delays[len(delays) // 4]  # A queue on the shared link delays every connection.
+        is_high = delay > self._get_high_delay()
+        if is_high != bool(state.congestion_time):
+            self._start_phase(start_time if is_high else 0)
+        elif is_high:
+            state.congestion_bytes += byte_count
+            # A longer interval includes time in which nothing was sent.
+            state.congestion_seconds += min(
+                seconds, max(MIN_MEASURED_SECONDS, 4 * byte_count / self.get_rate())
+            )
+        if is_high:
+            self._reduce_rate(delay, waited_seconds, state.wait_time > start_time)
+        else:
+            self._increase_rate(byte_count / seconds, min(waited_seconds, MIN_MEASURED_SECONDS))
+
+    def _get_high_delay(self) -> float:
+        return float(TARGET_DELAY_SECONDS + 2 * self._state.jitter + self._state.tolerated_delay)
+
+    def _start_phase(self, congestion_time: float) -> None:
+        state = self._state
+        if state.drain_share:
+            state.waited_seconds = 0
+        state.congestion_time, state.drain_share = congestion_time, 0
+        state.congestion_bytes = state.congestion_seconds = state.congestion_rate = 0
+
+    def _list_delays(self, start_time: float) -> list[float]:
+        samples = zip(self._state.sample_times[:], self._state.sample_delays[:], strict=True)
+        return sorted(delay for time, delay in samples if time > start_time)
+
+    def _increase_rate(self, delivery_rate: float, waited_seconds: float) -> None:
+        state = self._state
+        state.waited_seconds += waited_seconds
+        growth = min(MIN_GROWTH_PER_SECOND + 2 * state.waited_seconds**2, MAX_GROWTH_PER_SECOND)
+        state.capacity = self.get_rate() * math.exp(growth * waited_seconds)
+        if not state.has_congested:
+            state.capacity = max(state.capacity, STARTUP_GAIN * delivery_rate)
+
+    def _reduce_rate(self, delay: float, waited_seconds: float, is_waiting: bool) -> None:
+        state = self._state
+        is_measured = state.congestion_seconds >= MIN_MEASURED_SECONDS
+        if is_measured:
+            state.capacity = min(state.capacity, state.peak_rate)
+        if len(self._list_delays(state.congestion_time)) < MIN_CONGESTED_CONNECTIONS:
+            return
+        state.has_congested |= is_measured
+        if not is_waiting:
+            state.waited_seconds = 0
+            return
+        state.waited_seconds = state.waited_seconds + waited_seconds if state.drain_share else 0
+        state.drain_share = min((delay - state.tolerated_delay) / DRAIN_SECONDS, 0.5)
+        if is_measured:
+            # The highest mean, because retransmitted bytes arrive late on an idle link too.
+            mean_rate = state.congestion_bytes / max(state.congestion_seconds, MIN_MEASURED_SECONDS)
+            state.congestion_rate = max(state.congestion_rate, mean_rate)
+            state.capacity = state.congestion_rate
+        if state.waited_seconds > MAX_DRAIN_SECONDS + 2 * delay:
+            state.tolerated_delay = 2 * delay

@@ -1,0 +1,121 @@
+"""Connections with the production flow control, over links of limited capacity."""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from fedauc.simulation.bottleneck import Bottleneck, Stream
+from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
+from fedauc.transport.link import Link, LinkState
+from testing.deterministic.scheduler import Scheduler
+
+HEADER_BYTES = 80  # Of IP, TCP, TLS and WebSocket, for each write.
+
+
+class Endpoint(NamedTuple):
+    machine: "Machine | None" = None  # None if its link is unlimited.
+    link: Link | None = None
+    is_member: bool = False
+
+
+class Machine:
+    def __init__(self, scheduler: Scheduler, bytes_per_second: float, worker_count: int) -> None:
+        self.uplink, self.downlink = Bottleneck(bytes_per_second), Bottleneck(bytes_per_second)
+        self._create_link = partial(
+            Link, LinkState(), worker_count, lambda: scheduler.now, scheduler.call_later
+        )
+
+    def create_process(self) -> Endpoint:
+        return Endpoint(self, self._create_link())
+
+
+class FlowEnd:
+    """One end of a connection. Only the lengths of its messages cross the links."""
+
+    peer: "FlowEnd"
+
+    def __init__(
+        self, scheduler: Scheduler, own: Endpoint, peer: Endpoint, delay_seconds: float
+    ) -> None:
+        self.delay_seconds, self.jitter_seconds = delay_seconds, 0.0
+        self.sent_bytes = 0  # Of messages.
+        self.on_partial_message: Callable[[], object] = lambda: None
+        self._scheduler = scheduler
+        # Only ends without a link have a clock of their own, as a link's time is the scheduler's.
+        self._clock_offset = 0.0 if own.link else 1e4 * scheduler.random.random()
+        self._delivery_time = 0.0
+        self._has_uplink = own.machine is not None
+        self._deliveries: deque[Callable[[], object]] = deque()
+        bottlenecks = [own.machine.uplink] if own.machine else []
+        bottlenecks += [peer.machine.downlink] if peer.machine else []
+        self._stream = Stream(bottlenecks, lambda: scheduler.now, scheduler.call_later)
+        self.flow = CreditFlow(
+            own.link,
+            scheduler.random.getrandbits(32),
+            peer.is_member,
+            self._get_time,
+            self._write_report,
+            self._write_slice,
+        )
+
+    def send(self, byte_count: int, deliver: Callable[[], object]) -> None:
+        """Call `deliver` when a message of this length has arrived."""
+        self._deliveries.append(deliver)
+        self.flow.send_message(bytes(byte_count))
+
+    def _get_time(self) -> float:
+        return self._scheduler.now + self._clock_offset
+
+    def _write_report(self, report: CreditReport) -> None:
+        self._write_bytes(REPORT_FORMAT.size, partial(self.peer._receive_report, report))
+
+    def _write_slice(self, report: CreditReport | None, data: bytes, start: int, end: int) -> None:
+        if report:
+            self._write_report(report)
+        self.sent_bytes += end - start
+        deliver = self._deliveries.popleft() if end == len(data) else self.peer.on_partial_message
+        is_whole_message = end - start == len(data)
+        self._write_bytes(
+            end - start, partial(self.peer._receive_slice, end - start, is_whole_message, deliver)
+        )
+
+    def _write_bytes(self, byte_count: int, receive: Callable[[], None]) -> None:
+        if self._has_uplink:
+            self._transmit_bytes(byte_count, partial(self._call_after_delay, receive))
+        else:
+            self._call_after_delay(partial(self._transmit_bytes, byte_count, receive))
+
+    def _transmit_bytes(self, byte_count: int, callback: Callable[[], None]) -> None:
+        def deliver_range(start: int, end: int) -> None:
+            if end == HEADER_BYTES + byte_count:
+                callback()
+
+        self._stream.write_bytes(HEADER_BYTES + byte_count, deliver_range)
+
+    def _call_after_delay(self, callback: Callable[[], None]) -> None:
+        scheduler = self._scheduler
+        seconds = self.delay_seconds + self.jitter_seconds * scheduler.random.random()
+        self._delivery_time = max(self._delivery_time, scheduler.now + seconds)
+        scheduler.call_at(self._delivery_time, callback)
+
+    def _receive_report(self, report: CreditReport) -> None:
+        self.flow.handle_report(report, self._get_time())
+
+    def _receive_slice(
+        self, byte_count: int, is_whole_message: bool, deliver: Callable[[], object]
+    ) -> None:
+        self.flow.handle_slice(byte_count, is_whole_message)
+        deliver()
+
+
+def connect_endpoints(
+    scheduler: Scheduler, first: Endpoint, second: Endpoint, round_trip_seconds: float
+) -> FlowEnd:
+    """Return the end of `first`. Its `peer` is the other one."""
+    end = FlowEnd(scheduler, first, second, round_trip_seconds / 2)
+    end.peer = FlowEnd(scheduler, second, first, round_trip_seconds / 2)
+    end.peer.peer = end
+    end.flow.open()
+    end.peer.flow.open()
+    return end
