@@ -9,6 +9,8 @@ are offline count for nothing, and the peer can never be unreachable by the same
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
+import numpy as np
+
 INTERVAL_SECONDS = 0.25
 # Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
 REPORT_LIFETIME_INTERVALS = 6
@@ -27,6 +29,8 @@ class Health:
         self._reports: dict[int, _Report] = {}
         self._unreachable_intervals = 0
         self._reason = ""
+        self._members: tuple[Iterable[str], Mapping[str, int]] = (), {}  # The previous arguments.
+        self._own_bits = self._roster_bits = 0
 
     def describe_unreachability(self) -> str:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
@@ -44,12 +48,22 @@ class Health:
                 del self._reports[peer_id]
         if connected_members is None:
             return
-        own_bits = sum(1 << roster[name] for name in connected_members if name in roster)
+        if (connected_members, roster) != self._members:
+            self._members = connected_members, roster
+            self._own_bits = _pack_bits(
+                roster[name] for name in connected_members if name in roster
+            )
+            self._roster_bits = _pack_bits(roster.values())
+        own_bits, roster_bits = self._own_bits, self._roster_bits
         self._broadcast(own_bits.to_bytes((own_bits.bit_length() + 7) // 8))
-        roster_bits = sum(1 << index for index in roster.values())
         for peer_id, report in sorted(self._reports.items()):
             if 2 * (report.member_bits & roster_bits & ~own_bits).bit_count() > len(roster):
                 self._unreachable_intervals += 1
                 self._reason = f"most members cannot reach it, but reach replica {peer_id}"
                 return
         self._unreachable_intervals = 0
+
+
+def _pack_bits(indexes: Iterable[int]) -> int:
+    is_set = np.bincount(np.fromiter(indexes, np.int64)) > 0
+    return int.from_bytes(np.packbits(is_set, bitorder="little").tobytes(), "little")
