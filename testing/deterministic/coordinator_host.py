@@ -100,6 +100,7 @@ class CoordinatorHost:
             send=self._send_to_workers,
             send_to_peer=send_to_peer,
             peer_timeout_seconds=ELECTION_TIMEOUT_SECONDS,
+            is_peer_responsive=process.node.is_peer_responsive,
             start_task=self._start_task,
             draw_secret=scheduler.random.randbytes,
             sign_key=lambda key: bytes([process.replica_id]),
