@@ -21,11 +21,12 @@ from fedauc.coordinator.host_messages import (
     decode_host_hello,
     decode_host_report,
 )
+from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.pki.identity import parse_replica_id
 from fedauc.protocol.member_messages import WorkerHost, encode_message
 from fedauc.protocol.operator_messages import WorkerHostStatus
 from fedauc.rounds.coordinator import Coordinator
-from fedauc.rounds.worker_messages import CoordinatorMessage
+from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.transport.endpoints import Connection, RefusedError, format_address
 
 logger = logging.getLogger(__name__)
@@ -66,6 +67,7 @@ class HostPool:
         self._worker_indexes = itertools.count(first_worker_index)
         self._records: dict[str, _HostRecord] = {}
         self._connections: dict[int, Connection] = {}  # By worker index.
+        self._batcher = MessageBatcher(self._deliver_messages)
 
     def accept_connection(self, connection: Connection) -> None:
         """The peer has a worker host's certificate that is not revoked."""
@@ -149,10 +151,12 @@ class HostPool:
     def _handle_report(self, record: _HostRecord, worker_index: int, data: bytes) -> None:
         report = decode_host_report(data)
         record.member_count = report.member_count
-        for message in report.messages:
+        self._batcher.add_messages(worker_index, report.messages)
+
+    def _deliver_messages(self, worker_index: int, messages: list[WorkerMessage]) -> None:
+        for message in messages:
             self._coordinator.handle_worker_message(worker_index, message)
-        if report.messages:
-            self._on_change()
+        self._on_change()
 
     def _handle_close(self, name: str, reason: str) -> None:
         logger.warning("worker host %s has left: %s", name, reason)
@@ -162,5 +166,6 @@ class HostPool:
         record.failure_count += 1
         if worker_index is not None:
             del self._connections[worker_index]
+            self._batcher.discard_messages(worker_index)
             self._coordinator.remove_worker_host(worker_index)
             self._on_change()
