@@ -187,6 +187,10 @@ class SubmitJob(Request, frozen=True):
     request_digest: str = ""  # Of the job file's settings and `table_digests`.
     table_digests: dict[str, str] = {}  # The SHA-256 of each table, by its key in the job file.
     baseline: Baseline | None = None
+    report_chunk_count: int = 0  # The last of `chunk_digests`. Training does not read them.
+
+    def list_reference_digests(self) -> list[bytes]:
+        return self.chunk_digests[: len(self.chunk_digests) - self.report_chunk_count]
 
     def list_chunk_digests(self) -> list[bytes]:
         return self.chunk_digests + (self.baseline.chunk_digests if self.baseline else [])
