@@ -25,6 +25,20 @@ def test_round_waits_below_two_thirds_and_names_the_missing_members():
     assert system.list_participants()[1] == [0, 1, 2, 3]
 
 
+def test_status_says_no_quorum_only_if_the_connected_members_are_too_few():
+    system = start_second_round()
+    for member_index in range(3):
+        system.run_until_idle(0.9)
+        assert not system.get_status().waiting_reason
+        system.send_updates([member_index])
+    system.run_until_idle(5)
+    assert system.get_status().waiting_reason.startswith("waiting for connected members")
+    for member in system.members[3:]:
+        member.disconnect()
+    system.run_until_idle()
+    assert system.get_status().waiting_reason.startswith("no quorum")
+
+
 def test_round_waits_for_half_of_each_class_even_before_its_holder_has_reported():
     system = System([(600, 0)] + [(50, 200)] * 5)
     system.start_job()

@@ -155,6 +155,7 @@ def test_outputs_are_consistent(simulation):
 
 def test_every_fault_happens_at_its_version_and_the_job_finishes(simulation):
     kinds = [(action, target) for target, items in ACTIONS_BY_TARGET.items() for action in items]
+    kinds = [kind for kind in kinds if kind[1] != "worker-host"]
     faults = [
         {"at_version": 6 + 3 * index, "action": action, "target": target, "duration_seconds": 0.8}
         | ({"fraction": 0.25} if target == "members" else {})
@@ -187,6 +188,22 @@ def test_every_fault_happens_at_its_version_and_the_job_finishes(simulation):
         name for (name, *_), count in Counter(p[:3] for p in payloads).items() if count > 1
     }
     assert equivocators == set(report["faults"][-1]["members"])
+
+
+def test_job_finishes_with_every_member_while_worker_hosts_fail(simulation):
+    kinds = [(action, "worker-host") for action in ("kill", "pause", "partition")]
+    kinds += [("kill", "leader"), ("rollback", "worker-host"), ("wipe", "worker-host")]
+    faults = [
+        {"at_version": 2 + 2 * index, "action": action, "target": target, "duration_seconds": 2.0}
+        for index, (action, target) in enumerate(kinds)
+    ]
+    job, scenario = {"quorum_fraction": 1.0}, {"fault": faults}
+    simulation.run("--worker-hosts=1", replica_count=3, round_count=15, job=job, scenario=scenario)
+
+    report = simulation.read_report()
+    assert report["is_audited"] and report["violations"] == []
+    assert [version["participant_count"] for version in report["versions"]] == [MEMBER_COUNT] * 15
+    assert [(record["action"], record["target"]) for record in report["faults"]] == kinds
 
 
 def test_rollback_of_a_replica_that_was_faulty_during_its_backup(simulation):

@@ -252,6 +252,13 @@ def _create_worker_host_config(
             f"worker host {applicant.name!r} requires --address HOST[:PORT], which members dial"
         )
     host, port = applicant.address
+    for owner_id, replica in enumerate(operator.replicas):
+        if host == replica.host and port in (
+            replica.member_port,
+            replica.control_port,
+            replica.dashboard_port,
+        ):
+            raise ProvisioningError(f"port {port} on {host} belongs to replica {owner_id}")
     fields = {
         "directory": directory,
         "cluster_id": operator.cluster_id,

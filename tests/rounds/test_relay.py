@@ -1,0 +1,73 @@
+import numpy as np
+import pytest
+
+from fedauc.masking.shares import SumShare
+from fedauc.rounds.relay import Relay
+from fedauc.rounds.worker_messages import (
+    Arrivals,
+    ConfirmRead,
+    OpenRound,
+    PartialSum,
+    Presence,
+    RequestRead,
+    SumUpdates,
+)
+
+ROUND_ID = 7
+
+
+@pytest.fixture
+def sent():
+    return []
+
+
+@pytest.fixture
+def relay(sent):
+    relay = Relay(3, lambda indexes, message: sent.append((list(indexes), message)))
+    relay.handle_coordinator_message(OpenRound(ROUND_ID, None))
+    assert sent.pop()[0] == [0, 1, 2]
+    return relay
+
+
+def create_arrivals(member_indexes, round_id=ROUND_ID):
+    items = [bytes([index]) for index in member_indexes]
+    return Arrivals(round_id, member_indexes, items, b"".join(items), items, b"".join(items))
+
+
+def create_partial_sum(value):
+    return PartialSum(ROUND_ID, SumShare(np.full(2, value, np.uint32).tobytes(), b""))
+
+
+def test_update_that_two_workers_hold_is_summed_once(relay, sent):
+    relay.handle_worker_message(0, create_arrivals([4], ROUND_ID - 1))
+    relay.handle_worker_message(2, create_arrivals([4]))
+    relay.handle_worker_message(0, create_arrivals([4, 5]))
+    assert relay.pop_messages() == [create_arrivals([4, 4, 5])]
+    relay.handle_coordinator_message(SumUpdates({4, 5}, b"", b""))
+    assert sorted((indexes, item.member_indexes) for indexes, item in sent) == [
+        ([0], {5}),
+        ([2], {4}),
+    ]
+    relay.handle_worker_message(0, create_partial_sum(2**32 - 1))
+    assert relay.pop_messages() == []
+    relay.handle_worker_message(2, create_partial_sum(3))
+    assert relay.pop_messages() == [create_partial_sum(2)]
+
+
+def test_confirmation_covers_only_reads_that_preceded_its_request(relay, sent):
+    relay.handle_worker_message(0, RequestRead(9))
+    (request,) = relay.pop_messages()
+    relay.handle_worker_message(0, RequestRead(10))
+    relay.handle_worker_message(1, RequestRead(1))
+    relay.pop_messages()
+    relay.handle_coordinator_message(ConfirmRead(request.read_id))
+    assert sent == [([0], ConfirmRead(9))]
+
+
+def test_member_is_absent_only_when_no_worker_serves_it(relay):
+    present, absent = Presence("bank", True, None), Presence("bank", False, None)
+    for worker_index, message in [(0, present), (1, present), (0, absent)]:
+        relay.handle_worker_message(worker_index, message)
+    assert absent not in relay.pop_messages()
+    relay.handle_worker_message(1, absent)
+    assert relay.pop_messages() == [absent]
