@@ -30,7 +30,7 @@ class WorkerProcess(Process):
         super().__init__(replica.scheduler)
         self.outbound = Channel(replica, handle_message, _LOCAL_DELAY_SECONDS)
         self.inbound = Channel(self, self._handle_coordinator_message, _LOCAL_DELAY_SECONDS)
-        self._ingest = Ingest(engine, self.outbound.send)
+        self._ingest = Ingest(engine, self.outbound.send, self.scheduler.random.randbytes)
         self._links: dict[MemberLink, None] = {}
         self._is_flush_scheduled = False
 

@@ -8,9 +8,13 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
+from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.member.routes import RouteSelector
 from fedauc.protocol.member_messages import (
     Assignment,
+    HelperUpload,
     MemberMessage,
     Model,
     ReplicaMessage,
@@ -21,8 +25,8 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.rounds.ingest import MemberLink
+from fedauc.simulation.conflicting_update import create_conflicting_update
 from fedauc.simulation.recording import RecordedSession, Recorder
-from fedauc.simulation.simulated_member import create_conflicting_update
 from fedauc.training import payload
 from testing.deterministic.coordinator_host import WorkerProcess
 from testing.deterministic.model_store import VirtualModelStore
@@ -170,10 +174,11 @@ class MemberHost:
     def _send_message(self, replica_id: int, message: MemberMessage) -> None:
         self._privacy_checker.check_member_message(replica_id, message)
         draw_boolean, connection = self._scheduler.draw_boolean, self.routes.selected[replica_id]
+        self._counts["upload to the helper"] += isinstance(message, HelperUpload)
         if isinstance(message, Update) and self.misbehaviour_probability:
             send_extra = partial(self._send_extra, replica_id, self.session.get_mask_key())
             if self.may_damage_masks and draw_boolean(0.2):
-                send_extra("wrong mask", create_conflicting_update(message, bit_index=30))
+                send_extra("wrong mask", _change_key(message))
             elif draw_boolean(self.misbehaviour_probability):
                 seconds = self._scheduler.draw_duration(0.001, 0.3)
                 if draw_boolean(0.6):
@@ -202,3 +207,9 @@ class MemberHost:
             self._start_task()
             return
         self.session.submit_update(model, self._compute_update(assignment, model))
+
+
+def _change_key(update: Update) -> Update:
+    data = bytearray(update.payload)
+    data[HEADER_DTYPE.itemsize - 2] ^= 1
+    return replace(update, payload=bytes(data))

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from fedauc.masking.codec import UpdateCodec
-from fedauc.masking.helper import MaskHolder
+from fedauc.masking.helper import ShareHolder
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
-from fedauc.masking.plan import create_plan
+from fedauc.masking.plan import Route, create_plan
 from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_vectors
 from fedauc.masking.shares import ShareReducer, TermKind
 from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
@@ -40,10 +40,14 @@ def check_range(values, generator):
     secret, member = generator.bytes(32), KeyPair(generator.bytes(32))
     stream = MaskStream(member.derive_mask_key(KeyPair(secret).public_key, 0))
     masked = values.astype(np.uint32) + stream.expand_gradient_mask(5, 0, len(values))
-    vectors, holder = draw_vectors(generator, len(values)), MaskHolder(secret, generator.bytes(32))
+    vectors, holder = (
+        draw_vectors(generator, len(values)),
+        ShareHolder(secret, generator.bytes(32), b""),
+    )
     holder.open_round(5, vectors)
     leader = LeaderAggregator(EpochMembers(1), 5, UpdateCodec(len(values), (1, 1)), vectors)
-    headers = np.array([(0, (64, 0), (64, 0), (1, 0), member.public_key)], HEADER_DTYPE)
+    key_fields = Route.LEADER, stream.compute_key_tag(), member.public_key
+    headers = np.array([(0, (64, 0), (64, 0), (1, 0), *key_fields)], HEADER_DTYPE)
     keys = leader.add_updates(np.arange(1), headers, None, compute_products(masked, vectors))
     assert not any(map(len, leader.check_updates()))
     leader.add_helper_products(holder.add_keys(keys))
@@ -71,7 +75,7 @@ def test_sum_is_exact_when_weights_members_and_shares_change_between_rounds():
         plan = create_plan(members, members, sizes, 1.0 * sizes, members < 0, True, generator)
         levels = generator.choice(np.uint8([0, 3, 16, 16]), plan.group_count)
         expected = np.einsum("ic,icp->cp", plan.compute_weights(levels), gradients[members])
-        actual = reducer.sum_shares(range(5), plan, levels).get_gradients()
+        actual = reducer.sum_shares(members >= 0, plan, levels).get_gradients()
         assert (actual == expected.astype(np.uint32)).all()
 
 
@@ -82,11 +86,13 @@ def test_rounding_has_no_bias_and_a_large_gradient_is_clipped():
     assert np.linalg.norm(clipped) == pytest.approx(MAX_NORM, rel=1e-3)
 
 
-def test_noise_is_bounded_and_differs_by_key_class_and_version():
-    noise = np.array([expand_product_noise(bytes(32), version, [0, 1], 500) for version in (0, 1)])
+def test_noise_is_bounded_and_differs_by_member_key_class_and_version():
+    noise = np.array(
+        [expand_product_noise(bytes(32), version, [0, 0, 1], [0, 1, 0], 500) for version in (0, 1)]
+    )
     assert np.abs(noise).max() <= MAX_NOISE
     assert noise.std() > 2**24
-    assert np.abs(np.corrcoef(noise.reshape(8, -1)) - np.eye(8)).max() < 0.2
+    assert np.abs(np.corrcoef(noise.reshape(12, -1)) - np.eye(12)).max() < 0.2
 
 
 def test_largest_honest_gradient_passes_the_range_check():

@@ -3,9 +3,11 @@
 from collections import deque
 from concurrent.futures import Future
 from functools import partial
+from itertools import chain
 from random import Random
 
 import numpy as np
+import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
@@ -13,12 +15,11 @@ from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.member.session import MemberSession
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import HelperKey, Reply, Update
+from fedauc.protocol.member_messages import HelperKey, HelperUpload, Reply, Update
 from fedauc.protocol.operator_messages import SubmitJob
 from fedauc.replication.interface import LogStatus
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.helper import HelperShard
 from fedauc.rounds.ingest import Ingest, MemberLink
 from fedauc.rounds.records import (
     ChunkStored,
@@ -82,6 +83,7 @@ class ManualMember:
         )
         self.rows = MemberRows(positive, negative, row_counts)
         self.link, self.receipts, self.close_reason = None, [], None
+        self.helper_link = None  # To replica 1, after `connect_helper`.
         self.session = MemberSession(
             lambda _, message: self.send(message), **system.session_options
         )
@@ -106,7 +108,21 @@ class ManualMember:
             self.link = None
             self.session.handle_disconnect(0)
 
+    def connect_helper(self):
+        def send(message):
+            self.system.call_soon(self.session.handle_message, 1, message)
+
+        self.helper_link = MemberLink(self.name, self.index + 1, send, pytest.fail)
+        self.system.peers[1].ingests[0].add_link(self.helper_link)
+        self.system.run_until_idle()
+
+    def upload_to_helper(self, message):
+        self.system.peers[1].ingests[0].handle_member_message(self.helper_link, message)
+
     def send(self, message):
+        if isinstance(message, HelperUpload):
+            self.upload_to_helper(message)
+            return
         if isinstance(message, Update):
             message = self.change_update(message)
             self.updates.append(message)
@@ -128,7 +144,7 @@ class ManualMember:
     def create_update(self, model=None):
         """Return an update under a new mask key, without the session."""
         model, key = model or self.session.model, self.helper_key
-        payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_update(
+        payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_for_leader(
             self.compute_update(model), model.version, model.gradient_norms
         )
         return Update(model.job_id, model.version, payload, key.public_key)
@@ -138,17 +154,19 @@ class ManualMember:
 
 
 class Peer:
-    """Another replica, reduced to its masking roles and one worker."""
+    """Another replica, reduced to its masking roles and two workers."""
 
     def __init__(self, system, replica_id):
         self.is_reachable = True
         self.received = []
-        self.shard = HelperShard(partial(system.call_soon, self.handle_worker_message))
+        report = partial(system.call_soon, self.handle_worker_message)
+        self.ingests = [Ingest(system.engine, report, system.draw_secret) for _ in range(2)]
 
         def send(worker_indexes, message):
-            system.call_soon(self.shard.handle_message, message)
+            for index in worker_indexes:
+                system.call_soon(self.ingests[index].handle_coordinator_message, message)
 
-        self.roles = ReplicaRoles(system.create_environment(replica_id, 1, send))
+        self.roles = ReplicaRoles(system.create_environment(replica_id, 2, send))
 
     def handle_worker_message(self, message):
         self.roles.handle_worker_message(message)
@@ -247,7 +265,7 @@ class System:
         while True:
             while self.queue:
                 self.queue.popleft()()
-            for ingest in self.ingests:
+            for ingest in chain(self.ingests, *(peer.ingests for peer in self.peers.values())):
                 ingest.flush_updates()
             self.coordinator.advance_state()
             if not (

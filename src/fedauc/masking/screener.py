@@ -42,7 +42,7 @@ class Screener:
         units = np.frombuffer(request.product_units).reshape(2, -1)
         vector_count = units.shape[1]
         noise = expand_product_noise(
-            self._noise_seed, request.version, plan.key_indexes.tolist(), vector_count
+            self._noise_seed, request.version, plan.member_indexes, plan.key_indexes, vector_count
         )
         noisy_products = np.frombuffer(request.noisy_products, np.int64).reshape(-1, vector_count)
         products = noisy_products + plan.sum_groups(noise)

@@ -1,5 +1,6 @@
 """The part of an update that the leader may read: its header, and the scores of large batches."""
 
+import struct
 from typing import NamedTuple
 
 import numpy as np
@@ -15,9 +16,12 @@ HEADER_DTYPE = np.dtype(
         ("row_counts", "<u4", 2),
         ("batch_sizes", "<u2", 2),
         ("score_counts", "<u2", 2),
+        ("route", "<u4"),
+        ("key_tag", "<u4"),
         ("key", f"V{KEY_BYTES}"),
     ]
 )
+KEY_FIELDS = struct.Struct(f"<II{KEY_BYTES}s")  # The last three fields.
 _GRID_CODES = (np.arange(len(GRID)) * CODES_PER_POINT - MAX_SCORE_CODE).astype(np.int16)
 
 

@@ -9,6 +9,7 @@ from fedauc.deployment.config import MemberConfig
 from fedauc.errors import escape_text
 from fedauc.member.routes import RouteSelector
 from fedauc.protocol.member_messages import (
+    Leadership,
     ReplicaMessage,
     Unsubscribe,
     WorkerHost,
@@ -22,8 +23,8 @@ logger = logging.getLogger(__name__)
 REPLICA_LIMITS = Limits(
     max_message_bytes=32 << 20, max_buffered_bytes=32 << 20, max_messages_per_second=None
 )
-# Applies if the replica still hears the host. The direct connection then takes over.
-HOST_SILENCE_TIMEOUT_SECONDS = 4.5
+# For a worker host or the helper, whose connection's work another connection takes over.
+FALLBACK_SILENCE_SECONDS = 4.5
 
 
 class ReplicaConnections:
@@ -70,12 +71,19 @@ class ReplicaConnections:
                 self._log_error(server, reason)
                 routes.remove_connection(replica_id, connection)
 
-            connection.on_message = lambda data: routes.handle_message(
-                replica_id, connection, decode_replica_message(data)
-            )
-            connection.on_close = handle_close
-            if host:
-                connection.silence_timeout_seconds = HOST_SILENCE_TIMEOUT_SECONDS
+            def handle_data(data: bytes) -> None:
+                message = decode_replica_message(data)
+                if isinstance(message, Leadership):
+                    set_silence_timeout(bool(host or message.helper_key))
+                routes.handle_message(replica_id, connection, message)
+
+            def set_silence_timeout(has_fallback: bool) -> None:
+                seconds = FALLBACK_SILENCE_SECONDS if has_fallback else default_seconds
+                connection.silence_timeout_seconds = seconds
+
+            default_seconds = connection.silence_timeout_seconds
+            connection.on_message, connection.on_close = handle_data, handle_close
+            set_silence_timeout(host is not None)
             routes.add_connection(replica_id, connection, is_direct=host is None)
             self._on_connection(connection)
             if self._logged_errors.pop(server, None):

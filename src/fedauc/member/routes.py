@@ -12,6 +12,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
+from msgspec.structs import replace
+
 from fedauc.protocol.member_messages import Leadership, ReplicaMessage, Unsubscribed, WorkerHost
 
 ConnectionT = TypeVar("ConnectionT")
@@ -68,7 +70,9 @@ class RouteSelector(Generic[ConnectionT]):
             return
         if isinstance(message, Leadership):
             previous, self._leaderships[connection] = self._leaderships.get(connection), message
-            if is_selected and not (previous and previous.term == message.term):
+            if is_selected and not (
+                previous and replace(previous, worker_host=message.worker_host) == message
+            ):
                 self._on_message(replica_id, message)
             if connection is route.direct:
                 self._set_host(replica_id, message.worker_host)

@@ -37,10 +37,12 @@ class SentRecord:
     def add_decline(self, job_id: int, reason: str) -> None:
         self._append_event(job_id, "decline", reason=reason)
 
-    def add_update(self, job_id: int, base_version: int, payload: bytes) -> None:
+    def add_update(
+        self, job_id: int, base_version: int, payload: bytes, event: str = "update"
+    ) -> None:
         self._append_event(
             job_id,
-            "update",
+            event,
             base_version=base_version,
             byte_count=len(payload),
             digest=compute_payload_digest(payload).hex(),

@@ -4,14 +4,16 @@
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 import numpy as np
 
-from fedauc.masking.helper import HelperAggregator, MaskHolder, MemberKey
+from fedauc.masking.helper import HelperAggregator, MemberKey, ShareHolder
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import SumShare
+from fedauc.masking.shares import ProductShares, SumShare
 from fedauc.masking.streams import KEY_BYTES
+from fedauc.protocol.member_messages import HelperUpload
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.role_messages import (
     AddKeys,
@@ -23,6 +25,8 @@ from fedauc.rounds.role_messages import (
     StartRound,
 )
 from fedauc.rounds.worker_messages import SetHelperSecrets
+from fedauc.training.masked_payload import admit_helper_payload
+from fedauc.training.payload import MalformedUpdateError
 
 
 class Helper:
@@ -69,25 +73,54 @@ class Helper:
 
 
 class HelperShard:
-    def __init__(self, send: Callable[[HelperResult], None]) -> None:
-        self._send = send
-        self._holder: MaskHolder | None = None
-        self._version = 0
+    def __init__(
+        self, send: Callable[[HelperResult], None], draw_secret: Callable[[int], bytes]
+    ) -> None:
+        self._send, self._draw_secret = send, draw_secret
+        self._holder: ShareHolder | None = None
+        self._epoch_id = 0, 0
+        self.uploads: dict[str, HelperUpload] = {}  # By member name, until its round's next flush.
+
+    def get_public_key(self) -> bytes:
+        return self._holder.key_pair.public_key if self._holder else b""
 
     def handle_message(self, message: SetHelperSecrets | HelperRequest) -> None:
+        holder = self._holder
         if isinstance(message, SetHelperSecrets):
-            self._holder = MaskHolder(*message.secrets) if message.secrets else None
-        elif self._holder is None:
+            secrets, self.uploads = message.secrets, {}
+            self._holder = ShareHolder(*secrets, self._draw_secret(4)) if secrets else None
+        elif holder is None:
             return  # This worker started during the epoch, which therefore ends.
         elif isinstance(message, OpenSum):
             levels = np.frombuffer(message.levels, np.uint8)
-            partial_sum = self._holder.sum_masks(SumPlan(message.plan), levels)
-            self._send(MaskSum(message.epoch_id, self._version, partial_sum))
+            partial_sum = holder.sum_shares(SumPlan(message.plan), levels)
+            self._send(MaskSum(message.epoch_id, holder.version, partial_sum))
+        elif isinstance(message, StartRound):
+            self._epoch_id = message.epoch_id
+            self._send_products(holder, holder.open_round(message.version, message.vectors))
         else:
-            if isinstance(message, StartRound):
-                self._version = message.version
-                shares = self._holder.open_round(message.version, message.vectors)
-            else:
-                shares = self._holder.add_keys(message.keys)
-            if shares.member_indexes:
-                self._send(NoisyProducts(message.epoch_id, self._version, shares))
+            self._send_products(holder, holder.add_keys(message.keys))
+
+    def hold_upload(self, name: str, upload: HelperUpload) -> None:
+        if self._holder and upload.helper_key == self.get_public_key():
+            self.uploads[name] = upload
+
+    def flush_uploads(self, member_indexes: Mapping[str, int]) -> None:
+        """An upload may precede its `StartRound`."""
+        if (holder := self._holder) is None:
+            return
+        admitted = {}
+        for name, upload in list(self.uploads.items()):
+            if name in member_indexes and upload.base_version <= holder.version:
+                del self.uploads[name]
+                # The leader takes the member of a malformed or late upload for a slow one.
+                with suppress(MalformedUpdateError):
+                    if upload.base_version == holder.version:
+                        values = admit_helper_payload(upload.payload, holder.get_encoded_length())
+                        admitted[member_indexes[name]] = values
+        if admitted:
+            self._send_products(holder, holder.add_uploads(admitted))
+
+    def _send_products(self, holder: ShareHolder, shares: ProductShares) -> None:
+        if shares.member_indexes:
+            self._send(NoisyProducts(self._epoch_id, holder.version, shares))

@@ -6,8 +6,8 @@ from itertools import chain, repeat
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.masking.leader import LeaderAggregator
-from fedauc.masking.plan import Integers, SumPlan
+from fedauc.masking.leader import LeaderAggregator, compute_slots
+from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.screener import ScreeningResult
 from fedauc.masking.shares import SumShare
 from fedauc.masking.summaries import HEADER_DTYPE
@@ -34,9 +34,9 @@ class MaskedSum:
         self, epochs: Epochs, aggregator: LeaderAggregator, member_count: int, min_sum_rows: int
     ) -> None:
         self._epochs, self.aggregator, self._min_sum_rows = epochs, aggregator, min_sum_rows
-        # By member index, for its first update:
-        self.worker_indexes = np.full(member_count, -1)
-        self.digests = np.empty(member_count, object)
+        # By slot, for its first update:
+        self._worker_indexes = np.full(len(Route) * member_count, -1)
+        self._digests = np.empty(len(self._worker_indexes), object)
         self.screening: ScreeningResult | None = None
         self._plan = SumPlan(b"")
         self._screener_id = 0
@@ -44,27 +44,31 @@ class MaskedSum:
         message = StartRound(epochs.epoch_id, aggregator.version, aggregator.vectors, min_sum_rows)
         epochs.send_request(epochs.helper_id, message)
 
-    def add_arrivals(self, batches: Sequence[tuple[int, Arrivals]]) -> Integers:
-        """Take each member's first update. `batches` has worker indexes. Return all senders."""
+    def add_arrivals(self, batches: Sequence[tuple[int, Arrivals]]) -> None:
+        """Take each member's first update on each route. `batches` has worker indexes."""
         messages = [message for _, message in batches]
         senders = np.fromiter(chain(*(item.member_indexes for item in messages)), np.int64)
-        _, positions = np.unique(senders, return_index=True)
-        positions = positions[self.worker_indexes[senders[positions]] < 0]
-        member_indexes = senders[positions]
+        headers = np.frombuffer(b"".join([item.headers for item in messages]), HEADER_DTYPE)
+        slots, positions = np.unique(compute_slots(senders, headers["route"]), return_index=True)
+        is_new = self._worker_indexes[slots] < 0
+        slots, positions = slots[is_new], positions[is_new]
         counts = [len(message.member_indexes) for message in messages]
         worker_indexes = np.repeat([worker_index for worker_index, _ in batches], counts)
-        self.worker_indexes[member_indexes] = worker_indexes[positions]
-        self.digests[member_indexes] = _join_lists([item.digests for item in messages])[positions]
-        headers = np.frombuffer(b"".join([item.headers for item in messages]), HEADER_DTYPE)
+        self._worker_indexes[slots] = worker_indexes[positions]
+        self._digests[slots] = _join_lists([item.digests for item in messages])[positions]
         products = np.frombuffer(b"".join([item.products for item in messages]), np.uint32)
         if keys := self.aggregator.add_updates(
-            member_indexes,
+            senders[positions],
             headers[positions],
             _join_lists([item.score_codes for item in messages])[positions],
             products.reshape(len(senders), 2, -1)[positions],
         ):
             self._epochs.send_request(self._epochs.helper_id, AddKeys(self._epochs.epoch_id, keys))
-        return senders
+
+    def locate_update(self, member_index: int) -> tuple[int, bytes]:
+        """Return the worker index and the digest of the member's update that was checked."""
+        slot = self.aggregator.checked_slots[member_index]
+        return int(self._worker_indexes[slot]), self._digests[slot]
 
     def request_screening(self, plan: SumPlan, context: bytes, screener_id: int) -> None:
         epochs, self._plan = self._epochs, plan
@@ -78,7 +82,8 @@ class MaskedSum:
         indexes, aggregator = self._plan.member_indexes, self.aggregator
         row_counts = zip(*aggregator.get_row_counts(indexes).T.tolist(), strict=True)
         update_ids = indexes.tolist(), repeat(self._epochs.job_id), repeat(aggregator.version)
-        return list(map(UpdateRecord, *update_ids, self.digests[indexes].tolist(), row_counts))
+        digests = self._digests[aggregator.checked_slots[indexes]].tolist()
+        return list(map(UpdateRecord, *update_ids, digests, row_counts))
 
     def handle_result(self, message: RoleResult) -> None:
         epochs = self._epochs
@@ -98,7 +103,7 @@ class MaskedSum:
         """Return the message for each worker that holds an update of the plan."""
         assert self.screening is not None
         plan, levels = self._plan, self.screening.levels
-        workers = self.worker_indexes[plan.member_indexes]
+        workers = self._worker_indexes[self.aggregator.checked_slots[plan.member_indexes]]
         return {
             index: SumUpdates(
                 set(plan.member_indexes[workers == index].tolist()), plan.data, levels

@@ -1,4 +1,4 @@
-"""A leader's worker in a round: it holds masked updates, and reports linear functions of them."""
+"""A leader's worker in a round: it holds shares of updates, and reports their linear functions."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -6,8 +6,8 @@ from functools import cached_property
 
 import numpy as np
 
-from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import ShareReducer
+from fedauc.masking.plan import Route, SumPlan
+from fedauc.masking.shares import ShareReducer, add_partial_sums
 from fedauc.rounds.worker_messages import (
     Arrivals,
     ComputeReference,
@@ -23,7 +23,7 @@ from fedauc.rounds.worker_messages import (
     WorkerMessage,
 )
 from fedauc.training.interface import Engine, Evaluator
-from fedauc.training.masked_payload import MaskedUpdate, admit_masked_payload
+from fedauc.training.masked_payload import LeaderPayload, admit_leader_payload
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,8 +42,9 @@ class Shard:
         self._send = send
         self._engine = engine
         self._round_id = 0
-        self._reducer = ShareReducer()
-        self._unreported: dict[int, tuple[bytes, MaskedUpdate]] = {}  # With digests, by member.
+        # By route. The payloads are by member index, and have their digests.
+        self._reducers = [ShareReducer() for _ in Route]
+        self._unreported: list[dict[int, tuple[bytes, LeaderPayload]]] = [{} for _ in Route]
         # A worker host gets no chunks and no tasks, and may lack the module of the job's model.
         if job.chunks:
             _ = self._evaluator, self._run_reference_task
@@ -60,7 +61,8 @@ class Shard:
         match message:
             case OpenRound():
                 self.end_round()
-                self._reducer.open_round(message.vectors)
+                for reducer in self._reducers:
+                    reducer.open_round(message.vectors)
                 self._round_id, self.is_open = message.round_id, True
             case SumUpdates():
                 self._sum_updates(message)
@@ -73,28 +75,38 @@ class Shard:
                 )
 
     def end_round(self) -> None:
-        self.is_open, self._unreported = False, {}
-        self._reducer.end_round()
+        self.is_open, self._unreported = False, [{} for _ in Route]
+        for reducer in self._reducers:
+            reducer.end_round()
 
     def offer_update(self, member_index: int, update: HeldUpdate) -> None:
-        """Add `update` to the open round, unless the member already has one in it."""
-        is_repeated = member_index in self._reducer.shares or member_index in self._unreported
-        if not is_repeated and update.payload is not None:
-            admitted = admit_masked_payload(update.payload, self._reducer.encoded_length)
-            self._unreported[member_index] = update.digest, admitted
+        """Add `update` to the open round, unless the member already has one on the same route."""
+        if update.payload is None:
+            return
+        length = self._reducers[0].encoded_length
+        payload = admit_leader_payload(update.payload, update.base_version, length)
+        if member_index not in self._reducers[payload.route].shares:
+            self._unreported[payload.route].setdefault(member_index, (update.digest, payload))
 
     def report_arrivals(self) -> None:
-        unreported, self._unreported = self._unreported, {}
-        if updates := {index: update for index, (_, update) in unreported.items()}:
-            arrivals = Arrivals(
-                self._round_id,
-                list(updates),
-                [digest for digest, _ in unreported.values()],
-                b"".join([update.header for update in updates.values()]),
-                [update.score_codes for update in updates.values()],
-                self._reducer.add_shares(updates).tobytes(),
-            )
-            self._send(arrivals)
+        entries = [entry for unreported in self._unreported for entry in unreported.values()]
+        if not entries:
+            return
+        routes, self._unreported = self._unreported, [{} for _ in Route]
+        products = [
+            reducer.add_shares({index: payload.share for index, (_, payload) in route.items()})
+            for reducer, route in zip(self._reducers, routes, strict=True)
+            if route
+        ]
+        arrivals = Arrivals(
+            self._round_id,
+            [member_index for route in routes for member_index in route],
+            [digest for digest, _ in entries],
+            b"".join([payload.header for _, payload in entries]),
+            [payload.score_codes for _, payload in entries],
+            b"".join([values.tobytes() for values in products]),
+        )
+        self._send(arrivals)
 
     def report_refusal(self, name: str, reason: str | None) -> None:
         if name in self.job.members:
@@ -103,5 +115,9 @@ class Shard:
     def _sum_updates(self, message: SumUpdates) -> None:
         self.is_open = False
         plan, levels = SumPlan(message.plan), np.frombuffer(message.levels, np.uint8)
-        data = self._reducer.sum_shares(message.member_indexes, plan, levels)
-        self._send(PartialSum(self._round_id, data))
+        is_held = np.isin(plan.member_indexes, list(message.member_indexes))
+        sums = [
+            reducer.sum_shares(is_held & (plan.routes == route), plan, levels)
+            for route, reducer in enumerate(self._reducers)
+        ]
+        self._send(PartialSum(self._round_id, add_partial_sums(sums)))

@@ -19,7 +19,6 @@ import msgspec
 from fedauc.data.rows import MemberRows
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
-from fedauc.masking.streams import KEY_BYTES
 from fedauc.member.member import Member
 from fedauc.member.promoted_model import ModelFile
 from fedauc.protocol.member_messages import (
@@ -29,6 +28,7 @@ from fedauc.protocol.member_messages import (
     encode_message,
 )
 from fedauc.simulation.attacks.coalition import Coalition
+from fedauc.simulation.conflicting_update import create_conflicting_update
 from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.member_link import DelayedLink
 from fedauc.simulation.recording import RecordedFollower, RecordedSession, Recorder
@@ -36,7 +36,6 @@ from fedauc.simulation.scenario import Fault, MemberBehavior
 from fedauc.simulation.update_queue import Stage, UpdateQueue
 from fedauc.simulation.version_gate import VersionGate
 from fedauc.training.interface import LocalTrainer
-from fedauc.training.payload import HEADER
 from fedauc.transport.endpoints import Connection
 
 
@@ -232,11 +231,3 @@ class SimulatedMember(Member):
                 messages.append(create_conflicting_update(message))
             return messages
         return [message]
-
-
-def create_conflicting_update(update: Update, bit_index: int = 8) -> Update:
-    """Invert a bit of the first gradient value. After a low bit, the payload is still valid."""
-    payload = bytearray(update.payload)
-    if len(payload) > (offset := HEADER.size + KEY_BYTES + bit_index // 8):
-        payload[offset] ^= 1 << bit_index % 8
-    return msgspec.structs.replace(update, payload=bytes(payload))

@@ -43,7 +43,7 @@ def read_gradients(history, record, position):
     sent = history.find_event(UpdateSent, digest=record.updates[position].digest.hex())
     parameter_count = len(record.snapshot.weights) // 4
     data, mask_key = history.payloads[sent.payload[1]], bytes.fromhex(sent.mask_key)
-    payload = unmask_payload(data, mask_key, sent.base_version, parameter_count)
+    payload = unmask_payload(data, b"", mask_key, sent.base_version, parameter_count)
     norms = history.find_record(version=sent.base_version).snapshot.gradient_norms
     gradients = np.zeros((2, parameter_count), np.float32)
     for index, values in payload.gradients.items():

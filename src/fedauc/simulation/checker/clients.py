@@ -42,6 +42,7 @@ class SentUpdate(msgspec.Struct, gc=False):
     replica: int  # That it was first sent to.
     payload: PayloadLocation | None
     mask_key: str
+    helper_payload: PayloadLocation | None
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
@@ -111,7 +112,9 @@ class ClientHistory:
     def _add_update(self, event: UpdateSent) -> None:
         sent = self.members[event.member].updates.setdefault(
             (event.job_id, event.base_version, event.digest),
-            SentUpdate(event.time, event.replica, event.payload, event.mask_key),
+            SentUpdate(
+                event.time, event.replica, event.payload, event.mask_key, event.helper_payload
+            ),
         )
         # The second replica may be the helper, which holds the payload's mask.
         if event.replica != sent.replica and event.digest != EMPTY_PAYLOAD_DIGEST:

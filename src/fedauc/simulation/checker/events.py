@@ -68,6 +68,8 @@ class UpdateSent(BaseEvent, frozen=True):
     digest: str
     payload: PayloadLocation | None = None
     mask_key: str = ""  # Recorded only with `payload`.
+    # The member's newest upload to a helper, which `payload` may refer to.
+    helper_payload: PayloadLocation | None = None
 
 
 class ReceiptReceived(BaseEvent, frozen=True):

@@ -215,9 +215,10 @@ class LogChecker:
 
 def _read_payloads(
     read_payload: PayloadReader, updates: list[Update], sent_updates: list[SentUpdate]
-) -> Iterator[tuple[bytes, bytes]]:
+) -> Iterator[tuple[bytes, bytes, bytes]]:
     for update, sent in zip(updates, sent_updates, strict=True):
         payload = read_payload(sent.payload) if sent.payload else None
         if payload is None or not hashlib.sha256(payload).digest().startswith(update.digest):
             raise HistoryError(f"the payload of {update} was not logged at {sent.payload}")
-        yield payload, bytes.fromhex(sent.mask_key)
+        helper_payload = read_payload(sent.helper_payload) if sent.helper_payload else b""
+        yield payload, helper_payload, bytes.fromhex(sent.mask_key)

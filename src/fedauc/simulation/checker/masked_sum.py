@@ -7,8 +7,8 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-PAYLOAD_HEADER = struct.Struct("<I2I2H2H32x")
-PAYLOAD_FORMAT_VERSION = 2
+PAYLOAD_HEADER = struct.Struct("<I2I2H2HII32s")
+PAYLOAD_FORMAT_VERSION = 3
 MIN_GROUP_ROWS = 32
 HISTOGRAM_BYTES = 1026
 TYPICAL_NORM = 2**13
@@ -29,10 +29,16 @@ class Payload:
     histograms: dict[int, NDArray[np.uint8]]
 
 
-def unmask_payload(data: bytes, mask_key: bytes, version: int, encoded_length: int) -> Payload:
-    """Raises `ValueError` or `struct.error` if `data` is malformed."""
+def unmask_payload(
+    data: bytes, helper_data: bytes, mask_key: bytes, version: int, encoded_length: int
+) -> Payload:
+    """`data` went to the leader. Raises `ValueError` or `struct.error` if it is malformed."""
     header, offset = PAYLOAD_HEADER.unpack_from(data), PAYLOAD_HEADER.size
     payload = Payload(header[1:3], header[3:5], header[5:7], {}, {}, {})
+    if is_helper_route := header[7] == 1:
+        mask_key, data = header[9], data + helper_data[PAYLOAD_HEADER.size :]
+        if mask_key in helper_data:
+            raise ValueError("the helper received masked values and their key")
 
     def read_field(size_bytes: int) -> bytes:
         nonlocal offset
@@ -43,9 +49,13 @@ def unmask_payload(data: bytes, mask_key: bytes, version: int, encoded_length: i
         counter = struct.pack("<QI", version, stream_index) + (2).to_bytes(4)  # As GCM starts it.
         cipher = Cipher(algorithms.AES(mask_key), modes.CTR(counter))
         mask = np.frombuffer(cipher.encryptor().update(bytes(size_bytes)), dtype)
-        return bytes(np.frombuffer(read_field(size_bytes), dtype) - mask)
+        values = np.frombuffer(read_field(size_bytes), dtype)
+        return bytes(mask - values if is_helper_route else values - mask)
 
     class_indexes = [index for index in (0, 1) if payload.batch_sizes[index]]
+    for index in class_indexes:
+        if payload.batch_sizes[index] >= MIN_GROUP_ROWS:
+            payload.score_codes[index] = read_field(2 * payload.score_counts[index])
     for index in class_indexes:
         field = unmask_field(index, 4 * encoded_length, "<u4")
         payload.gradients[index] = np.frombuffer(field, np.int32)
@@ -53,8 +63,6 @@ def unmask_payload(data: bytes, mask_key: bytes, version: int, encoded_length: i
         if payload.batch_sizes[index] < MIN_GROUP_ROWS:
             field = unmask_field(2 + index, HISTOGRAM_BYTES, "u1")
             payload.histograms[index] = np.frombuffer(field[:-1], np.uint8)
-        else:
-            payload.score_codes[index] = read_field(2 * payload.score_counts[index])
     if header[0] != PAYLOAD_FORMAT_VERSION or offset != len(data):
         raise ValueError(f"a payload has the header {header} and {len(data)} bytes")
     return payload

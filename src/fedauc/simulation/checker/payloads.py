@@ -49,15 +49,15 @@ class PayloadChecker:
         self,
         record: VersionCommitted,
         class_weights: NDArray[np.float64],
-        sent: Iterable[tuple[bytes, bytes]],
+        sent: Iterable[tuple[bytes, bytes, bytes]],
     ) -> None:
-        """`sent` has each update's payload and mask key; `class_weights` is by member index."""
+        """`sent` has each update's two payloads and mask key. `class_weights` is by member."""
         encoded_length = len(record.snapshot.aggregate) // 8
         class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
             payloads = [
-                masked_sum.unmask_payload(data, mask_key, update.base_version, encoded_length)
-                for update, (data, mask_key) in zip(record.updates, sent, strict=True)
+                masked_sum.unmask_payload(*fields, update.base_version, encoded_length)
+                for update, fields in zip(record.updates, sent, strict=True)
             ]
             for update, payload in zip(record.updates, payloads, strict=True):
                 if payload.row_counts != update.row_counts:

@@ -1,0 +1,101 @@
+"""Members with odd indexes upload their masked values to the helper."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedauc.masking.plan import SumPlan
+from fedauc.rounds.ingest import MESSAGES_PER_MODEL, MemberLink
+from fedauc.rounds.role_messages import ScreenGroups
+from fedauc.rounds.worker_messages import SetRoster
+from tests.rounds.harness import System
+from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, restart_member, run_checked_round
+
+USUAL_ROUTES = [0, 1] * 4
+
+
+@pytest.fixture
+def system():
+    """A job after its first round, in which every round needs every member."""
+    system = System(ROW_COUNTS)
+    roster = SetRoster([*(member.name for member in system.members), "late_bank"], set())
+    for ingest in system.peers[1].ingests:
+        ingest.handle_coordinator_message(roster)
+    for member in system.members:
+        member.connect_helper()
+    system.start_job(rounds=30, screening=UNSCREENED, quorum_fraction=1)
+    run_checked_round(system)
+    return system
+
+
+def list_routes(system):
+    requests = [item for item in system.peers[2].received if isinstance(item, ScreenGroups)]
+    return SumPlan(requests[-1].request.plan).routes.tolist()
+
+
+def upload_to_second_worker(system, name, upload):
+    ingest, link = system.peers[1].ingests[1], MemberLink(name, 99, [].append, pytest.fail)
+    ingest.add_link(link)
+    ingest.handle_member_message(link, upload)
+
+
+def test_each_holder_receives_either_the_values_or_their_key(system):
+    member, uploads = system.members[1], []
+    upload = member.upload_to_helper
+    member.upload_to_helper = lambda message: (uploads.append(message), upload(message))
+    for _ in range(MESSAGES_PER_MODEL + 1):
+        run_checked_round(system)
+        assert list_routes(system) == USUAL_ROUTES
+    key = member.session._masker.mask_keys[1]
+    assert key in member.updates[-1].payload and key not in uploads[-1].payload
+    assert len(member.updates[-1].payload) == 60 + 2 * ROW_COUNTS[1][1]
+
+
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_update_counts_once_after_the_helper_connection_closes(system, has_arrived):
+    member = system.members[1]
+    if not has_arrived:
+        member.upload_to_helper = lambda message: None
+    member.send_update()
+    system.run_until_idle()
+    member.session.handle_disconnect(1)
+    run_checked_round(system)
+    assert list_routes(system)[1] == has_arrived
+    assert member.receipts[-1].status == ("conflict" if has_arrived else "accepted")
+
+
+def test_restarted_member_replaces_an_update_whose_upload_was_lost(system):
+    member = system.members[1]
+    member.upload_to_helper = lambda message: None
+    system.send_updates([1])
+    restart_member(system)
+    del member.upload_to_helper
+    member.connect_helper()
+    member.connect()
+    for expected_route in (0, 1):
+        run_checked_round(system)
+        assert list_routes(system)[1] == expected_route
+
+
+@pytest.mark.parametrize("name", ["bank_1", "bank_2", "late_bank", "unknown_bank"])
+@pytest.mark.parametrize("size_bytes", [None, 30, 500])
+def test_extra_upload_changes_no_sum(system, name, size_bytes):
+    member = system.members[1]
+    upload = member.upload_to_helper
+
+    def upload_twice(message):
+        upload(message)
+        copy = replace(message, payload=message.payload[:size_bytes])
+        upload_to_second_worker(system, name, copy)
+
+    member.upload_to_helper = upload_twice
+    assert run_checked_round(system).refusals == []
+
+
+def test_damaged_upload_fails_the_range_check(system):
+    member = system.members[1]
+    upload = member.upload_to_helper
+    member.upload_to_helper = lambda message: upload(
+        replace(message, payload=message.payload[:-1] + bytes([message.payload[-1] ^ 1]))
+    )
+    system.send_updates()
+    assert member.receipts[-1].status == "malformed" and len(system.list_records()) == 1
