@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 from fedauc.client.cluster import Cluster, JobError
 from fedauc.client.evaluation import Comparison, Evaluation, compare_models, evaluate_model
+from fedauc.client.job_check import JobCheck
 from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.errors import FedaucError
@@ -21,6 +22,7 @@ __all__ = [
     "Evaluation",
     "FedaucError",
     "Job",
+    "JobCheck",
     "JobError",
     "JobReport",
     "JobSpec",

@@ -5,8 +5,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import JobSpec, TrainedModel, predict_table
-from fedauc.client.submission import create_request, read_job_holdout, score_baseline
+from fedauc.client.baseline import score_baseline
+from fedauc.client.submission import create_request, read_job_holdout
 from fedauc.protocol.job import convert_settings
 
 
@@ -20,7 +22,7 @@ def test_baseline_scores_the_rows_that_the_new_job_selects_with_the_old_features
     path = tmp_path / "holdout.parquet"
     pq.write_table(create_table(0), path)
     fields = {"features": {"optional": ["velocity"]}, "model": {"hidden_sizes": [4]}}
-    old_spec = convert_settings(fields | {"holdout": str(path)}, JobSpec)
+    old_spec = convert_settings(fields | {"holdout": str(path), "reference_fraction": 0}, JobSpec)
     feature_spec = read_job_holdout(old_spec, None).spec
     weights = create_model(old_spec.model, feature_spec.input_width).initialize_weights(0)
     model = TrainedModel(
@@ -30,6 +32,7 @@ def test_baseline_scores_the_rows_that_the_new_job_selects_with_the_old_features
         feature_spec=feature_spec,
         model_settings=old_spec.model,
         weights=weights.tobytes(),
+        metrics=compute_metrics(weights, weights),
     )
 
     labels = np.resize(["fraud", "pending", "legit"], 600)
@@ -37,7 +40,7 @@ def test_baseline_scores_the_rows_that_the_new_job_selects_with_the_old_features
     values = {"positive": ["fraud"], "negative": ["legit"], "skip": ["pending"]}
     fields = {"holdout": str(path), "reference_fraction": 0, "features": {"labels": values}}
     spec = convert_settings(fields, JobSpec)
-    baseline, chunks = score_baseline(spec, model, read_job_holdout(spec, None))
+    baseline, chunks, _ = score_baseline(spec, model, read_job_holdout(spec, None, promoted=model))
     assert not baseline.error
     scores = predict_table(model, path)
     expected = np.r_[scores[labels == "fraud"], scores[labels == "legit"]]

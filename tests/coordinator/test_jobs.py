@@ -44,6 +44,19 @@ def restore_promotion(cluster, first_job):
     cluster.client.promote_version(first_job.last_version)
 
 
+def export_model(cluster, directory):
+    return cluster.run_command("export", "--output", directory / "model.safetensors").stderr
+
+
+def write_table(cluster, directory, **changes):
+    """Each keyword names a column of the held-out table, and the function that changes it."""
+    table = pq.read_table(cluster.holdout)
+    for name, change_column in changes.items():
+        table = table.set_column(table.column_names.index(name), name, change_column(table[name]))
+    pq.write_table(table, directory / "holdout.parquet")
+    return directory / "holdout.parquet"
+
+
 def test_first_job_starts_cold_with_latest_and_is_promoted(first_job):
     assert first_job.parent_version is None
     assert first_job.promotion.is_promoted
@@ -149,22 +162,84 @@ def test_promoted_model_is_paired_with_the_new_one_row_by_row(cluster, first_job
         warm_start_version="latest",
         learning_rate=1e-9,
     )
-    assert job.promotion.is_promoted
+    assert job.promotion.outcome == "unchanged"
+    assert "left the model unchanged" in export_model(cluster, tmp_path)
     assert job.promotion.baseline_auc == pytest.approx(first_job.holdout_auc, abs=1e-4)
     assert job.promotion.auc_difference.standard_error < 1e-4
 
 
 def test_promoted_model_is_scored_on_the_new_table(cluster, first_job, tmp_path):
-    """A harder table lowers both models' AUC, and does not prevent the promotion."""
-    table = pq.read_table(cluster.holdout)
-    is_flipped = np.random.default_rng(0).random(len(table)) < 0.2
-    labels = pc.xor(table["label"].cast("bool"), is_flipped)
-    pq.write_table(table.drop("label").append_column("label", labels), tmp_path / "hard.parquet")
-    job = run_job(
-        cluster, holdout=tmp_path / "hard.parquet", warm_start_version="latest", learning_rate=1e-9
-    )
+    """Wrong labels lower both models' AUC alike, so only the recorded AUC shows them."""
+    is_flipped = np.random.default_rng(0).random(pq.read_metadata(cluster.holdout).num_rows) < 0.2
+    path = write_table(cluster, tmp_path, label=lambda old: pc.xor(old.cast("bool"), is_flipped))
+    job = run_job(cluster, holdout=path, warm_start_version="latest", learning_rate=1e-9)
     assert max(job.holdout_auc, job.promotion.baseline_auc) < first_job.holdout_auc - 0.1
-    assert job.promotion.is_promoted
+    assert job.promotion.outcome == "not promoted"
+    assert f"but recorded {first_job.holdout_auc:.3f}" in job.promotion.reason
+
+
+def test_inverted_labels_start_no_job_unless_it_is_a_trial(cluster, tmp_path):
+    path = write_table(cluster, tmp_path, label=lambda old: pc.equal(old, 0))
+    jobs = cluster.client.list_jobs()
+    with pytest.raises(FedaucError, match="labels seem inverted"):
+        run_job(cluster, holdout=path, warm_start_version="latest")
+    assert cluster.client.list_jobs() == jobs
+    assert "labels seem inverted" in run_job(cluster, holdout=path, promote=False).promotion.reason
+
+
+def test_table_in_another_unit_is_blamed_and_no_member_is(cluster, tmp_path):
+    path = write_table(cluster, tmp_path, amount=lambda old: pc.multiply(old, 100))
+    job = run_job(cluster, holdout=path)
+    report = cluster.client.get_job_report(job.job_id)
+    assert job.promotion.reason.startswith("held-out table: column 'amount'")
+    faults = [(item.column, item.direction) for item in report.table_findings if item.is_fault]
+    assert {("amount", 1), ("amount", -1)} <= set(faults)  # Against the model and the members.
+    assert "amount" not in {f.column for member in report.members for f in member.data_findings}
+    assert "held-out table fault: at " in cluster.run_command("job", "report").stdout
+
+
+def test_truncated_table_is_no_evidence(cluster, tmp_path):
+    pq.write_table(pq.read_table(cluster.holdout)[:200], tmp_path / "holdout.parquet")
+    job = run_job(cluster, holdout=tmp_path / "holdout.parquet", warm_start_version="latest")
+    assert job.promotion.outcome == "not promoted"
+    assert "legitimate report rows, against" in job.promotion.reason
+
+
+def test_job_check_lists_every_published_text_and_writes_no_log_entry(cluster, tmp_path):
+    path, job_path = write_table(cluster, tmp_path), tmp_path / "job.toml"
+    job_path.write_text("holdout = 'holdout.parquet'\nwarm_start_version = 'latest'")
+    jobs, index = cluster.client.list_jobs(), cluster.get_leader().log.last_index
+    result, spec = (
+        cluster.run_command("job", "check", job_path),
+        cluster.client.check_job(job_path).feature_spec,
+    )
+    assert result.returncode == 0
+    assert (cluster.client.list_jobs(), cluster.get_leader().log.last_index) == (jobs, index)
+    job = run_job(cluster, holdout=path, warm_start_version="latest")
+    assert cluster.client.get_model(job.last_version).feature_spec == spec
+    values = [column.typical_value for column in spec.statistics.columns.values()]
+    for feature in spec.features:
+        values += getattr(feature, "categories", ()) + getattr(feature, "lookup_values", ())
+    texts = [value for value in values if isinstance(value, str)]
+    assert texts and all(repr(text) in result.stdout for text in texts)
+
+    job_path.write_text("holdout = 'holdout.parquet'\nlabel = 'is_foreign'")
+    result = cluster.run_command("job", "check", job_path)
+    assert result.returncode == 1
+    assert "it predicts the label 'label', not 'is_foreign'" in result.stdout
+
+
+def test_export_names_a_rollback(cluster, first_job, tmp_path):
+    cluster.client.promote_version(1)
+    settings = {"warm_start_version": first_job.last_version}
+    assert "promote = false" in run_job(cluster, promote=False, **settings).promotion.reason
+    assert cluster.client.get_promoted_version() == 1
+    job = run_job(cluster, **settings)
+    assert (job.promotion.outcome, export_model(cluster, tmp_path)) == ("promoted", "")
+    cluster.client.promote_version(2)
+    assert f"rolled back from version {job.last_version} to version 2" in export_model(
+        cluster, tmp_path
+    )
 
 
 def test_model_that_cannot_score_the_new_table_is_kept(cluster, tmp_path):
@@ -172,7 +247,7 @@ def test_model_that_cannot_score_the_new_table_is_kept(cluster, tmp_path):
     pq.write_table(pq.read_table(cluster.holdout).drop(column), tmp_path / "holdout.parquet")
     promotion = run_job(cluster, holdout=tmp_path / "holdout.parquet").promotion
     assert not promotion.is_promoted
-    assert "cannot score this held-out table" in promotion.reason
+    assert "cannot be compared with version 12" in promotion.reason
     assert column in promotion.reason
 
 

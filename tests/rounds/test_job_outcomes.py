@@ -3,12 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.rows import MemberRows
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.member_messages import DataFinding, DataReport
-from fedauc.rounds.records import MembersEnrolled, MembersReported
+from fedauc.rounds.member_outcomes import MemberOutcomes
+from fedauc.rounds.records import JobStarted, MembersEnrolled, MembersReported
+from fedauc.rounds.records_archived import Validation
 from fedauc.rounds.report_collector import MAX_RECORDED_MESSAGES
 from tests.rounds.harness import System, generate_rows
 
@@ -138,3 +141,42 @@ def test_member_cannot_fill_the_log_with_reports():
         report_data(system.members[0], data_digest=str(round_index))
         system.send_updates()
     assert len(system.list_records(MembersReported)) == MAX_RECORDED_MESSAGES
+
+
+def test_job_that_fails_in_its_first_round_blames_only_the_members_that_did_not_answer():
+    system = System()
+    system.members[5].disconnect()
+    system.start_job(rounds=2)
+    system.send_updates([0, 1, 2])
+    system.run_until_idle(6 * 3600)
+    statuses = [outcome.status for outcome in get_outcomes(system)]
+    assert statuses == ["pending"] * 3 + ["too_slow", "too_slow", "missing"]
+
+
+def test_members_that_stop_in_a_failed_job_are_named():
+    system = System()
+    system.start_job(rounds=30)
+    for member_indexes in (None, None, [0, 1, 2]):
+        system.send_updates(member_indexes)
+    system.run_until_idle(6 * 3600)
+    outcomes = [(outcome.status, outcome.needs_attention) for outcome in get_outcomes(system)]
+    assert outcomes == [("participated", False)] * 3 + [("stopped", True)] * 3
+
+
+@pytest.mark.parametrize(("selected_version", "status"), [(4, "discarded"), (7, "participated")])
+def test_slow_member_is_named_if_the_job_keeps_weights_from_before_its_rounds(
+    selected_version, status
+):
+    system = System()
+    system.start_job(rounds=8)
+    finish_job(system, range(6))
+    outcomes = MemberOutcomes(system.list_records(JobStarted)[0], start_version=0)
+    for record in system.list_records():
+        validation = Validation(min(record.version, selected_version), 100)
+        count = 5 if 1 < record.version < 6 else 6
+        coefficients = record.snapshot.coefficients[: 8 * count]
+        snapshot = replace(record.snapshot, validation=validation, coefficients=coefficients)
+        outcomes.add_version(replace(record, snapshot=snapshot, updates=record.updates[:count]))
+    assert [item.status for item in outcomes.list_outcomes(False)] == ["participated"] * 5 + [
+        status
+    ]

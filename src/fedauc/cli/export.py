@@ -2,13 +2,16 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
 from fedauc.cli.options import open_cluster
 from fedauc.errors import FedaucError
+
+if TYPE_CHECKING:
+    from fedauc.protocol.operator_messages import Job
 
 
 class ModelFormat(StrEnum):
@@ -52,9 +55,8 @@ def export_model(
         with open_cluster(operator) as cluster:
             model = cluster.get_model(version)
             job = cluster.list_jobs()[-1]
-        if version is None and job.state != "running" and job.start_version >= model.version:
-            outcome = "was not promoted" if job.state == "finished" else "did not finish"
-            typer.echo(f"note: the newest job, {job.job_id}, {outcome}", err=True)
+        if version is None and (note := _explain_older_version(job, model.version)):
+            typer.echo(f"note: {note}", err=True)
     else:
         raise FedaucError("name either a model file, or --operator with an optional --version")
     if is_onnx:
@@ -70,3 +72,17 @@ def export_model(
     else:
         save_model(model, output, allow_module or ())
     print(f"wrote version {model.version} to {output}")
+
+
+def _explain_older_version(job: "Job", version: int) -> str | None:
+    """Return why the promoted `version` is not the last one of the newest `job`."""
+    subject, promotion = f"the newest job, {job.job_id},", job.promotion
+    if job.state == "running" or job.start_version < version == job.last_version:
+        return None
+    if job.start_version < version or (promotion and promotion.is_promoted):
+        return f"an operator rolled back from version {job.last_version} to version {version}"
+    if promotion is None:
+        return f"{subject} did not finish"
+    return (
+        f"{subject} {'left the model unchanged' if promotion.is_unchanged else 'was not promoted'}"
+    )

@@ -1,4 +1,4 @@
-"""`fedauc job submit | status | report | list | cancel`."""
+"""`fedauc job check | submit | status | report | list | cancel`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -15,6 +15,33 @@ if TYPE_CHECKING:
 EXIT_CODES = {"running": 0, "finished": 0, "failed": 3, "cancelled": 4}
 
 app = typer.Typer(help="Submit and follow training jobs.", no_args_is_help=True)
+
+
+@app.command("check")
+def check_job(
+    job_file: Annotated[Path, typer.Argument(help="A TOML job file.")],
+    operator: Annotated[
+        Path | None,
+        typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory, to read models."),
+    ] = None,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """Show what a job would publish, without sending it. Exits with 1 for a faulty table."""
+    from fedauc.cli.job_check import print_job_check
+    from fedauc.client import job_check
+    from fedauc.protocol.job import load_job_spec
+
+    if operator is None:
+        result = job_check.check_job(load_job_spec(job_file))
+        typer.echo("note: without --operator, the job is checked as a cluster's first", err=True)
+    else:
+        with open_cluster(operator) as cluster:
+            result = cluster.check_job(job_file)
+    if is_json_output:
+        print_json(result)
+    else:
+        print_job_check(result)
+    raise typer.Exit(int(result.has_fault))
 
 
 @app.command("submit")
@@ -81,11 +108,11 @@ def list_jobs(operator: OperatorDirectory, is_json_output: JsonOutput = False) -
             f"{job.start_version + 1}-{job.last_version}"
             if job.last_version > job.start_version
             else "",
-            "not promoted" if job.promotion and not job.promotion.is_promoted else job.reason,
+            job.promotion.outcome if job.promotion else job.reason,
         ]
         for job in jobs
     ]
-    print_table(["job", "name", "submitted (UTC)", "state", "versions", "reason"], rows)
+    print_table(["job", "name", "submitted (UTC)", "state", "versions", "outcome"], rows)
 
 
 @app.command("cancel")
@@ -121,26 +148,33 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
     """Include the newest version, by which a reader or a scheduler decides whether to ship."""
     from msgspec.structs import asdict
 
-    from fedauc.cli.job_report import summarize_member_problems
-    from fedauc.cli.progress import describe_job, describe_promotion, describe_version
+    from fedauc.cli.job_report import describe_table_findings, summarize_member_problems
+    from fedauc.cli.progress import (
+        MAX_LISTED_MEMBERS,
+        describe_job,
+        describe_promotion,
+        describe_version,
+    )
 
     job, summary = status.job, None
     if job.last_version > job.start_version:
         summary = cluster.get_version_summary(job.job_id, job.last_version)
     report = cluster.get_job_report(job.job_id)
     if is_json_output:
-        problems = [member for member in report.members if member.detail or member.data_findings]
+        problems = [member for member in report.members if member.needs_attention]
         print_json(
             {
                 **asdict(status),
                 "newest_version": summary,
                 "member_problems": problems,
+                "table_findings": report.table_findings,
                 "margin": report.margin,
             }
         )
         return
     lines = [
         *describe_job(status),
+        *describe_table_findings(report.table_findings)[:MAX_LISTED_MEMBERS],
         *summarize_member_problems(report.members, f"`fedauc job report {job.job_id}`"),
         *([report.margin] if job.state == "finished" else []),
         *describe_promotion(job),

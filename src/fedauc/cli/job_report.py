@@ -9,6 +9,7 @@ from typing import Any
 from fedauc.cli.options import print_table
 from fedauc.cli.progress import MAX_LISTED_MEMBERS, describe_job, describe_promotion
 from fedauc.errors import escape_text
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import JobStatus
 from fedauc.rounds.quorum import join_names
@@ -31,13 +32,9 @@ def print_job_report(report: JobReport) -> None:
         for member in report.members
     ]
     print_table(["member", "status", "fraud", "legitimate", "rounds", "weights", "digest"], rows)
-    lines = [line for _, line in _describe_problems(report.members, ", ".join)]
-    lines += [
-        f"{member.name}: {finding.action} in {finding.version_count} of the versions "
-        f"{finding.first_version} to {finding.last_version}: {finding.reason}"
-        for member in report.members
-        for finding in member.screening_findings
-    ]
+    lines = describe_table_findings(report.table_findings)
+    lines += [line for _, line in _describe_problems(report.members, ", ".join)]
+    lines += _describe_data_findings(report.members, ", ".join, is_steady=True)
     if lines:
         print("", *map(escape_text, lines), sep="\n")
 
@@ -60,18 +57,42 @@ def summarize_member_problems(members: list[MemberOutcome], full_list: str) -> l
 def _describe_problems(
     members: list[MemberOutcome], format_names: Callable[[list[str]], str]
 ) -> Iterator[tuple[str, str]]:
-    """Yield each problem's kind and description. Members with the same finding share a line."""
-    names_by_finding = defaultdict(list)
+    """Yield the kind and the description of each reason for which a member needs attention."""
     for member in members:
         if member.status == "declined":
             yield member.status, f"{member.name} cannot take part: {member.detail}"
-        elif member.detail:
+        elif member.detail and member.status != "excluded":
             yield member.status, f"{member.name} {member.detail}"
+        for finding in member.screening_findings:
+            first, last = finding.first_version, finding.last_version
+            versions = f"{finding.version_count:,} versions from {first} to {last}"
+            versions = f"version {first}" if first == last else versions
+            yield (
+                finding.action,
+                f"{member.name} was {finding.action} in {versions}: {finding.reason}",
+            )
+    for line in _describe_data_findings(members, format_names, is_steady=False):
+        yield "data findings", line
+
+
+def _describe_data_findings(
+    members: list[MemberOutcome], format_names: Callable[[list[str]], str], is_steady: bool
+) -> list[str]:
+    """Members with the same finding share a line."""
+    names_by_text = defaultdict(list)
+    for member in members:
         for finding in member.data_findings:
-            if finding.text not in member.detail:
-                names_by_finding[finding.text].append(member.name)
-    for text, names in names_by_finding.items():
-        yield "data findings", f"{format_names(names)}: {text}"
+            if finding.is_steady == is_steady and finding.text not in member.detail:
+                names_by_text[finding.text].append(member.name)
+    prefix = "as in earlier jobs: " if is_steady else ""
+    return [f"{prefix}{format_names(names)}: {text}" for text, names in names_by_text.items()]
+
+
+def describe_table_findings(findings: list[DataFinding]) -> list[str]:
+    return [
+        escape_text(f"held-out table {'fault' if finding.is_fault else 'warning'}: {finding.text}")
+        for finding in sorted(findings, key=lambda finding: not finding.is_fault)
+    ]
 
 
 def _describe_lineage(report: JobReport) -> Iterator[str]:
@@ -91,6 +112,10 @@ def _describe_lineage(report: JobReport) -> Iterator[str]:
         yield f"{key} SHA-256: {digest}"
     yield f"margin: {report.margin}"
     yield f"features: {', '.join(report.feature_columns)}"
+    if used_columns := report.used_columns:
+        count = len(report.feature_columns)
+        subset = f"{len(used_columns)} of the {count} feature columns: {', '.join(used_columns)}"
+        yield f"the model uses {subset if len(used_columns) < count else 'every feature column'}"
     yield f"settings: {', '.join(_flatten_settings(report.settings))}"
 
 

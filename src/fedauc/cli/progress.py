@@ -93,6 +93,8 @@ def describe_promotion(job: Job) -> list[str]:
     if job.promotion is None:
         return []
     version, reason = job.last_version, escape_text(job.promotion.reason)
+    if job.promotion.is_unchanged:
+        return [f"the promoted model is unchanged: {reason}"]
     if job.promotion.is_promoted:
         return [f"version {version} was promoted: {reason}"]
     return [f"version {version} was not promoted: {reason}; `fedauc promote {version}` overrides"]

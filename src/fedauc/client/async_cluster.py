@@ -7,19 +7,22 @@ from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from pathlib import Path
 from types import NoneType
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
-from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.job import JobFileError, JobSpec, validate_job_spec
+from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.stored_model import StoredModel
+
+if TYPE_CHECKING:
+    from fedauc.client.job_check import JobCheck
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 STATUS_TIMEOUT_SECONDS = 2.0
@@ -60,61 +63,56 @@ class AsyncCluster:
         The leader refuses a `request_id` whose job has other settings or tables.
         """
         # Imported here because PyArrow would slow the start of every other command.
-        from fedauc.client.submission import (
-            create_request,
-            read_job_holdout,
-            resolve_warm_start,
-            score_baseline,
-        )
+        from fedauc.client.baseline import score_baseline
+        from fedauc.client.holdout_checks import refuse_inverted_labels
+        from fedauc.client.submission import create_request, read_job_holdout, resolve_warm_start
 
         spec, request_id = validate_job_spec(spec), request_id or uuid.uuid4().hex
-        if not spec.holdout:
-            raise JobFileError("the job has no `holdout`: the path of the held-out table")
-        promoted_task = asyncio.create_task(self._get_promoted_model())
-        roster_task = asyncio.create_task(self.publish_roster())
         attempt_id, loop = uuid.uuid4().hex, asyncio.get_running_loop()
+        fitted: Future[FeatureSpec] = Future()
 
-        async def read_table() -> tuple[TrainedModel | None, Holdout]:
-            if (version := spec.warm_start_version) == "latest":
-                parent = await promoted_task
-            else:
-                parent = await self.get_model(version) if version else None
-            fitted: Future[FeatureSpec] = Future()
-            reading = loop.run_in_executor(None, read_job_holdout, spec, parent, fitted.set_result)
-            await asyncio.wait(
-                (asyncio.wrap_future(fitted), reading), return_when=asyncio.FIRST_COMPLETED
+        async def announce_job() -> None:
+            await self.publish_roster()
+            feature_spec = await asyncio.shield(asyncio.wrap_future(fitted))
+            request = api.AnnounceJob(attempt_id, resolve_warm_start(spec, parent), feature_spec)
+            await self._call_leader(request, NoneType)
+
+        parent, promoted = await self._get_job_models(spec)
+        announcement = asyncio.create_task(announce_job())
+        try:
+            holdout = await asyncio.to_thread(
+                read_job_holdout, spec, parent, fitted.set_result, promoted
             )
-            if fitted.done():
-                await roster_task
-                resolved = resolve_warm_start(spec, parent)
-                await self._call_leader(
-                    api.AnnounceJob(attempt_id, resolved, fitted.result()), NoneType
-                )
-            return parent, await reading
-
-        (parent, holdout), promoted, _ = await asyncio.gather(
-            read_table(), promoted_task, roster_task
-        )
-        preparation = asyncio.to_thread(create_request, spec, request_id, holdout, parent)
-        if promoted is None:
-            job, (request, chunks) = None, await preparation
-        else:
             # The promoted model scores the table while the table is compressed and uploaded.
-            scoring = asyncio.create_task(
-                asyncio.to_thread(score_baseline, spec, promoted, holdout)
+            scoring = promoted and loop.run_in_executor(
+                None, score_baseline, spec, promoted, holdout
             )
-            request, chunks = await preparation
-            request = msgspec.structs.replace(
-                request, attempt_id=attempt_id, baseline=api.Baseline(promoted.version)
+            request, chunks = await asyncio.to_thread(
+                create_request, spec, request_id, holdout, parent
             )
-            job = await self._send_submission(request, chunks)
-            baseline, score_chunks = await scoring
-            request = msgspec.structs.replace(request, baseline=baseline)
+            await announcement
+        finally:
+            announcement.cancel()
+        job, request = None, msgspec.structs.replace(request, attempt_id=attempt_id)
+        if promoted and scoring:
+            request = msgspec.structs.replace(request, baseline=api.Baseline(promoted.version))
+            if job := await self._send_submission(request, chunks):
+                return job
+            baseline, score_chunks, findings = await scoring
+            if spec.promote:
+                refuse_inverted_labels(str(spec.holdout), findings)
+            request = msgspec.structs.replace(request, baseline=baseline, table_findings=findings)
             chunks |= score_chunks
-        request = msgspec.structs.replace(request, attempt_id=attempt_id)
         while job is None:
             job = await self._send_submission(request, chunks)
         return job
+
+    async def check_job(self, spec: JobSpec) -> "JobCheck":
+        """Prepare the job locally. It only reads the promoted model and the warm start's parent."""
+        from fedauc.client.job_check import check_job
+
+        spec = validate_job_spec(spec)
+        return await asyncio.to_thread(check_job, spec, *await self._get_job_models(spec))
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
@@ -159,9 +157,15 @@ class AsyncCluster:
             for entry in entries:
                 yield entry
 
-    async def _get_promoted_model(self) -> TrainedModel | None:
-        version = await self.get_promoted_version()
-        return await self.get_model(version) if version else None
+    async def _get_job_models(
+        self, spec: JobSpec
+    ) -> tuple[TrainedModel | None, TrainedModel | None]:
+        """Return the parent of the warm start, and the promoted model."""
+        promoted_version, version = await self.get_promoted_version(), spec.warm_start_version
+        promoted = await self.get_model(promoted_version) if promoted_version else None
+        if version == "latest" or version == promoted_version:
+            return promoted, promoted
+        return await self.get_model(version) if version else None, promoted
 
     async def _send_submission(
         self, request: api.SubmitJob, chunks: dict[bytes, bytes]

@@ -11,7 +11,7 @@ import sys
 import threading
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import uvloop
 
@@ -21,6 +21,9 @@ from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.job_report import JobReport
+
+if TYPE_CHECKING:
+    from fedauc.client.job_check import JobCheck
 
 Result = TypeVar("Result")
 
@@ -74,6 +77,11 @@ class Cluster:
         spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
         return self._run_coroutine(self._cluster.submit_job(spec, request_id))
 
+    def check_job(self, job: JobSpec | str | Path) -> "JobCheck":
+        """Return the feature spec and the held-out table's findings, without sending either."""
+        spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
+        return self._run_coroutine(self._cluster.check_job(spec))
+
     def wait_for_job(
         self, job_id: int, on_progress: Callable[[api.Progress], None] | None = None
     ) -> api.Job:
@@ -125,7 +133,7 @@ class Cluster:
     def get_model(self, version: int | None = None) -> TrainedModel:
         """Return any committed version, by default the promoted one."""
         if version is None and (version := self.get_promoted_version()) is None:
-            raise JobError("no job has finished, so no version is promoted; name a version")
+            raise JobError("no version is promoted; name a version, or promote one")
         return self._run_coroutine(self._cluster.get_model(version))
 
     def get_promoted_version(self) -> int | None:

@@ -3,10 +3,11 @@
 import asyncio
 from functools import lru_cache
 
+from fedauc.algorithms.factory import list_used_columns
 from fedauc.protocol.job_report import JobReport
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import MembersReported, VersionRecord
+from fedauc.rounds.records import JobAborted, MembersReported, VersionRecord
 from fedauc.rounds.state import ReplicatedState
 from fedauc.screening.margin import describe_margin
 
@@ -23,14 +24,20 @@ class _JobReader:
         self.description = archive.read_description(job)
         self.outcomes = MemberOutcomes(self.description, job.start_version)
         self.reference_fraud_row_count = 0
+        self.used_columns: list[str] = []
 
     def read_next_entry(self) -> None:
         record = self._archive.read_record(self.index + 1)
         self.index += 1
         if isinstance(record, MembersReported):
             self.outcomes.add_reports(record)
+        elif isinstance(record, JobAborted):
+            self.outcomes.add_abort(record)
         elif isinstance(record, VersionRecord):
             self.outcomes.add_version(record)
+            if record.snapshot.is_final:
+                job, weights = self.description, record.snapshot.weights
+                self.used_columns = list_used_columns(job.model_settings, job.feature_spec, weights)
             if validation := record.snapshot.validation:
                 self.reference_fraud_row_count = validation.reference_positive_count
 
@@ -53,6 +60,8 @@ class JobReports:
             software_version=description.software_version,
             settings=description.settings,
             feature_columns=description.feature_spec.column_names,
+            used_columns=reader.used_columns,
+            table_findings=description.table_findings + reader.outcomes.list_table_findings(),
             reference_fraud_row_count=reader.reference_fraud_row_count,
             margin=describe_margin(
                 reader.reference_fraud_row_count, description.settings["screening"]["enabled"]
@@ -63,5 +72,5 @@ class JobReports:
                 for promotion in state.manual_promotions
                 if job.start_version < promotion.version <= job.last_version
             ],
-            members=reader.outcomes.list_outcomes(job.state == "running", job.is_new_data_expected),
+            members=reader.outcomes.list_outcomes(job.is_new_data_expected),
         )

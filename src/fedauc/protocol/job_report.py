@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from fedauc.protocol.member_messages import DataFinding
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Job, ManualPromotion
 
 MemberStatus = Literal[
@@ -17,6 +17,7 @@ MemberStatus = Literal[
     "missing",
     "too_slow",
     "stopped",
+    "discarded",
     "empty",
     "withheld",
     "excluded",
@@ -45,6 +46,7 @@ class MemberOutcome(msgspec.Struct, frozen=True, kw_only=True):
     class_weights: tuple[float, float]  # The mean share of each class's sum, over all versions.
     data_findings: list[DataFinding]
     screening_findings: list[ScreeningFinding]
+    needs_attention: bool = False  # Every output names exactly these members.
 
 
 class JobReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +54,8 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     software_version: str  # Of the leader that started the job.
     settings: dict[str, Any]
     feature_columns: list[str]
+    used_columns: list[str] = []  # Those on which the scores of the job's last version depend.
+    table_findings: list[DataFinding] = []  # Of the held-out table. A fault prevents a promotion.
     reference_fraud_row_count: int
     margin: str  # A sentence about the AUC margin that applies with hostile members.
     promoted_version: int | None  # The cluster's promoted version at the time of the report.

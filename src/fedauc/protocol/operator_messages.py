@@ -12,6 +12,7 @@ from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.pki.identity import Enrollment
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
 from fedauc.replication.interface import LogStatus
@@ -33,6 +34,15 @@ class Promotion(msgspec.Struct, frozen=True):
     baseline_version: int | None = None  # The version that was promoted when the job started.
     baseline_auc: float | None = None  # On this job's report rows.
     auc_difference: Estimate | None = None  # The last version's AUC minus `baseline_auc`.
+    is_unchanged: bool = False  # Not promoted, because it gives the promoted version's scores.
+    column_faults: list[tuple[str, str, int]] = []  # Of the table: kind, column, direction.
+    absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
+
+    @property
+    def outcome(self) -> Literal["promoted", "unchanged", "not promoted"]:
+        if self.is_promoted:
+            return "promoted"
+        return "unchanged" if self.is_unchanged else "not promoted"
 
 
 class ManualPromotion(msgspec.Struct, frozen=True):
@@ -70,6 +80,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     holdout_auc: float | None = None  # Of `last_version`.
     is_new_data_expected: bool = False  # See `member_messages.Model`.
     promotion: Promotion | None = None  # Set when the job finishes.
+    is_trial: bool = False  # The job file has `promote = false`.
+    large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
 
 
 class JobStatus(msgspec.Struct, frozen=True):
@@ -186,6 +198,7 @@ class SubmitJob(Request, frozen=True):
     attempt_id: str = ""  # Random, and the same in the retries of one call.
     request_digest: str = ""  # Of the job file's settings and `table_digests`.
     table_digests: dict[str, str] = {}  # The SHA-256 of each table, by its key in the job file.
+    table_findings: list[DataFinding] = []  # From the comparison with the promoted version's table.
     baseline: Baseline | None = None
     report_chunk_count: int = 0  # The last of `chunk_digests`. Training does not read them.
 

@@ -45,6 +45,11 @@ class Archive:
             raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {len(jobs)}")
         return jobs[-1 if job_id is None else job_id - 1]
 
+    def find_job(self, version: int) -> Job:
+        """Return the job of a committed `version`."""
+        jobs = self._state.jobs
+        return jobs[bisect.bisect_left(jobs, version, key=lambda job: job.last_version)]
+
     def read_record(self, index: int) -> DecodedRecord | None:
         return decode_record(self._log.read_entry(index))
 
@@ -80,8 +85,7 @@ class Archive:
             newest = self._state.version
             available = f"the versions are 1 to {newest}" if newest else "none is committed"
             raise NotFoundError(f"version {version} does not exist; {available}")
-        jobs = self._state.jobs
-        job = jobs[bisect.bisect_left(jobs, version, key=lambda job: job.last_version)]
+        job = self.find_job(version)
         known_version, index = job.start_version, job.start_index
         if known_version < self._last_found[0] <= version:
             known_version, index = self._last_found

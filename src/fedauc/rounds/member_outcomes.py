@@ -5,10 +5,12 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job_report import MemberOutcome, MemberStatus, ScreeningFinding
-from fedauc.protocol.member_messages import DataFinding, DataReport
+from fedauc.rounds.member_evidence import FindingKey, get_finding_key, list_majority_findings
 from fedauc.rounds.quorum import CLASS_NAMES
 from fedauc.rounds.records import (
+    JobAborted,
     JobDescription,
     MembersReported,
     VersionRecord,
@@ -24,6 +26,7 @@ class _MemberHistory:
     decline_reason: str | None = None  # Cleared by a later update.
     declared_row_counts: tuple[int, int] | None = None  # Of the newest update.
     update_count: int = 0
+    kept_update_count: int = 0  # Those up to the version whose weights the job ends with.
     last_version: int = 0  # The newest version with an update of this member.
     findings: dict[str, ScreeningFinding] = field(default_factory=dict)  # By action.
 
@@ -47,6 +50,9 @@ class MemberOutcomes:
         self._first_version = self._last_waiting_version = start_version + 1
         self._version_count = 0
         self._is_waiting_round = False
+        self._kept_version = start_version
+        self._overdue_members: set[str] | None = None  # Set if the job was aborted.
+        self._is_finished = False
 
     def add_reports(self, record: MembersReported) -> None:
         connected_members = {*record.connected_members, *record.reports}
@@ -66,6 +72,11 @@ class MemberOutcomes:
             member.update_count += 1
             member.last_version, member.decline_reason = version, None
             member.declared_row_counts = update.row_counts
+        self._is_finished = snapshot.is_final
+        if snapshot.validation is None or snapshot.validation.selected_version == version:
+            self._kept_version = version
+            for member in self._members.values():
+                member.kept_update_count = member.update_count
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
         self._weight_sums[[update.member_index for update in record.updates]] += coefficients
         for findings in (snapshot.findings, record.refusals):
@@ -77,12 +88,21 @@ class MemberOutcomes:
                     known, last_version=version, version_count=known.version_count + 1
                 )
 
-    def list_outcomes(self, is_running: bool, is_new_data_expected: bool) -> list[MemberOutcome]:
-        outcomes = []
+    def add_abort(self, record: JobAborted) -> None:
+        self._overdue_members = set(record.missing_members)
+
+    def list_table_findings(self) -> list[DataFinding]:
+        reports = [member.report for member in self._members.values() if member.report]
+        return list_majority_findings(reports)
+
+    def list_outcomes(self, is_new_data_expected: bool) -> list[MemberOutcome]:
+        outcomes, table_keys = [], set(map(get_finding_key, self.list_table_findings()))
         for index, member in self._members.items():
             positive, negative = (self._weight_sums[index] / max(1, self._version_count)).tolist()
-            status, detail = self._classify_member(member, (positive, negative), is_running)
+            status, detail = self._classify_member(member)
             report = member.report
+            data_findings = _list_data_findings(member, table_keys, is_new_data_expected)
+            has_new_finding = not all(finding.is_steady for finding in data_findings)
             outcomes.append(
                 MemberOutcome(
                     name=member.name,
@@ -94,15 +114,14 @@ class MemberOutcomes:
                     software_version=report.software_version if report else "",
                     update_count=member.update_count,
                     class_weights=(positive, negative),
-                    data_findings=_list_data_findings(member, is_new_data_expected),
+                    data_findings=data_findings,
                     screening_findings=list(member.findings.values()),
+                    needs_attention=bool(detail or member.findings or has_new_finding),
                 )
             )
         return outcomes
 
-    def _classify_member(
-        self, member: _MemberHistory, class_weights: tuple[float, float], is_running: bool
-    ) -> tuple[MemberStatus, str]:
+    def _classify_member(self, member: _MemberHistory) -> tuple[MemberStatus, str]:
         if member.decline_reason is not None:
             return "declined", member.decline_reason
         exclusion = member.findings.get("excluded")
@@ -111,26 +130,31 @@ class MemberOutcomes:
                 "excluded",
                 f"was excluded in version {exclusion.first_version}: {exclusion.reason}",
             )
+        is_overdue = member.name in (self._overdue_members or ())
         if not member.update_count:
-            if is_running:
-                return "pending", ""
-            if member.has_connected:
+            has_ended = self._is_finished or self._overdue_members is not None
+            if has_ended and not member.has_connected:
+                return "missing", "was missing for the whole job"
+            if self._is_finished or is_overdue:
                 return "too_slow", "was connected, but too slow for every waiting round"
-            return "missing", "was missing for the whole job"
+            return "pending", ""
         row_counts, row_ceilings = member.row_counts or (0, 0), member.row_ceilings or (1, 1)
         if not any(row_counts) and any(row_ceilings):
             return "empty", "has no rows"
-        if any(
-            row_count and ceiling and not weight
-            for row_count, ceiling, weight in zip(
-                row_counts, row_ceilings, class_weights, strict=True
-            )
-        ):
-            if any(member.declared_row_counts or ()):
-                return "excluded", "had no weight in a class, because screening removed its groups"
+        if not any(member.declared_row_counts or ()) and any(map(min, row_counts, row_ceilings)):
             return "withheld", (
                 f"withheld rows: it has {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate "
                 "rows, and a class has fewer distinct rows than its min_class_rows"
+            )
+        if is_overdue:
+            return "stopped", f"was too slow or disconnected after version {member.last_version}"
+        kept_version_count = self._kept_version - self._first_version + 1
+        if self._is_finished and 2 * member.kept_update_count < min(
+            member.update_count, kept_version_count
+        ):
+            return "discarded", (
+                f"took part mainly after version {self._kept_version}, whose weights the job "
+                "kept because the later ones were worse on the validation rows"
             )
         if member.last_version >= self._last_waiting_version:
             return "participated", ""
@@ -139,12 +163,15 @@ class MemberOutcomes:
         return "stopped", f"was too slow or disconnected after version {member.last_version}"
 
 
-def _list_data_findings(member: _MemberHistory, is_new_data_expected: bool) -> list[DataFinding]:
+def _list_data_findings(
+    member: _MemberHistory, table_keys: set[FindingKey], is_new_data_expected: bool
+) -> list[DataFinding]:
     # If most members' files are unchanged, the job is a rerun.
     findings = [
         finding
         for finding in (member.report.findings if member.report else [])
-        if finding.kind != "unchanged" or is_new_data_expected
+        if (finding.kind != "unchanged" or is_new_data_expected)
+        and get_finding_key(finding) not in table_keys
     ]
     if member.row_counts and member.row_ceilings:
         for name, row_count, ceiling in zip(

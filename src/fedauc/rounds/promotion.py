@@ -1,31 +1,62 @@
-"""Decides whether a job's last version replaces the promoted one.
+"""Decides whether a job's last version replaces the promoted one. That needs evidence:
+
+1. The job asks for it, and both models were scored on the same rows, with the same label.
+2. The new version is not worse on those rows.
+3. The rows can be trusted: they resemble the promoted version's table, and the members' files.
+4. No large holder of fraud rows is newly absent.
 
 The promoted model may have another feature spec, and only the operator has the raw held-out table.
-So the client scores the report rows with that model, and submits the scores with the job.
+So the client scores the report rows with that model, and submits the scores and its findings.
 """
 
+import math
+from collections.abc import Iterable, Iterator
+from statistics import NormalDist
+
+import msgspec
 import numpy as np
 
 from fedauc.algorithms.comparison import compare_auc
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
-from fedauc.rounds.records import JobStarted
+from fedauc.rounds.member_evidence import (
+    compute_fraud_shares,
+    estimate_member_auc,
+    get_finding_key,
+    list_majority_findings,
+)
+from fedauc.rounds.quorum import DEPLETED_SHARE
+from fedauc.rounds.records import (
+    RECORD_FORMAT_VERSION,
+    JobStarted,
+    MembersReported,
+    Record,
+    VersionCommitted,
+)
+from fedauc.rounds.state import ReplicatedState
 from fedauc.training.holdout import collect_report_scores
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/promotion.md).
 AUC_TOLERANCE = 0.002
+MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
+SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
+MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
+# A member has left for good once it has prevented the promotion on this many held-out tables.
+MAX_ABSENT_TABLE_COUNT = 3
+MAX_LISTED_OBJECTIONS = 3
 
 
 def decide_promotion(
     job: JobStarted, archive: Archive, shard_scores: list[bytes], auc: float
 ) -> Promotion:
-    """`shard_scores` and `auc` belong to the job's last version."""
+    """Compare the models. `shard_scores` and `auc` belong to the job's last version."""
     baseline = job.baseline
     if baseline is None:
         return Promotion(True, "no version was promoted before")
     if baseline.error:
-        reason = f"version {baseline.version} cannot score this held-out table: {baseline.error}"
+        reason = f"it cannot be compared with version {baseline.version}: {baseline.error}"
         return Promotion(False, reason, baseline.version)
 
     chunks = [archive.read_chunk(job.chunk_indexes[digest]) for digest in baseline.chunk_digests]
@@ -34,10 +65,123 @@ def decide_promotion(
     positive, negative = np.split(baseline_scores, [len(scores[0])])
     difference = compare_auc((positive, negative), scores)
     baseline_auc = auc - difference.value
-    is_promoted = difference.high >= -AUC_TOLERANCE
+    has_same_scores = np.abs(np.concatenate(scores) - baseline_scores).max() <= SCORE_TOLERANCE
+    if has_same_scores and _has_same_interface(job, archive, baseline.version):
+        reason = f"training did not improve on version {baseline.version} (AUC {auc:.4f})"
+        return Promotion(False, reason, baseline.version, baseline_auc, difference, True)
+    is_promoted = difference.high >= -AUC_TOLERANCE and difference.value >= -MAX_AUC_LOSS
     reason = (
-        f"AUC {auc:.4f} {'against' if is_promoted else 'is clearly below'} {baseline_auc:.4f} of "
+        f"AUC {auc:.4f} {'against' if is_promoted else 'is below'} {baseline_auc:.4f} of "
         f"version {baseline.version} on the same rows (difference {difference.value:+.4f}, "
         f"95% interval {difference.low:+.4f} to {difference.high:+.4f})"
     )
     return Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
+
+
+def _has_same_interface(job: JobStarted, archive: Archive, version: int) -> bool:
+    """Equal scores are still a new model if it needs fewer columns, or has a newer format."""
+    earlier = archive.read_description(archive.find_job(version))
+    old, new = earlier.feature_spec, job.feature_spec
+    return (
+        earlier.format_version == RECORD_FORMAT_VERSION
+        and set(old.column_names) <= set(new.column_names)
+        and set(old.column_names).intersection(new.optional_columns) <= set(old.optional_columns)
+    )
+
+
+def review_promotion(
+    record: VersionCommitted, state: ReplicatedState, archive: Archive, proposals: Iterable[Record]
+) -> VersionCommitted:
+    """Add the objections to the comparison in `record`. `proposals` are not yet in `state`."""
+    if (promotion := record.promotion) is None:
+        return record
+    job = archive.read_job(state.jobs[-1])
+    reports = {
+        name: report
+        for item in [*map(archive.read_record, state.report_indexes), *proposals]
+        if isinstance(item, MembersReported) and item.job_id == job.job_id
+        for name, report in item.reports.items()
+    }
+    findings = job.table_findings + list_majority_findings(reports.values())
+    faults = [finding for finding in findings if finding.is_fault]
+    absent_shares = _find_absent_holders(record, job, state, archive)
+    objections = [
+        *([] if job.spec.promote else ["the job has promote = false"]),
+        *(f"held-out table: {fault.text}" for fault in _list_new_faults(faults, state, archive)),
+        *_check_member_auc(record, job, archive),
+        *(
+            f"the job lacks {name}, which held {share:.0%} of the promoted version's fraud rows "
+            "(if it has left, run `fedauc revoke`)"
+            for name, share in absent_shares.items()
+        ),
+    ]
+    if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
+        objections[MAX_LISTED_OBJECTIONS:] = [f"{unlisted_count} more objections"]
+    promotion = msgspec.structs.replace(
+        promotion,
+        is_promoted=promotion.is_promoted and not objections,
+        is_unchanged=promotion.is_unchanged and not objections,
+        reason="; ".join([*objections, promotion.reason]),
+        column_faults=[get_finding_key(fault) for fault in faults if fault.column],
+        absent_members=list(absent_shares),
+    )
+    return msgspec.structs.replace(record, promotion=promotion)
+
+
+def _list_new_faults(
+    faults: list[DataFinding], state: ReplicatedState, archive: Archive
+) -> list[DataFinding]:
+    """An operator who promoted a job despite a column's fault has accepted it while it lasts."""
+    earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
+    accepted_keys = earlier.column_faults if earlier else []
+    return [fault for fault in faults if get_finding_key(fault) not in accepted_keys]
+
+
+def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
+    """Members' shared scores measure the parent of `record` without the table's labels."""
+    if record.version - 1 == job.plan.start_version or not record.snapshot.pool_size:
+        return
+    if (estimate := estimate_member_auc(record.snapshot.pool_entries)) is None:
+        return
+    metrics = archive.read_version(record.version - 1)[0].metrics
+    holdout_separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
+    if max(_bound_separation(*estimate, 1), 0) < MIN_SEPARATION_SHARE * holdout_separation:
+        yield (
+            f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
+            f"{estimate[0]:.3f} on the members' rows"
+        )
+
+
+def _bound_separation(auc: float, fraud_row_count: int, direction: int) -> float:
+    """Return the normal quantile of `auc` plus `direction` times two standard errors or more.
+
+    It is proportional to the distance between the classes, so it also tells 0.93 from 0.9999.
+    """
+    variance = (abs(auc * (1 - auc)) + 1 / (4 * fraud_row_count)) / fraud_row_count
+    return NormalDist().inv_cdf(np.clip(auc + 2 * direction * math.sqrt(variance), 1e-6, 1 - 1e-6))
+
+
+def _find_absent_holders(
+    record: VersionCommitted, job: JobStarted, state: ReplicatedState, archive: Archive
+) -> dict[str, float]:
+    """Return the earlier share of each large holder that this job lacks, and that may return."""
+    if not state.promoted_version:
+        return {}
+    promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
+    updates = [*state.accepted.values(), *record.updates]
+    shares = compute_fraud_shares(updates, job.row_ceilings, job.plan.start_version, record.version)
+
+    def has_left(name: str) -> bool:
+        table_digests = {
+            other.table_digests.get("holdout")
+            for other in state.jobs[promoted_job.job_id :]
+            if other.promotion and name in other.promotion.absent_members
+        }
+        table_count = len(table_digests - {job.table_digests.get("holdout")})
+        return name not in members or table_count >= MAX_ABSENT_TABLE_COUNT
+
+    return {
+        name: share
+        for name, share in promoted_job.large_holders.items()
+        if not has_left(name) and shares[members[name]] < DEPLETED_SHARE * share
+    }

@@ -17,8 +17,8 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Enrollment
+from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import DataReport
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
 from fedauc.rounds import records_archived as archived
 from fedauc.screening.interface import Finding
@@ -81,9 +81,10 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     members: dict[str, int]  # The roster index of each member of the job.
     row_ceilings: list[tuple[int, int] | None]  # By roster index.
     software_version: str = __version__
-    attempt_id: str = ""  # This and the next two are from `SubmitJob`.
+    attempt_id: str = ""  # This and the next three are from `SubmitJob`.
     request_digest: str = ""
     table_digests: dict[str, str] = {}
+    table_findings: list[DataFinding] = []
 
 
 class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
@@ -152,6 +153,7 @@ class JobAborted(BaseRecord, frozen=True):
     job_id: int
     state: Literal["failed", "cancelled"]
     reason: str
+    missing_members: list[str] = []  # From the open round, if it was overdue.
 
 
 Record = (

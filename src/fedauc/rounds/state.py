@@ -8,6 +8,7 @@ import msgspec
 
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job, ManualPromotion, Promotion
+from fedauc.rounds.member_evidence import LARGE_HOLDER_SHARE, compute_fraud_shares
 from fedauc.rounds.records import (
     GENESIS_DIGEST,
     RECORD_FORMAT_VERSION,
@@ -48,6 +49,7 @@ class ReplicatedState(msgspec.Struct):
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
     manual_promotions: list[ManualPromotion] = []
+    report_indexes: list[int] = []  # The log indexes of the newest job's `MembersReported`.
     members_with_new_data: set[str] = set()  # In the newest job.
     # Each member's newest declaration in a finished job, unless it was empty.
     usual_row_counts: dict[int, tuple[int, int]] = {}
@@ -86,6 +88,7 @@ class ReplicatedState(msgspec.Struct):
                 self.members_with_new_data.update(
                     name for name, report in record.reports.items() if report.has_new_data
                 )
+                self.report_indexes.append(self.applied_index)
                 self._update_job()
             case VersionPromoted():
                 self._add_manual_promotion(record)
@@ -93,7 +96,7 @@ class ReplicatedState(msgspec.Struct):
                 self._add_version(record, compute_digest(entry))
             case JobAborted():
                 self._require_running_job(record.job_id)
-                self._update_job(state=record.state, reason=record.reason)
+                self._end_job(state=record.state, reason=record.reason)
 
     def _add_manual_promotion(self, record: VersionPromoted) -> None:
         promotion = record.promotion
@@ -125,10 +128,11 @@ class ReplicatedState(msgspec.Struct):
             last_index=self.applied_index,
             advanced_at=record.submitted_at,
             round_deadline_seconds=record.settings.get("round_deadline_seconds", 0.0),
+            is_trial=not record.settings.get("promote", True),
             ignored_columns=record.feature_spec.ignored_columns,
         )
         self.jobs.append(job)
-        self.members_with_new_data = set()
+        self.members_with_new_data, self.report_indexes = set(), []
         self.chunk_indexes = dict(record.chunk_indexes) if isinstance(record, JobStarted) else {}
         self.snapshot_index = self.applied_index
         self.pool_indexes = {}
@@ -162,7 +166,7 @@ class ReplicatedState(msgspec.Struct):
         if promotion and self._is_overridden(promotion, record.format_version):
             reason = f"an operator promoted version {self.promoted_version} during the job"
             promotion = Promotion(False, reason)
-        self._update_job(state="finished", promotion=promotion)
+        self._end_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
         for member_index, update in self.accepted.items():
@@ -182,6 +186,17 @@ class ReplicatedState(msgspec.Struct):
         job = self.get_running_job()
         if job is None or job.job_id != job_id:
             raise RecordError(f"entry {self.applied_index}: job {job_id} is not running")
+
+    def _end_job(self, **changes: object) -> None:
+        job, row_ceilings = self.jobs[-1], [member.row_ceilings for member in self.roster]
+        updates = self.accepted.values()
+        shares = compute_fraud_shares(updates, row_ceilings, job.start_version, job.last_version)
+        large_holders = {
+            member.name: round(share, 4)
+            for member, share in zip(self.roster, shares, strict=True)
+            if round(share, 4) >= LARGE_HOLDER_SHARE
+        }
+        self._update_job(large_holders=large_holders, **changes)
 
     def _update_job(self, **changes: object) -> None:
         self.jobs[-1] = msgspec.structs.replace(

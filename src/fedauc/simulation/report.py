@@ -11,8 +11,9 @@ from typing import Literal
 
 import msgspec
 
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import MemberOutcome
-from fedauc.protocol.operator_messages import VersionSummary
+from fedauc.protocol.operator_messages import Promotion, VersionSummary
 from fedauc.simulation.scenario import Scenario
 from fedauc.simulation.simulated_member import HostSummary, MemberFaultStart
 
@@ -71,6 +72,8 @@ class Report(msgspec.Struct, kw_only=True):
     declined_members: dict[str, str]
     missing_members: list[str] = []
     margin: str = ""
+    promotion: Promotion | None = None
+    table_findings: list[DataFinding] = []
     faults: list[FaultRecord]
     missed_faults: list[str]
     initial_term: int

@@ -77,7 +77,7 @@ def create_outcome(name, **fields):
         "data_findings": [],
         "screening_findings": [],
     }
-    return MemberOutcome(name=name, **defaults | fields)
+    return MemberOutcome(name=name, needs_attention=bool(fields), **defaults | fields)
 
 
 def create_report(job, healthy_member_count=3):
@@ -95,6 +95,8 @@ def create_report(job, healthy_member_count=3):
         software_version="1.2.3",
         settings={"label": "<img src=x>", "screening": {"enabled": False}},
         feature_columns=["amount", MARKUP],
+        used_columns=["amount"],
+        table_findings=[DataFinding(kind="auc", text=f"table {MARKUP}", is_fault=True)],
         reference_fraud_row_count=900,
         margin="The margin is 0.01 AUC.",
         promoted_version=None,

@@ -60,6 +60,7 @@ async def check_content(page, version):
         f"20%{threshold.score:#.7g}{threshold.recall:.1%}"
     )
     await expect(page.locator("#job-alerts")).to_contain_text(f"{MARKUP}: {MARKUP}")
+    await expect(page.locator("#job-alerts")).to_contain_text(f"has a faulttable {MARKUP}")
     await expect(page.locator("#job-alerts")).to_contain_text("need attention: 2 of")
     await expect(page.locator("#charts svg[role=img]")).to_have_count(6)
     assert await page.locator("img").count() == 0
@@ -126,12 +127,21 @@ async def test_job_selection_comparison_and_narrow_screens(tmp_path):
         for text in ("+0.0100 from version 10", "version 20 is promoted"):
             await expect(page.locator("#jobs [data-key='2']")).to_contain_text(text)
 
-        for width in (320, 600, 900, 1160):
+        for width in (320, 390, 600, 900, 1160):
             await page.set_viewport_size({"width": width, "height": 800})
             overflowing = await page.locator("html, .scroll").evaluate_all(
                 "items => items.filter(e => e.scrollWidth > e.clientWidth).map(e => e.id)"
             )
             assert overflowing == [], width
+            assert await page.locator(".alert").evaluate_all(
+                "items => items.every(e => e.scrollHeight <= e.clientHeight)"
+            ), width
+
+        await page.locator("#jobs a[href='?job=2']").click()
+        await expect(page.locator("#job-alerts .green")).to_contain_text("Version 20 is promoted")
+        dashboards.sources[1].promoted_version = 10
+        await expect(page.locator("#job-alerts")).to_contain_text("Version 20 was rolled back")
+        await expect(page.locator("#job-alerts .green")).to_have_count(0)
 
 
 @run_in_loop

@@ -8,8 +8,6 @@ const STATE_COLORS = {
 };
 
 const createStateBadge = (state) => createBadge(state.replaceAll("_", " "), STATE_COLORS[state] ?? "orange");
-const requiresAttention = (member) =>
-  Boolean(member.detail || member.data_findings.length || member.screening_findings.length);
 
 function describeScreeningFinding(finding) {
   const { first_version: first, last_version: last, version_count: count } = finding;
@@ -20,7 +18,8 @@ function describeScreeningFinding(finding) {
 function createMemberRow(member) {
   const findings = [
     member.status !== "excluded" && member.detail,
-    ...member.data_findings.filter(({ text }) => !member.detail.includes(text)).map(({ text }) => `Data: ${text}`),
+    ...member.data_findings.filter(({ text }) => !member.detail.includes(text))
+      .map(({ text, is_steady: isSteady }) => `Data${isSteady ? ", as in earlier jobs" : ""}: ${text}`),
     ...member.screening_findings.map(describeScreeningFinding),
   ];
   return [
@@ -30,14 +29,14 @@ function createMemberRow(member) {
     member.class_weights.map(formatRate).join(" / "),
     formatCount(member.update_count),
     formatDigest(member.data_digest),
-    requiresAttention(member) ? createLines(findings) : "",
+    findings.some(Boolean) ? createLines(findings) : "",
   ];
 }
 
 function renderMembers({ report }) {
   if (!report) return setContent("members", createNote("The job's records have not been read yet."));
   const filter = document.getElementById("member-filter").value.trim().toLowerCase();
-  const getRank = (member) => 2 * Boolean(member.detail) + requiresAttention(member);
+  const getRank = (member) => 2 * Boolean(member.detail) + member.needs_attention;
   const members = report.members
     .filter((member) => `${member.name} ${member.status.replaceAll("_", " ")}`.toLowerCase().includes(filter))
     .sort((a, b) => getRank(b) - getRank(a));
@@ -65,7 +64,11 @@ function createPromotionBadge(job, promotedVersion) {
     return createBadge(`version ${promotedVersion} is promoted`, "green");
   }
   if (!job.promotion) return "";
-  return job.promotion.is_promoted ? createNote("formerly promoted") : createBadge("not promoted", "red");
+  if (job.promotion.is_promoted) {
+    return promotedVersion < job.last_version ? createBadge("rolled back", "orange") : createNote("formerly promoted");
+  }
+  if (job.promotion.is_unchanged) return createNote("unchanged");
+  return job.is_trial ? createNote("trial") : createBadge("not promoted", "red");
 }
 
 function renderJobs({ jobs, status, promoted_version: promotedVersion }) {
@@ -157,6 +160,7 @@ function renderLineage({ status, newest, report }) {
     ["Margin", report?.margin],
     ["Manual promotions", manualPromotions.length && createLines(manualPromotions)],
     ["Feature columns", report?.feature_columns.join(", ")],
+    ["Columns in use", report?.used_columns.length < report?.feature_columns.length && report.used_columns.join(", ")],
     ["Ignored columns", ignoredColumns.length && createLines(ignoredColumns)],
   ]));
   setContent("settings", createDefinitionList(listSettings(report?.settings ?? {})));

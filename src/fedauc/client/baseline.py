@@ -1,0 +1,73 @@
+"""Scores a job's report rows with the promoted model, and checks the table against that model."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from fedauc.algorithms.comparison import ClassScores
+from fedauc.algorithms.model import FloatArray
+from fedauc.client.holdout_checks import list_column_findings, list_score_findings
+from fedauc.client.model_file import ModelFileError, TrainedModel
+from fedauc.data.rows import Holdout
+from fedauc.data.spec import normalize_column_name
+from fedauc.errors import FedaucError, escape_text
+from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import Baseline
+from fedauc.rounds.records import compute_digest
+from fedauc.training.holdout import MAX_CHUNK_BYTES, compute_report_mask
+
+BLOCK_ROW_COUNT = 1 << 14
+
+
+class ScoredBaseline(NamedTuple):
+    baseline: Baseline
+    chunks: dict[bytes, bytes]  # By digest.
+    findings: list[DataFinding]
+
+
+def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ScoredBaseline:
+    """`holdout` must have been read with `model` as the promoted one."""
+    findings = list_column_findings(model, holdout.spec, spec.features.ignore)
+    error = holdout.baseline_error
+    try:
+        scores = _score_report_rows(spec, model, holdout)
+        findings += list_score_findings(model, scores)
+    except FedaucError as scoring_error:
+        error = str(scoring_error)
+    if error:
+        return ScoredBaseline(Baseline(model.version, error=escape_text(error)), {}, findings)
+    data = np.concatenate(scores).tobytes()
+    chunks = [
+        data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
+    ]
+    digests = list(map(compute_digest, chunks))
+    return ScoredBaseline(
+        Baseline(model.version, digests), dict(zip(digests, chunks, strict=True)), findings
+    )
+
+
+def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ClassScores:
+    if normalize_column_name(model.label) != normalize_column_name(spec.label):
+        raise ModelFileError(f"it predicts the label {model.label!r}, not {spec.label!r}")
+    module = model.model_settings.module
+    # Only a module that the operator names in this job is imported on the operator's machine.
+    if module not in (None, spec.model.module):
+        raise ModelFileError(f"it runs the Python code {module!r}, which this job does not name")
+    network, weights = model.create_network([module] if module else []), model.get_weights()
+    is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
+    indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
+
+    def score_block(start: int) -> FloatArray:
+        block = indexes[start : start + BLOCK_ROW_COUNT]
+        return network.compute_scores(weights, holdout.encode_rows(block, model.feature_spec))
+
+    # A user's module need not be thread-safe.
+    with ThreadPoolExecutor(1 if module else pa.cpu_count()) as executor:
+        parts = executor.map(score_block, range(0, len(indexes), BLOCK_ROW_COUNT))
+        scores = np.concatenate(list(parts), dtype=np.float32)
+    if not np.isfinite(scores).all():
+        raise ModelFileError("it gives a row a score that is not finite")
+    return scores[labels], scores[~labels]

@@ -1,0 +1,128 @@
+"""Compares a job's held-out table with the one that the promoted model was measured on.
+
+A comparison of two models is only as good as its table. The promoted model is a fixed instrument:
+if its AUC or its alert rate differs much from what it recorded, the table has changed, whichever
+column or label caused that. A fault prevents the promotion. See journal/promotion.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+
+from fedauc.algorithms.comparison import ClassScores, estimate_auc
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.thresholds import MIN_FALSE_POSITIVE_COUNT
+from fedauc.client.model_file import TrainedModel
+from fedauc.data.column_statistics import (
+    MIN_CONTINUOUS_DISTINCT_COUNT,
+    MIN_STANDARD_ERRORS,
+    find_shifts,
+)
+from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.errors import FedaucError
+from fedauc.protocol.data_report import DataFinding
+from fedauc.rounds.quorum import CLASS_NAMES
+
+INVERTED_LABELS = "inverted_labels"
+RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
+ALERT_RATE = 0.001  # The false-positive rate that banks work at.
+MAX_SIZE_FACTOR = 4.0
+MAX_ALERT_RATE_FACTOR = 3.0
+MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
+
+
+def list_column_findings(
+    model: TrainedModel, spec: FeatureSpec, ignored_columns: Sequence[str]
+) -> list[DataFinding]:
+    """`spec` holds the statistics of the job's table. `ignored_columns` is `features.ignore`."""
+    assert spec.statistics is not None
+    shifts = find_shifts(spec.statistics, model.feature_spec.statistics)
+    findings = [
+        DataFinding(
+            kind=kind,
+            column=column,
+            text=f"column {column!r:.200}: {shift.description} that of version {model.version}",
+            is_fault=shift.is_gross,
+            direction=shift.direction,
+        )
+        for (kind, column), shift in shifts.items()
+    ]
+    earlier = model.feature_spec.statistics.columns if model.feature_spec.statistics else {}
+    for name, reason in spec.ignored_columns.items():
+        key = normalize_column_name(name)
+        if key in earlier and key not in map(normalize_column_name, ignored_columns):
+            # A column of few values, such as the month, may be constant in one table.
+            is_fault = earlier[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
+            text = (
+                f"column {key!r:.200} of version {model.version} is no longer usable: {reason:.200}"
+            )
+            findings.append(DataFinding(kind="unusable", column=key, text=text, is_fault=is_fault))
+    return findings
+
+
+def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFinding]:
+    """`scores` are those that `model` gives the job's report rows."""
+    assert model.metrics is not None
+    return [
+        DataFinding(kind=kind, text=text, is_fault=True)
+        for check in (_check_auc, _check_size, _check_alert_rates)
+        for kind, text in check(scores, model.metrics, model.version)
+    ]
+
+
+def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
+    """Such a job does not even start, because its screening would accuse honest members."""
+    for finding in findings:
+        if finding.kind == INVERTED_LABELS:
+            raise FedaucError(
+                f"{source}: {finding.text}; if the table is right, submit with `promote = false`, "
+                "and then run `fedauc promote`"
+            )
+
+
+def _check_auc(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
+    auc = estimate_auc(*scores)
+    if auc.high < recorded.auc - MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5):
+        text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
+        if auc.high < 0.5 < recorded.auc:
+            yield INVERTED_LABELS, f"{text}, so its labels seem inverted"
+        else:
+            yield "auc", f"{text}, so its labels or columns have changed"
+
+
+def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
+    histograms = recorded.positive_histogram, recorded.negative_histogram
+    required_counts = 0, MIN_FALSE_POSITIVE_COUNT / ALERT_RATE
+    for index, name in enumerate(CLASS_NAMES):
+        count, earlier_count = len(scores[index]), sum(histograms[index])
+        text = (
+            f"it has {count:,} {name} report rows, against {earlier_count:,} for version {version}"
+        )
+        if count < required_counts[index] <= earlier_count:
+            yield "size", f"{text}, so it gives no threshold for {ALERT_RATE:.1%} false positives"
+        elif count < min(earlier_count / MAX_SIZE_FACTOR, RECOMMENDED_REPORT_ROW_COUNTS[index]):
+            yield "size", text
+
+
+def _check_alert_rates(
+    scores: ClassScores, recorded: Metrics, version: int
+) -> Iterator[tuple[str, str]]:
+    negative, earlier_count = scores[1], sum(recorded.negative_histogram)
+    # The square root of a Poisson count has a variance of about 1/4.
+    standard_error = math.sqrt(1 / len(negative) + 1 / earlier_count) / 2
+    for threshold in recorded.thresholds:
+        rate = float((negative > threshold.score).mean())
+        # Rows that tie just below the threshold raised no alert in the earlier table either.
+        if (below := negative[negative <= threshold.score]).size:
+            tied_rate = float((negative >= below.max()).mean())
+            rate = max(rate, min(tied_rate, threshold.false_positive_rate))
+        low, high = sorted((rate, threshold.false_positive_rate))
+        if (
+            high >= MAX_ALERT_RATE_FACTOR * low
+            and math.sqrt(high) - math.sqrt(low) >= MIN_STANDARD_ERRORS * standard_error
+        ):
+            text = (
+                f"version {version} alerts on {rate:.2%} of its legitimate rows at the threshold "
+                f"for {100 * threshold.false_positive_rate:g}%"
+            )
+            yield "alert_rate", text
+            return

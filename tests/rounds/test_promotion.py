@@ -1,0 +1,153 @@
+"""A job's last version replaces the promoted one only with evidence."""
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.data.rows import MemberRows
+from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import Baseline, SubmitJob
+from fedauc.rounds.promotion import MAX_ABSENT_TABLE_COUNT
+from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
+from fedauc.rounds.submission import create_job_record
+from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
+from tests.rounds.test_job_outcomes import finish_job, get_outcomes, report_data, set_row_counts
+from tests.rounds.test_promotion_order import promote_version
+
+ROW_COUNTS = [(200, 200)] + [(60, 200)] * 9  # Member 0 is the only large holder.
+LABELS = np.arange(250) < 50
+RANDOM_SCORES = np.zeros(len(LABELS))  # Their AUC is 0.5.
+
+
+def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings):
+    coordinator, state = system.coordinator, system.coordinator.state
+    features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
+    chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
+    for chunk in chunks:
+        coordinator.propose_record(ChunkStored(chunk))
+    system.run_until_idle()
+    *digests, score_digest = map(compute_digest, chunks)
+    request = SubmitJob(
+        "request",
+        JobSpec(model=ModelSettings(hidden_sizes=(4,)), **{"rounds": 4} | settings),
+        FEATURE_SPEC,
+        select_probe_rows(features),
+        digests,
+        table_digests={"holdout": table_digest},
+        baseline=Baseline(state.promoted_version, [score_digest])
+        if state.promoted_version
+        else None,
+    )
+    record = create_job_record(request, state, coordinator.archive, system.engine, system.now)
+    coordinator.propose_record(record)
+    system.run_until_idle()
+
+
+def finish_with_promotion(system, member_indexes=range(10)):
+    finish_job(system, member_indexes)
+    return system.get_status().job.promotion
+
+
+def run_job(system, member_indexes=range(10), **options):
+    start_job(system, **options)
+    return finish_with_promotion(system, member_indexes)
+
+
+@pytest.fixture
+def system():
+    """Version 4 is promoted."""
+    system = System(ROW_COUNTS)
+    assert run_job(system).is_promoted
+    return system
+
+
+def test_better_version_is_promoted_unless_the_job_is_a_trial(system):
+    assert not run_job(system, promote=False).is_promoted
+    assert not run_job(system, baseline_scores=LABELS).is_promoted
+    assert system.coordinator.state.promoted_version == 4
+    assert run_job(system).is_promoted
+
+
+def test_operator_keeps_the_promoted_version_by_promoting_it_during_the_job(system):
+    start_job(system)
+    promote_version(system, 4, "keep")
+    assert "an operator promoted version 4" in finish_with_promotion(system).reason
+    assert system.coordinator.state.promoted_version == 4
+
+
+def test_only_a_large_holders_absence_or_empty_file_prevents_the_promotion(system):
+    assert run_job(system, range(9)).is_promoted
+    promotion = run_job(system, range(1, 10))
+    assert not promotion.is_promoted
+    assert "lacks bank_0, which held 29% of" in promotion.reason
+    set_row_counts(system.members[0], (0, 200))
+    assert not run_job(system).is_promoted
+    set_row_counts(system.members[0], ROW_COUNTS[0])
+    assert run_job(system).is_promoted
+
+
+@pytest.mark.parametrize("action", ["revoke", "promote"])
+def test_operator_confirms_that_a_large_holder_has_left(system, action):
+    assert not run_job(system, range(1, 10)).is_promoted
+    if action == "revoke":
+        system.coordinator.propose_record(CertificatesRevoked([1]))
+    else:
+        promote_version(system, 8, "without bank_0")
+    assert run_job(system, range(1, 10)).is_promoted
+
+
+def test_absence_ends_after_some_days_but_not_after_reruns(system):
+    for day in range(MAX_ABSENT_TABLE_COUNT):
+        for _ in range(2):
+            assert not run_job(system, range(1, 10), table_digest=str(day)).is_promoted
+    assert run_job(system, range(1, 10), table_digest="next").is_promoted
+
+
+def run_job_with_findings(system, directions, is_gross=True):
+    start_job(system, rounds=1, baseline_scores=~LABELS)
+    for member, direction in zip(system.members, directions, strict=False):
+        finding = DataFinding(
+            kind="scale", column="a", text="differs", direction=direction, is_gross=is_gross
+        )
+        report_data(member, findings=[finding] * 8)
+    for member in system.members[len(directions) :]:
+        report_data(member)
+    return finish_with_promotion(system)
+
+
+@pytest.mark.parametrize(
+    ("directions", "is_gross", "is_promoted", "named_count"),
+    [
+        ([1] * 6, True, False, 0),
+        ([1] * 6, False, True, 0),
+        ([1] * 5, True, True, 5),
+        ([1, -1] * 5, True, True, 10),
+    ],
+)
+def test_table_is_at_fault_if_most_members_differ_from_it_in_the_same_way(
+    directions, is_gross, is_promoted, named_count
+):
+    system = System(ROW_COUNTS)
+    assert run_job_with_findings(system, directions, is_gross).is_promoted == is_promoted
+    assert sum(bool(outcome.data_findings) for outcome in get_outcomes(system)) == named_count
+
+
+def test_operators_promotion_accepts_a_difference_while_it_lasts(system):
+    assert not run_job_with_findings(system, [1] * 10).is_promoted
+    promote_version(system, 5, "accept")
+    assert run_job_with_findings(system, [1] * 10).is_promoted
+    assert run_job_with_findings(system, []).is_promoted
+    assert not run_job_with_findings(system, [1] * 10).is_promoted
+
+
+def test_model_that_ranks_the_members_rows_wrongly_is_not_promoted(system):
+    for member in system.members:
+        counts = member.rows.row_counts
+        member.rows = MemberRows(
+            generate_rows(1, counts[0], 0), generate_rows(2, counts[1], 1), counts
+        )
+    promotion = run_job(system, warm_start_version=4, learning_rate=1e-9)
+    assert not promotion.is_promoted
+    assert "on the members' rows" in promotion.reason
