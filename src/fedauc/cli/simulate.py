@@ -73,8 +73,9 @@ def simulate_job(
 
 
 def run_and_summarize(settings: SimulationSettings) -> None:
-    from fedauc.cli.job_report import summarize_member_problems
+    from fedauc.cli.job_report import describe_table_findings, summarize_member_problems
     from fedauc.cli.progress import JobProgress
+    from fedauc.errors import escape_text
     from fedauc.simulation.runner import run_simulation
     from fedauc.simulation.watchdog import SimulationError
 
@@ -85,8 +86,11 @@ def run_and_summarize(settings: SimulationSettings) -> None:
         report = run_simulation(settings, progress.show_progress)
     # The progress display has printed the declines.
     members = [member for member in report.members if member.status != "declined"]
-    for line in summarize_member_problems(members, "report.json"):
+    lines = describe_table_findings(report.table_findings)
+    for line in lines + summarize_member_problems(members, "report.json"):
         print(line)
+    if report.promotion and not report.promotion.is_promoted:
+        print(escape_text(f"The model was not promoted: {report.promotion.reason}"))
     if problems := report.list_problems():
         if (unlisted_count := len(problems) - MAX_LISTED_PROBLEMS) > 0:
             problems[MAX_LISTED_PROBLEMS:] = [f"and {unlisted_count} more in report.json"]

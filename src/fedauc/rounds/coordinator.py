@@ -19,6 +19,7 @@ from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.leader import JobLeader
+from fedauc.rounds.promotion import review_promotion
 from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
     CertificatesRevoked,
@@ -87,7 +88,7 @@ class Coordinator:
         self._leader: JobLeader | None = None
         self._epochs = Epochs(environment, 0)
         self._roles = ReplicaRoles(environment)
-        self._abort: tuple[int, AbortState, str] | None = None
+        self._abort: JobAborted | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
         self._committed_version: VersionCommitted | None = None
         self._reads: list[tuple[int, Callable[[], None]]] = []
@@ -116,6 +117,9 @@ class Coordinator:
         """Return the record's log index. It is committed once applied in the same serving term."""
         if isinstance(record, VersionCommitted | JobAborted):
             self._propose_reports()
+        if isinstance(record, VersionCommitted):
+            proposals = [proposal for proposal, _ in self._proposals.values()]
+            record = review_promotion(record, self.state, self.archive, proposals)
         entry = encode_record(record)
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
@@ -136,8 +140,10 @@ class Coordinator:
 
     def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:
         job = self.state.get_running_job()
-        if job and job.job_id == job_id and not (self._abort and self._abort[0] == job_id):
-            self._abort = job_id, state, reason
+        if job and job.job_id == job_id and not (self._abort and self._abort.job_id == job_id):
+            self._abort = JobAborted(
+                job_id, state, reason, self.get_job_status(job).missing_members
+            )
             self._stop_rounds()
 
     def handle_worker_restart(self, worker_index: int) -> None:
@@ -287,8 +293,8 @@ class Coordinator:
         record, self._committed_version = self._committed_version, None
         job = self.state.get_running_job()
         if job and self.serving_term and self.state.applied_index >= self._barrier_index:
-            if self._abort and self._abort[0] == job.job_id:
-                self.propose_record(JobAborted(*self._abort))
+            if self._abort and self._abort.job_id == job.job_id:
+                self.propose_record(self._abort)
                 self._stop_rounds()
             else:
                 self._run_rounds(job)

@@ -36,7 +36,6 @@ from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.sizing import compute_worker_count
 from fedauc.simulation.watchdog import SimulationError, Watchdog
 
-RECENT_VERSION_COUNT = 10  # A slow member is screened only in some versions.
 REQUEST_TIMEOUT_SECONDS = 1e6  # The watchdog bounds every wait.
 
 
@@ -278,7 +277,6 @@ class _Simulation:
             for statuses in (self._initial_statuses, self._final_statuses)
         )
         exclusions = report.collect_exclusions(observer.versions)
-        recent_version = observer.status.job.last_version - RECENT_VERSION_COUNT + 1
         member_rounds = len(behaviors) * max(1, len(observer.versions))
         return report.Report(
             state=observer.status.job.state,
@@ -290,14 +288,14 @@ class _Simulation:
             seed=self._spec.seed,
             violations=self._violations,
             is_audited=self._is_audited,
-            excluded_members=[
-                name for name, item in exclusions.items() if item.last_version >= recent_version
-            ],
+            excluded_members=[m.name for m in observer.report.members if m.status == "excluded"],
             exclusions=exclusions,
             hostile_members=[name for name, item in behaviors.items() if item.hostile_group],
             slow_members=[name for name, item in behaviors.items() if item.delay_seconds],
             declined_members=observer.status.declined_members,
             missing_members=observer.status.missing_members,
+            promotion=observer.status.job.promotion,
+            table_findings=observer.report.table_findings,
             margin=observer.report.margin,
             members=observer.report.members,
             faults=sorted(faults, key=lambda record: record.seconds),

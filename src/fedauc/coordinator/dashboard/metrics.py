@@ -70,7 +70,11 @@ class ReplicaMetrics:
             ]
         if job and (promotion := job.job.promotion):
             gauges.append(
-                ("job_promoted", "0 if its promotion was refused.", promotion.is_promoted)
+                (
+                    "job_promoted",
+                    "0 if its promotion was refused.",
+                    promotion.outcome != "not promoted" or job.job.is_trial,
+                )
             )
             if change := promotion.auc_difference:
                 description = "Its AUC minus the previously promoted version's, on the same rows."
