@@ -11,7 +11,7 @@ from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec,
 from fedauc.data.spellings import parse_code
 from fedauc.data.value_digests import ValueMatcher
 
-_BLOCK_CELL_COUNT = 1 << 14  # The temporary arrays of this many cells stay in the L2 cache.
+_BLOCK_CELL_COUNT = 1 << 16  # Smaller blocks make threads wait for the GIL.
 
 
 class Encoder:

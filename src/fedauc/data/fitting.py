@@ -44,7 +44,7 @@ from fedauc.data.spec import (
     NumericFeature,
     normalize_column_name,
 )
-from fedauc.data.threads import create_array_executor
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also gets indicators.
 MAX_LEVELS = 512  # Over all columns.
@@ -92,7 +92,7 @@ def fit_spec(
             quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
         return CategoricalColumn(values, None, is_public)
 
-    with create_array_executor() as executor:
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
     fitted: dict[str, NumericFeature | CategoricalColumn] = {}
     reasons = dict.fromkeys(settings.ignore, "listed in features.ignore")

@@ -1,11 +1,12 @@
 """Threads for NumPy work on the held-out table."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow as pa
+# More threads wait for the GIL longer than they compute (journal/split-lineage.md).
+BATCH_THREAD_COUNT = 2
+COLUMN_THREAD_COUNT = 4  # A whole column makes each call longer.
 
-_MAX_THREAD_COUNT = 4  # More threads wait for the GIL longer than they compute.
 
-
-def create_array_executor() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(min(pa.cpu_count(), _MAX_THREAD_COUNT))
+def create_array_executor(max_thread_count: int = BATCH_THREAD_COUNT) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), max_thread_count))

@@ -5,10 +5,8 @@ the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
 """
 
 import enum
-import os
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import msgspec
@@ -20,6 +18,7 @@ from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.data.rows import Holdout
 from fedauc.data.split import mark_reference_rows, resolve_reference_fraction
+from fedauc.data.threads import create_array_executor
 from fedauc.training.interface import TrainingError
 
 FORMAT_VERSION = 2
@@ -27,7 +26,7 @@ CHUNK_ROW_COUNT = 4096
 MAX_CHUNK_BYTES = 4_000_000
 PROBE_ROW_COUNT = 512
 VALIDATION_MODULUS = 4  # One in this many reference rows is a validation row.
-_BLOCK_CHUNK_COUNT = 8  # Chunks per encoding task, and the most tasks at a time.
+_BLOCK_CHUNK_COUNT = 16  # Chunks per encoding task.
 # Format version, part, index within the part, positive row count, input width.
 _CHUNK_HEADER = struct.Struct("<HHIII")
 
@@ -166,7 +165,7 @@ def _encode_parts(
             get_report_rows(rows), report_labels[rows], first_index=first_index
         )
 
-    with ThreadPoolExecutor(min(os.cpu_count() or 1, _BLOCK_CHUNK_COUNT)) as executor:
+    with create_array_executor() as executor:
         blocks = executor.map(encode_report_block, range(0, len(report_labels), block_row_count))
         used = np.unique(np.concatenate([probe, *kept.values()]))
         features, chunks = get_reference_rows(used), []
