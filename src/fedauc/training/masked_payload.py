@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.codec import UpdateCodec
+from fedauc.masking.packing import PackedValues, pack_values, read_packed_values
 from fedauc.masking.plan import Route
 from fedauc.masking.shares import MaskShare, TermKind, UpdateShare, get_term_kinds
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStream, Ring
@@ -72,7 +73,7 @@ class Masker:
 
     def _mask_values(
         self, update: Update, version: int, gradient_norms: tuple[float, float], route: Route
-    ) -> list[memoryview]:
+    ) -> list[bytes | memoryview]:
         if version <= self._last_versions[route]:
             raise ValueError(f"this key has already masked an update of version {version}")
         self._last_versions[route] = version
@@ -85,11 +86,11 @@ class Masker:
             admit_score_codes(codes := update.score_codes[class_index])
             if kind != TermKind.ABSENT:
                 mask = stream.expand_gradient_mask(version, class_index, codec.encoded_length)
-                gradients.append(combine(mask, values[class_index]).data)
+                gradients += pack_values(combine(mask, values[class_index]))
             if kind == TermKind.GRADIENT_AND_HISTOGRAM:
                 histogram_mask = stream.expand_histogram_mask(version, class_index)
                 histograms.append(combine(histogram_mask, compute_histogram(codes)).data)
-        return gradients + histograms
+        return [*gradients, *histograms]
 
 
 @dataclass(slots=True)
@@ -97,11 +98,11 @@ class MaskedValues:
     """An `UpdateShare` of views into an admitted payload. The dictionaries are by class index."""
 
     term_kinds: list[int]
-    gradients: dict[int, Ring]
+    gradients: dict[int, PackedValues]
     histograms: dict[int, NDArray[np.uint8]]
 
     def get_gradient(self, class_index: int) -> Ring:
-        return self.gradients[class_index]
+        return self.gradients[class_index].unpack_values()
 
     def get_histogram(self, class_index: int) -> NDArray[np.uint8]:
         return self.histograms[class_index]
@@ -154,17 +155,20 @@ def _admit_masked_header(payload: bytes) -> tuple[list[int], tuple[int, int], in
 
 
 def _admit_values(payload: bytes, offset: int, kinds: list[int], length: int) -> MaskedValues:
-    histogram_bytes = HISTOGRAM_BYTES * kinds.count(TermKind.GRADIENT_AND_HISTOGRAM)
-    class_indexes = [class_index for class_index, kind in enumerate(kinds) if kind]
-    _require_size(payload, offset + 4 * length * len(class_indexes) + histogram_bytes)
     values = MaskedValues(kinds, {}, {})
-    for index in class_indexes:
-        values.gradients[index] = np.frombuffer(payload, np.uint32, length, offset)
-        offset += 4 * length
-    for index in class_indexes:
-        if kinds[index] == TermKind.GRADIENT_AND_HISTOGRAM:
-            values.histograms[index] = np.frombuffer(payload, np.uint8, HISTOGRAM_BYTES, offset)
-            offset += HISTOGRAM_BYTES
+    try:
+        for index, kind in enumerate(kinds):
+            if kind != TermKind.ABSENT:
+                values.gradients[index], offset = read_packed_values(payload, offset, length)
+        for index, kind in enumerate(kinds):
+            if kind == TermKind.GRADIENT_AND_HISTOGRAM:
+                values.histograms[index] = np.frombuffer(payload, np.uint8, HISTOGRAM_BYTES, offset)
+                offset += HISTOGRAM_BYTES
+    except ValueError as error:
+        raise MalformedUpdateError(
+            f"the payload's {len(payload)} bytes do not hold gradients of length {length}: {error}"
+        ) from error
+    _require_size(payload, offset)
     return values
 
 

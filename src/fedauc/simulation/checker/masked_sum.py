@@ -45,24 +45,33 @@ def unmask_payload(
         offset += size_bytes
         return data[offset - size_bytes : offset]
 
-    def unmask_field(stream_index: int, size_bytes: int, dtype: str) -> bytes:
+    def expand_stream(stream_index: int, size_bytes: int) -> bytes:
         counter = struct.pack("<QI", version, stream_index) + (2).to_bytes(4)  # As GCM starts it.
         cipher = Cipher(algorithms.AES(mask_key), modes.CTR(counter))
-        mask = np.frombuffer(cipher.encryptor().update(bytes(size_bytes)), dtype)
-        values = np.frombuffer(read_field(size_bytes), dtype)
-        return bytes(mask - values if is_helper_route else values - mask)
+        return cipher.encryptor().update(bytes(size_bytes))
+
+    def read_gradient(class_index: int) -> NDArray[np.int32]:
+        values = np.frombuffer(read_field(2 * encoded_length), "<u2").astype(np.int64)
+        nibbles = np.frombuffer(read_field((encoded_length + 1) // 2), "u1").astype(np.int64)
+        values += 2**16 * np.r_[nibbles % 16, nibbles // 16][:encoded_length]
+        overflow_count = int.from_bytes(read_field(4), "little")
+        indexes, overflows = np.frombuffer(read_field(8 * overflow_count), "<u4").reshape(2, -1)
+        values[indexes] = overflows
+        words = np.frombuffer(expand_stream(class_index, 4 * encoded_length), "<u4")
+        values -= words % 2**19 + 64 * (words // 2**19)
+        return (-values if is_helper_route else values).astype(np.int32)
 
     class_indexes = [index for index in (0, 1) if payload.batch_sizes[index]]
     for index in class_indexes:
         if payload.batch_sizes[index] >= MIN_GROUP_ROWS:
             payload.score_codes[index] = read_field(2 * payload.score_counts[index])
     for index in class_indexes:
-        field = unmask_field(index, 4 * encoded_length, "<u4")
-        payload.gradients[index] = np.frombuffer(field, np.int32)
+        payload.gradients[index] = read_gradient(index)
     for index in class_indexes:
         if payload.batch_sizes[index] < MIN_GROUP_ROWS:
-            field = unmask_field(2 + index, HISTOGRAM_BYTES, "u1")
-            payload.histograms[index] = np.frombuffer(field[:-1], np.uint8)
+            counts = np.frombuffer(read_field(HISTOGRAM_BYTES), np.uint8)
+            mask = np.frombuffer(expand_stream(2 + index, HISTOGRAM_BYTES), np.uint8)
+            payload.histograms[index] = (mask - counts if is_helper_route else counts - mask)[:-1]
     if header[0] != PAYLOAD_FORMAT_VERSION or offset != len(data):
         raise ValueError(f"a payload has the header {header} and {len(data)} bytes")
     return payload
