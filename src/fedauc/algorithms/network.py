@@ -82,6 +82,7 @@ class BasisNetwork(Model):
         network = copy.copy(self)
         vars(network).pop("input_indexes", None)
         network._set_terms(self.term_inputs[terms], self.term_orders[terms])
+        network.used_inputs = np.flatnonzero(np.bincount(network.term_inputs))
         return network
 
     @cached_property
@@ -177,7 +178,10 @@ class BasisNetwork(Model):
         self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
 
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
-        embedding[:-1] = rows.T[self.term_inputs]
+        if rows.flags.f_contiguous:  # Only then, and with `mode`, does `take` need no buffer.
+            rows.T.take(self.term_inputs, axis=0, out=embedding[:-1], mode="clip")
+        else:
+            embedding[:-1] = rows.T[self.term_inputs]
         embedding[: self._square_start] *= self._term_scales
         embedding[-1] = 1
         squares = embedding[self._square_start : self._cosine_start]
@@ -206,13 +210,15 @@ class BasisNetwork(Model):
     def reduce_heads(self, logits: FloatArray) -> FloatArray:
         """Return the scores, and replace `logits` by d score / d z."""
         scores: FloatArray = logits[0].copy()
-        for outputs, sign in self.heads:
-            head = logits[outputs]
-            maxima = head.max(axis=0)
-            head -= maxima
-            np.exp(np.maximum(head, _MIN_EXPONENT, out=head), out=head)
-            totals = head.sum(axis=0)
-            scores += sign * (maxima + np.log(totals / len(head)))
+        heads = [(logits[outputs], sign) for outputs, sign in self.heads]
+        maxima = [np.maximum.reduce(head) for head, _ in heads]
+        for (head, _), maximum in zip(heads, maxima, strict=True):
+            head -= maximum
+        exponents = logits[1:]
+        np.exp(exponents.clip(_MIN_EXPONENT, 0, out=exponents), out=exponents)
+        for (head, sign), maximum in zip(heads, maxima, strict=True):
+            totals = np.add.reduce(head)
+            scores += sign * (maximum + np.log(totals / len(head)))
             head *= sign / totals
         logits[0] = 1
         return scores
