@@ -40,6 +40,7 @@ from fedauc.training.holdout import collect_report_scores
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/promotion.md).
 AUC_TOLERANCE = 0.002
+MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
@@ -53,6 +54,9 @@ def decide_promotion(
 ) -> Promotion:
     """Compare the models. `shard_scores` and `auc` belong to the job's last version."""
     baseline = job.baseline
+    if auc < MIN_AUC:
+        reason = f"AUC {auc:.4f} is no better than chance; check the held-out table's labels"
+        return Promotion(False, reason, baseline.version if baseline else None)
     if baseline is None:
         return Promotion(True, "no version was promoted before")
     if baseline.error:
