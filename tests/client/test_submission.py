@@ -57,5 +57,5 @@ def test_digest_of_a_directory_is_that_of_its_sha256sum_lines(tmp_path):
         lines += f"{hashlib.sha256(path.read_bytes()).hexdigest()}  day={day}/part.parquet\n"
     for source in (tmp_path, tmp_path / "*/*.parquet"):
         spec = JobSpec(holdout=str(source))
-        request, _ = create_request(spec, "request", read_job_holdout(spec, None), None)
+        request = create_request(spec, "request", read_job_holdout(spec, None), None)
         assert request.table_digests == {"holdout": hashlib.sha256(lines.encode()).hexdigest()}

@@ -26,6 +26,9 @@ from fedauc.simulation.local_cluster import reserve_port
 from tests.support import wait_until
 
 TIMEOUT_SECONDS = 120
+SMALL_CONSORTIUM = SyntheticSettings(
+    member_count=8, row_count=20_000, fraud_rate=0.05, holdout_row_counts=(200, 2000)
+)
 
 
 @dataclass
@@ -86,12 +89,9 @@ def run_members(directory, member_files):
 
 
 @contextmanager
-def run_cluster(root, idle_member_names=(), host="127.0.0.1"):
+def run_cluster(root, idle_member_names=(), host="127.0.0.1", settings=SMALL_CONSORTIUM):
     """The members in `idle_member_names` are enrolled, but no process runs them."""
     data_directory, directory = root / "data", root / "deployment"
-    settings = SyntheticSettings(
-        member_count=8, row_count=20_000, fraud_rate=0.05, holdout_row_counts=(200, 2000)
-    )
     write_consortium(data_directory, settings)
     member_files = list_member_files(data_directory)
     with ExitStack() as stack:

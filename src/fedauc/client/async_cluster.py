@@ -4,7 +4,6 @@ import asyncio
 import sys
 import uuid
 from collections.abc import AsyncIterator
-from concurrent.futures import Future
 from pathlib import Path
 from types import NoneType
 from typing import TYPE_CHECKING
@@ -13,7 +12,6 @@ import msgspec
 
 from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
-from fedauc.data.spec import FeatureSpec
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
@@ -26,7 +24,6 @@ if TYPE_CHECKING:
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 STATUS_TIMEOUT_SECONDS = 2.0
-MAX_PENDING_CHUNKS, MAX_PENDING_CHUNK_BYTES = 64, 32 << 20
 
 
 class AsyncCluster:
@@ -63,49 +60,12 @@ class AsyncCluster:
         The leader refuses a `request_id` whose job has other settings or tables.
         """
         # Imported here because PyArrow would slow the start of every other command.
-        from fedauc.client.baseline import score_baseline
-        from fedauc.client.holdout_checks import refuse_inverted_labels
-        from fedauc.client.submission import create_request, read_job_holdout, resolve_warm_start
+        from fedauc.client.job_upload import JobUpload
 
-        spec, request_id = validate_job_spec(spec), request_id or uuid.uuid4().hex
-        attempt_id, loop = uuid.uuid4().hex, asyncio.get_running_loop()
-        fitted: Future[FeatureSpec] = Future()
-
-        async def announce_job() -> None:
-            await self.publish_roster()
-            feature_spec = await asyncio.shield(asyncio.wrap_future(fitted))
-            request = api.AnnounceJob(attempt_id, resolve_warm_start(spec, parent), feature_spec)
-            await self._call_leader(request, NoneType)
-
-        parent, promoted = await self._get_job_models(spec)
-        announcement = asyncio.create_task(announce_job())
-        try:
-            holdout = await asyncio.to_thread(
-                read_job_holdout, spec, parent, fitted.set_result, promoted
-            )
-            # The promoted model scores the table while the table is compressed and uploaded.
-            scoring = promoted and loop.run_in_executor(
-                None, score_baseline, spec, promoted, holdout
-            )
-            request, chunks = await asyncio.to_thread(
-                create_request, spec, request_id, holdout, parent
-            )
-            await announcement
-        finally:
-            announcement.cancel()
-        job, request = None, msgspec.structs.replace(request, attempt_id=attempt_id)
-        if promoted and scoring:
-            request = msgspec.structs.replace(request, baseline=api.Baseline(promoted.version))
-            if job := await self._send_submission(request, chunks):
-                return job
-            baseline, score_chunks, findings = await scoring
-            if spec.promote:
-                refuse_inverted_labels(str(spec.holdout), findings)
-            request = msgspec.structs.replace(request, baseline=baseline, table_findings=findings)
-            chunks |= score_chunks
-        while job is None:
-            job = await self._send_submission(request, chunks)
-        return job
+        spec = validate_job_spec(spec)
+        models, _ = await asyncio.gather(self._get_job_models(spec), self.publish_roster())
+        upload = JobUpload(self._call_leader, spec, *models)
+        return await upload.submit_job(request_id or uuid.uuid4().hex)
 
     async def check_job(self, spec: JobSpec) -> "JobCheck":
         """Prepare the job locally. It only reads the promoted model and the warm start's parent."""
@@ -166,21 +126,6 @@ class AsyncCluster:
         if version == "latest" or version == promoted_version:
             return promoted, promoted
         return await self.get_model(version) if version else None, promoted
-
-    async def _send_submission(
-        self, request: api.SubmitJob, chunks: dict[bytes, bytes]
-    ) -> api.Job | None:
-        """Return the job, or None after uploading the chunks that the leader lacks."""
-        chunk_bytes = max(map(len, chunks.values()))
-        slots = asyncio.Semaphore(min(MAX_PENDING_CHUNKS, MAX_PENDING_CHUNK_BYTES // chunk_bytes))
-
-        async def upload_chunk(digest: bytes) -> None:
-            async with slots:
-                await self._call_leader(api.PutChunk(chunks[digest]), NoneType)
-
-        submission = await self._call_leader(request, api.Submission)
-        await asyncio.gather(*map(upload_chunk, submission.missing_chunks))
-        return submission.job
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """A replica closes the connection on an oversized message, so the client refuses it."""

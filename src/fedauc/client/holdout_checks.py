@@ -20,6 +20,7 @@ from fedauc.data.column_statistics import (
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
+from fedauc.rounds.promotion import LOWER_AUC
 from fedauc.rounds.quorum import CLASS_NAMES
 
 INVERTED_LABELS = "inverted_labels"
@@ -27,6 +28,7 @@ RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
 ALERT_RATE = 0.001  # The false-positive rate that banks work at.
 MAX_SIZE_FACTOR = 4.0
 MAX_ALERT_RATE_FACTOR = 3.0
+DAILY_AUC_DRIFT = 0.01
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
 
@@ -63,7 +65,7 @@ def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFi
     """`scores` are those that `model` gives the job's report rows."""
     assert model.metrics is not None
     return [
-        DataFinding(kind=kind, text=text, is_fault=True)
+        DataFinding(kind=kind, text=text, is_fault=kind != LOWER_AUC)
         for check in (_check_auc, _check_size, _check_alert_rates)
         for kind, text in check(scores, model.metrics, model.version)
     ]
@@ -81,12 +83,15 @@ def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
 
 def _check_auc(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     auc = estimate_auc(*scores)
+    text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
+    error = auc.standard_error * math.sqrt(1 + len(scores[0]) / sum(recorded.positive_histogram))
     if auc.high < recorded.auc - MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5):
-        text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
         if auc.high < 0.5 < recorded.auc:
             yield INVERTED_LABELS, f"{text}, so its labels seem inverted"
         else:
             yield "auc", f"{text}, so its labels or columns have changed"
+    elif auc.value < recorded.auc - DAILY_AUC_DRIFT - 3 * error:
+        yield LOWER_AUC, f"{text}, so only a clearly better version is promoted"
 
 
 def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:

@@ -180,7 +180,10 @@ class Baseline(msgspec.Struct, frozen=True):
 
 
 class AnnounceJob(Request, frozen=True):
-    """Lets members read their files while the tables are uploaded. It changes no stored state."""
+    """Lets members read their files while the tables are uploaded. It changes no stored state.
+
+    Returns the digests of the stored chunks, or None if a job is running, so that none is uploaded.
+    """
 
     attempt_id: Name
     spec: JobSpec
@@ -207,6 +210,12 @@ class SubmitJob(Request, frozen=True):
 
     def list_chunk_digests(self) -> list[bytes]:
         return self.chunk_digests + (self.baseline.chunk_digests if self.baseline else [])
+
+
+class PrepareJob(Request, frozen=True):
+    """Lets the leader compute the initial snapshot early. It changes no stored state."""
+
+    request: SubmitJob  # With only the chunks of the reference rows.
 
 
 class CancelJob(Request, frozen=True):
@@ -264,6 +273,7 @@ OperatorRequest = (
     | Revoke
     | PutChunk
     | AnnounceJob
+    | PrepareJob
     | SubmitJob
     | CancelJob
     | ListJobs

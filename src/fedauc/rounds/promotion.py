@@ -47,6 +47,7 @@ MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the member
 # A member has left for good once it has prevented the promotion on this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_LISTED_OBJECTIONS = 3
+LOWER_AUC = "lower_auc"  # A kind of finding: the table is either harder or damaged.
 
 
 def decide_promotion(
@@ -54,9 +55,6 @@ def decide_promotion(
 ) -> Promotion:
     """Compare the models. `shard_scores` and `auc` belong to the job's last version."""
     baseline = job.baseline
-    if auc < MIN_AUC:
-        reason = f"AUC {auc:.4f} is no better than chance; check the held-out table's labels"
-        return Promotion(False, reason, baseline.version if baseline else None)
     if baseline is None:
         return Promotion(True, "no version was promoted before")
     if baseline.error:
@@ -74,8 +72,11 @@ def decide_promotion(
         reason = f"training did not improve on version {baseline.version} (AUC {auc:.4f})"
         return Promotion(False, reason, baseline.version, baseline_auc, difference, True)
     is_promoted = difference.high >= -AUC_TOLERANCE and difference.value >= -MAX_AUC_LOSS
+    relation = "against" if is_promoted else "is below"
+    if difference.low <= 0 and any(finding.kind == LOWER_AUC for finding in job.table_findings):
+        is_promoted, relation = False, "is not clearly above the unusually low"
     reason = (
-        f"AUC {auc:.4f} {'against' if is_promoted else 'is below'} {baseline_auc:.4f} of "
+        f"AUC {auc:.4f} {relation} {baseline_auc:.4f} of "
         f"version {baseline.version} on the same rows (difference {difference.value:+.4f}, "
         f"95% interval {difference.low:+.4f} to {difference.high:+.4f})"
     )
@@ -112,6 +113,7 @@ def review_promotion(
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
         *(f"held-out table: {fault.text}" for fault in _list_new_faults(faults, state, archive)),
+        *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
         *(
             f"the job lacks {name}, which held {share:.0%} of the promoted version's fraud rows "
