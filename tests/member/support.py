@@ -68,7 +68,8 @@ class WindowBank:
         """Return whether each finding is a fault, by `kind` or `kind:column`."""
         job_id = next(self._job_ids)
         self.checked = self.loader.load_rows(job_id, "label", self.spec, self.row_limits, 0)
-        self.report = self.loader.register_rows("label", self.spec, self.checked)
+        self.report = self.loader.register_rows(self.checked)
+        assert self.loader.save_state() is None
         self.row_count = sum(self.report.row_counts)
         return {f"{f.kind}:{f.column}".rstrip(":"): f.is_fault for f in self.report.findings}
 

@@ -19,7 +19,6 @@ from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE
 from fedauc.member.data_loader import DataLoader
 from tests.data.support import write_parquet
-from tests.support import wait_until
 
 
 def convert_to_cents(amounts):
@@ -59,8 +58,9 @@ class Bank:
         if self.is_restarted:
             self.loader = DataLoader(self.config)
         self.checked = self.loader.load_rows(job_id, label, self.spec, (999, 999), 0)
-        self.report = self.loader.register_rows(label, self.spec, self.checked)
-        return {finding.kind: finding.is_fault for finding in self.report.findings}
+        self.report = self.loader.register_rows(self.checked)
+        findings = filter(None, [*self.report.findings, self.loader.save_state()])
+        return {finding.kind: finding.is_fault for finding in findings}
 
     def run_day(self, *counts, **changes):
         pq.write_table(self.draw_table(*counts, **changes), self.path)
@@ -206,6 +206,15 @@ def test_first_job_pins_the_label_and_the_columns(bank):
     assert len(np.unique(bank.checked.rows.negative, axis=0)) == 2
 
 
+def test_consent_to_another_label_keeps_the_pinned_one(bank):
+    bank.fit_spec(FeatureSettings(ignore=("is_foreign",)))
+    bank.run_day()
+    extend_consent(bank.directory, label="is_foreign")
+    assert not any(bank.run_job(label="is_foreign").values())
+    assert bank.report.row_counts[0] > 100
+    assert bank.run_day() == {} and bank.report.row_counts[0] == 40
+
+
 @pytest.mark.parametrize("has_file", [False, True])
 def test_pins_are_synced_to_disk(bank, monkeypatch, has_file):
     path, synced_inodes = bank.directory / CONSENT_FILE, set()
@@ -213,7 +222,7 @@ def test_pins_are_synced_to_disk(bank, monkeypatch, has_file):
         path.write_text('label = "label"')
     monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
     bank.run_day()
-    wait_until(lambda: {path.stat().st_ino, bank.directory.stat().st_ino} <= synced_inodes)
+    assert {path.stat().st_ino, bank.directory.stat().st_ino} <= synced_inodes
 
 
 def test_invalid_consent_is_refused_and_kept(bank):

@@ -8,7 +8,10 @@ from fedauc.data.errors import DataError
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member import member as member_module
-from fedauc.protocol.member_messages import Leadership, decode_member_message
+from fedauc.member.consent import ConsentError
+from fedauc.protocol.compressed_spec import InvalidSpecError
+from fedauc.protocol.member_messages import Assignment, Leadership, decode_member_message
+from fedauc.training.settings import TrainingSettings
 from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
 
@@ -40,3 +43,23 @@ async def test_member_declines_and_retries_a_file_whose_name_is_not_utf8(
     assert task.cancel()
     reason = decode_member_message(sent[-1]).reason
     assert "rich.csv" in reason and "private" not in reason
+
+
+@pytest.mark.parametrize("key", ["sum_noise", "regularization", "min_sum_rows"])
+def test_member_refuses_weak_privacy_settings_unless_its_owner_allows_them(tmp_path, key):
+    create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
+    enroll_members(tmp_path, [("bank", None)])
+    directory, value = tmp_path / "members" / "bank", int(key == "min_sum_rows")
+    plan = SimpleNamespace(settings=TrainingSettings(**{key: value}))
+
+    def read_files():
+        config = load_member_config(directory)
+        config.data = "data"
+        member_module.Member(config)._read_files(Assignment(1, "job", "label", b"?", plan))
+
+    with pytest.raises(ConsentError, match=f"job_minimums.{key} in member.toml"):
+        read_files()
+    with (directory / "member.toml").open("a") as file:
+        file.write(f"[job_minimums]\n{key} = {value}\n")
+    with pytest.raises(InvalidSpecError):  # The next check.
+        read_files()

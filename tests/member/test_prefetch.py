@@ -37,7 +37,7 @@ async def test_job_uses_only_rows_that_were_read_for_its_own_submission(
             raise DataError("the file is missing")
         return len(reads), None
 
-    def register_rows(label, spec, read_number):
+    def register_rows(read_number):
         raise DataError(f"used read {read_number}")
 
     member._read_files, member._loader = read_files, SimpleNamespace(register_rows=register_rows)

@@ -4,7 +4,6 @@ The member's first job pins what the file does not state yet. The file is read b
 to join a job, so an edit needs no restart.
 """
 
-import threading
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal
@@ -15,7 +14,7 @@ import tomli_w
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
-from fedauc.files import replace_file, sync_path
+from fedauc.files import replace_file
 from fedauc.training.settings import TrainingSettings
 
 CONSENT_FILE = "consent.toml"
@@ -102,21 +101,11 @@ def load_consent(directory: Path) -> Consent:
 
 
 def save_consent(directory: Path, consent: Consent) -> None:
-    """A new file replaces nothing, so it is synced while the member computes its first update."""
     fields = {
         key: value for key, value in msgspec.structs.asdict(consent).items() if value is not None
     }
-    path = directory / CONSENT_FILE
-    is_new = not path.exists()
-    with replace_file(path, is_durable=not is_new) as temporary_path:
+    with replace_file(directory / CONSENT_FILE) as temporary_path:
         temporary_path.write_text(tomli_w.dumps(fields), encoding="utf-8")
-    if is_new:
-        threading.Thread(target=_sync_new_file, args=[path]).start()
-
-
-def _sync_new_file(path: Path) -> None:
-    sync_path(path)
-    sync_path(path.parent)
 
 
 def extend_consent(

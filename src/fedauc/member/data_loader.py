@@ -26,7 +26,7 @@ from fedauc.data.tables import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
 from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
-from fedauc.member.consent import Consent, load_consent, save_consent
+from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, save_consent
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import JobRecord, load_history, save_history
 from fedauc.member.partition_cache import PartitionCache
@@ -47,6 +47,8 @@ class CheckedRows(NamedTuple):
     rows: MemberRows
     job: JobRecord
     findings: list[LocalFinding]  # Faults first, and steady findings last.
+    columns: list[str]
+    pinned_consent: Consent
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -77,7 +79,7 @@ class CheckedRows(NamedTuple):
 
 
 class DataLoader:
-    """`prepare_partitions` and `load_rows` may run in threads."""
+    """`prepare_partitions`, `load_rows` and `save_state` may run in threads."""
 
     def __init__(self, config: MemberConfig, is_read_only: bool = False) -> None:
         """`is_read_only` leaves the cache directory to the member process that may be running."""
@@ -86,7 +88,8 @@ class DataLoader:
         self.source = str(config.directory / config.data)
         self._config = config
         self._history = load_history(config.directory)
-        self._unsaved_consent = Consent()  # Holds the pins if the directory is read-only.
+        self._unsaved_consent = Consent()  # Holds the pins until they are in the file.
+        self._state_lock = threading.Lock()
         path = None if is_read_only else config.directory / CACHE_DIRECTORY
         self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
         self._cache = PartitionCache(self._cache_directory)
@@ -148,35 +151,42 @@ class DataLoader:
         findings = result.findings + self._list_source_findings(job_id, files, errors, request)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
-        return CheckedRows(remove_copies(rows, self._config.min_class_rows), job, findings)
+        rows = remove_copies(rows, self._config.min_class_rows)
+        return CheckedRows(rows, job, findings, spec.column_names, consent.pin_job(label, spec))
 
-    def register_rows(self, label: str, spec: FeatureSpec, checked: CheckedRows) -> DataReport:
-        """Pin the job's columns, and make its partitions a baseline for later jobs."""
+    def register_rows(self, checked: CheckedRows) -> DataReport:
+        """Pin the job's columns, and make its partitions a baseline, both in memory."""
         history, job = self._history, checked.job
-        findings = [message for message, _ in checked.findings]
         has_earlier_job = bool(history.list_jobs_before(job.job_id))
         if checked.is_usable:
             history.add_job(job)
-        consent = self._load_consent()
-        try:
-            if (pinned := consent.pin_job(label, spec)) != consent:
-                self._unsaved_consent = pinned
-                save_consent(self._config.directory, pinned)
-                self._unsaved_consent = Consent()
-            save_history(self._config.directory, history)
-        except OSError as error:
-            text = (
-                f"the member cannot write to its directory ({error.strerror}), so a restart "
-                "loses its pinned columns and data history"
-            )
-            findings.insert(len(checked.faults), DataFinding(kind="source", text=text))
+        self._unsaved_consent = checked.pinned_consent
         return DataReport(
             job_id=job.job_id,
             row_counts=checked.rows.row_counts,
             data_digest=history.compute_digest(checked.checksum),
-            findings=findings[:MAX_FINDING_COUNT],
+            findings=[message for message, _ in checked.findings[:MAX_FINDING_COUNT]],
             has_new_data=has_earlier_job and job.new_data_job_id == job.job_id,
         )
+
+    def save_state(self) -> DataFinding | None:
+        """Store what `register_rows` changed. Return a finding if that fails."""
+        directory = self._config.directory
+        try:
+            with self._state_lock:
+                stored, unsaved = load_consent(directory), self._unsaved_consent
+                if (pinned := stored.fill_pins(unsaved.label, unsaved.columns)) != stored:
+                    save_consent(directory, pinned)
+                self._unsaved_consent = Consent()
+                save_history(directory, self._history)
+        except (OSError, ConsentError) as error:
+            cause = error.strerror if isinstance(error, OSError) else f"invalid {CONSENT_FILE}"
+            text = (
+                f"the member cannot write to its directory ({cause}), so a restart "
+                "loses its pinned columns and data history"
+            )
+            return DataFinding(kind="source", text=text)
+        return None
 
     def summarize_error(self, error: DataError) -> str:
         """Return text for the coordinator. It names no file but the configured source."""
@@ -242,8 +252,8 @@ class DataLoader:
         return JobRequest(ColumnRequest(consent.label or JobSpec().label, columns=columns), None)
 
     def _load_consent(self) -> Consent:
-        consent, unsaved = load_consent(self._config.directory), self._unsaved_consent
-        return consent.fill_pins(unsaved.label, unsaved.columns)
+        unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
+        return load_consent(self._config.directory).fill_pins(unsaved.label, unsaved.columns)
 
 
 def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:

@@ -23,13 +23,15 @@ class SentRecord:
         self._last_fields: dict[str, dict[str, object]] = {}  # By event.
         self._has_warned = False
 
-    def add_report(self, assignment: Assignment, report: DataReport, checksum: str) -> None:
+    def add_report(
+        self, assignment: Assignment, report: DataReport, columns: list[str], checksum: str
+    ) -> None:
         self._append_event(
             report.job_id,
             "report",
             job_name=assignment.job_name,
             label=assignment.label,
-            columns=assignment.feature_spec.column_names,
+            columns=columns,
             files_checksum=checksum,
             sent=report,
         )

@@ -21,6 +21,7 @@ from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.member.member import Member
 from fedauc.member.promoted_model import ModelFile
+from fedauc.protocol.compressed_spec import decompress_spec
 from fedauc.protocol.member_messages import (
     Assignment,
     MemberMessage,
@@ -149,7 +150,7 @@ class SimulatedMember(Member):
         return self._context.coalition.create_trainer(
             self.name,
             assignment.plan,
-            assignment.feature_spec,
+            decompress_spec(assignment.compressed_spec),
             assignment.label,
             rows,
             self.config.min_class_rows,

@@ -1,0 +1,43 @@
+"""A member's directory that fedauc 0.2.0 wrote."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import load_model
+from fedauc.data.spec import NumericFeature
+from fedauc.deployment.config import load_member_config
+from fedauc.member.consent import ConsentError
+from fedauc.member.data_loader import DataLoader
+from tests.member.support import replace_column
+from tests.upgrade.support import extract_fixture
+
+
+def test_consent_history_and_digest_key_stay_in_force(tmp_path):
+    root = extract_fixture("0.2.0", tmp_path)
+    config = load_member_config(root / "deployment/members/bank_0")
+    config.data, history_path = (
+        str(root / "data/members/bank_0"),
+        config.directory / "data-history.json",
+    )
+    old_history, model = (
+        json.loads(history_path.read_text()),
+        load_model(config.directory / "model.safetensors"),
+    )
+    loader, spec = DataLoader(config), model.feature_spec
+    with pytest.raises(ConsentError, match="no consent to the label"):
+        loader.load_rows(9, "other", spec, (99, 99), 0)
+
+    # An empty column is a fault only against a history.
+    column = next(item.column for item in spec.features if isinstance(item, NumericFeature))
+    table = pq.read_table(path := root / "data/members/bank_0/day-3.parquet")
+    pq.write_table(replace_column(table, column, [float("nan")] * len(table)), path)
+    checked = loader.load_rows(9, model.label, spec, (99, 99), 0)
+    assert [(fault.kind, fault.column) for fault in checked.faults] == [("missing_values", column)]
+    assert sum(loader.register_rows(checked).row_counts) == 2 * len(table)
+    assert loader.save_state() is None
+    history = json.loads(history_path.read_text())
+    assert (old_history["format_version"], history["format_version"]) == (1, 2)
+    assert history["digest_key"] == old_history["digest_key"]
+    assert len(history["jobs"]) == len(old_history["profiles"]) + 1
