@@ -4,6 +4,7 @@ import os
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -204,6 +205,37 @@ def test_column_that_follows_the_date_is_no_fault(tmp_path):
     for day in range(1, 5):
         bank.fit_spec(draw_times(day - 2))
         assert not any(bank.run_day(draw_times(day)).values())
+
+
+def test_partitions_by_kind_of_transaction_may_all_be_replaced(tmp_path):
+    def scale_wires(columns):
+        return {"amount": columns["amount"] * np.where(columns["weekday"] == 0, 1000, 1)}
+
+    bank = WindowBank(tmp_path, day_count=0)
+    bank.fit_spec(scale_wires)
+    for _ in range(4):
+        while bank.paths:
+            bank.delete_oldest_day()
+        bank.add_day(fraud_count=ROW_COUNT)
+        bank.add_day(fraud_count=0)
+        bank.add_day(lambda c: {"risk": c["risk"] * np.nan})
+        bank.add_day(lambda c: {"amount": c["amount"] * 1000})
+        bank.add_day()
+        bank.restart()
+        assert not any(bank.run_job().values()) and bank.row_count == 5 * ROW_COUNT
+
+
+def test_added_file_of_fraud_cases_is_no_fault(bank):
+    assert not any(bank.run_day(row_count=50, fraud_count=50).values())
+
+
+def test_fault_in_the_last_day_of_a_single_file_is_a_finding(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    days = [bank.draw_table(row_count=200, fraud_count=9) for _ in range(30)]
+    for change in None, None, convert_to_cents, convert_to_cents:
+        days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
+        pq.write_table(pa.concat_tables(days), bank.paths[0])
+        assert bank.run_job() == ({"scale:amount": False} if change else {})
 
 
 def test_unit_change_of_all_tables_leaves_out_the_old_unit(bank):

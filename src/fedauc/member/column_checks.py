@@ -5,23 +5,25 @@ only if it is gross and no baseline shares it. So a bank that is unusual but ste
 does one whose change the held-out table shares. See journal/data-checks.md.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
-from functools import cache
-from itertools import chain
+from functools import cached_property
+from typing import NamedTuple
 
 from fedauc.data.column_statistics import (
     DISTINCT,
+    EXTREME_MAGNITUDES,
     GROSS_SHARE,
+    MAGNITUDES,
     MIN_CONTINUOUS_DISTINCT_COUNT,
     MIN_ROW_COUNT,
     MISSING,
     UNIT_FACTOR,
     UNKNOWN,
-    Profile,
     Shift,
     Shifts,
+    TableStatistics,
     Values,
     compare_profiles,
 )
@@ -29,6 +31,7 @@ from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT
 from fedauc.data.spec import MAX_TEXT_LENGTH, FeatureSpec, normalize_column_name
 from fedauc.member.partition_profiles import Finding, PartitionProfile, Window
 from fedauc.protocol.data_report import DataFinding
+from fedauc.rounds.quorum import CLASS_NAMES
 
 MIN_FAULT_DISTANCE = 0.75  # Halving the values of a narrow column gives about 0.6.
 # A column is stable if most baselines have the held-out table's distribution. A column of few
@@ -45,133 +48,169 @@ class _Verdict(IntEnum):
     FAULT = 3
 
 
-_Result = tuple[PartitionProfile, int, Shift]  # With the index of the class.
+_SUFFIXES = {_Verdict.STEADY: ", as in earlier jobs", _Verdict.NEW: ", which is new"}
 
 
-def check_columns(window: Window, spec: FeatureSpec) -> Iterator[Finding]:
-    if spec.statistics is None:
-        return
-    columns = list(map(normalize_column_name, spec.column_names))
-    holdout = spec.statistics.create_profile(columns)
-    optional_columns = set(map(normalize_column_name, spec.optional_columns))
-    results: dict[_Key, dict[_Verdict, list[_Result]]] = defaultdict(lambda: defaultdict(list))
+class _Result(NamedTuple):
+    key: _Key
+    verdict: _Verdict
+    profile: PartitionProfile
+    class_index: int
+    shift: Shift  # From the held-out table.
+
+
+class HoldoutComparison:
+    """Compares each class of each profile with the held-out table at most once."""
+
+    def __init__(self, spec: FeatureSpec) -> None:
+        self.columns = list(map(normalize_column_name, spec.column_names))
+        self.optional_columns = set(map(normalize_column_name, spec.optional_columns))
+        self.holdout = (spec.statistics or TableStatistics(0, {})).create_profile(self.columns)
+        self._shifts: list[dict[PartitionProfile, Shifts]] = [{}, {}]
+
+    def list_shifts(self, profiles: Sequence[PartitionProfile], class_index: int) -> list[Shifts]:
+        known = self._shifts[class_index]
+        added = [profile for profile in profiles if profile not in known]
+        classes = [profile.classes[class_index] for profile in added]
+        shifts = compare_profiles(classes, self.holdout, self.columns, is_coarse=True)
+        known.update(zip(added, shifts, strict=True))
+        return [known[profile] for profile in profiles]
+
+
+def check_columns(window: Window, comparison: HoldoutComparison) -> Iterator[Finding]:
+    results: dict[_Key, list[_Result]] = defaultdict(list)
     for class_index in 1, 0:
-        for key, verdict, result in _check_class(window, class_index, holdout, columns):
-            if key[0] != "missing_values" or key[1] not in optional_columns:
-                results[key][verdict].append(result)
-    total = sum(sum(profile.row_counts) for profile in window.present)
-    for (kind, column), by_verdict in results.items():
-        verdict = max(by_verdict)
-        profile, class_index, shift = by_verdict[verdict][0]
-        shifted_count = sum(
-            other_profile.row_counts[index]
-            for other_profile, index, other in chain(*by_verdict.values())
-            if other.direction == shift.direction
+        for result in _ClassCheck(window, comparison, class_index).list_results():
+            results[result.key].append(result)
+    for (kind, column), items in results.items():
+        if kind != "missing_values" or column not in comparison.optional_columns:
+            yield from _summarize_results(items, window.present)
+
+
+def _summarize_results(
+    results: list[_Result], present: list[PartitionProfile]
+) -> Iterator[Finding]:
+    """Yield the finding of one kind and column, unless it is steady and concerns few rows."""
+    (kind, column), verdict, profile, class_index, shift = max(
+        results, key=lambda item: item.verdict
+    )
+    alike = [item for item in results if item.shift.direction == shift.direction]
+    shifted_count = sum(item.profile.row_counts[item.class_index] for item in alike)
+    is_widespread = 2 * shifted_count > sum(sum(item.row_counts) for item in present)
+    is_widespread &= any(item.profile is present[-1] for item in alike)
+    # Each partition has its own distribution of a calendar column.
+    if is_widespread or verdict >= (_Verdict.NEW if kind == "distribution" else _Verdict.FIRST):
+        rows = "" if class_index == profile.main_class else f" in {CLASS_NAMES[class_index]} rows"
+        text = f"column {column!r:.200}{rows}: {shift.description} the held-out table"
+        message = DataFinding(
+            kind=kind,
+            column=column[:MAX_TEXT_LENGTH],
+            text=text + _SUFFIXES.get(verdict, ""),
+            is_fault=verdict is _Verdict.FAULT,
+            direction=shift.direction if is_widespread else 0,
+            is_gross=shift.is_gross or (kind == "missing_values" and shift.size >= GROSS_SHARE),
+            is_steady=verdict is _Verdict.STEADY,
         )
-        is_current = any(item[0] is window.present[-1] for item in chain(*by_verdict.values()))
-        is_widespread = is_current and 2 * shifted_count > total
-        # Each partition has its own distribution of a calendar column.
-        min_verdict = _Verdict.NEW if kind == "distribution" else _Verdict.FIRST
-        if is_widespread or verdict >= min_verdict:
-            rows = "" if class_index == profile.main_class else " of the smaller class"
-            message = DataFinding(
-                kind=kind,
-                column=column[:MAX_TEXT_LENGTH],
-                text=f"column {column!r:.200}{rows}: {shift.description} the held-out table"
-                + {_Verdict.STEADY: ", as in earlier jobs", _Verdict.NEW: ", which is new"}.get(
-                    verdict, ""
-                ),
-                is_fault=verdict is _Verdict.FAULT,
-                direction=shift.direction if is_widespread else 0,
-                is_gross=shift.is_gross or (kind == "missing_values" and shift.size >= GROSS_SHARE),
-                is_steady=verdict is _Verdict.STEADY,
-            )
-            yield Finding(message, list(dict.fromkeys(item[0] for item in by_verdict[verdict])))
+        profiles = dict.fromkeys(item.profile for item in results if item.verdict is verdict)
+        yield Finding(message, list(profiles))
 
 
-def _check_class(
-    window: Window, class_index: int, holdout: Profile, columns: list[str]
-) -> Iterator[tuple[_Key, _Verdict, _Result]]:
-    def compare_class(profiles: list[PartitionProfile], baseline: Profile) -> list[Shifts]:
-        return compare_profiles(
-            [item.classes[class_index] for item in profiles], baseline, columns, is_coarse=True
-        )
-
-    baselines = [
-        item for item in window.baselines if item.classes[class_index].row_count >= MIN_ROW_COUNT
-    ]
-    # The held-out table is no baseline for the smaller class, so there only a change is a finding.
-    checked = [item for item in window.accepted if item.main_class == class_index]
-    changed = {item for item in window.changed if baselines or item.main_class == class_index}
-    checked += filter(changed.__contains__, window.changed)
-    shifts = dict(zip(checked, compare_class(checked, holdout), strict=True))
-    indexes = {column: index for index, column in enumerate(columns)}
-
-    @cache
-    def count_baseline_shifts() -> Counter[str]:
-        others = [item for item in baselines if item not in shifts]
-        shifts.update(zip(others, compare_class(others, holdout), strict=True))
-        return Counter(
-            column for item in baselines for kind, column in shifts[item] if kind == "distribution"
-        )
-
-    @cache
-    def compare_pair(profile: PartitionProfile, baseline: PartitionProfile) -> Shifts:
-        return compare_class([profile], baseline.classes[class_index])[0]
-
-    def judge_change(profile: PartitionProfile, key: _Key, shift: Shift) -> _Verdict:
-        (kind, column), index = key, indexes[key[1]]
-        earlier = [
-            item for item in baselines if item.classes[class_index].values[index, MISSING] >= 0
+class _ClassCheck:
+    def __init__(self, window: Window, comparison: HoldoutComparison, class_index: int) -> None:
+        self._comparison, self._class_index = comparison, class_index
+        self._baselines = [
+            item
+            for item in window.baselines
+            if item.classes[class_index].row_count >= MIN_ROW_COUNT
         ]
+        # The held-out table is no baseline for the smaller class, so there only a change counts.
+        changed = [
+            item for item in window.changed if self._baselines or item.main_class == class_index
+        ]
+        self._checked = [
+            item for item in window.accepted if item.main_class == class_index
+        ] + changed
+        self._changed = set(changed)
+        self._pair_shifts: dict[tuple[PartitionProfile, PartitionProfile], Shifts] = {}
+
+    def list_results(self) -> Iterator[_Result]:
+        """Yield the most severe result of each partition's column."""
+        for profile, shifts in zip(self._checked, self._checked_shifts, strict=True):
+            by_column: dict[str, list[_Result]] = defaultdict(list)
+            for key, shift in shifts.items():
+                verdict = self._judge_shift(profile, key, shift)
+                if self._has_other_unit(profile, key, shift, verdict):
+                    verdict = _Verdict.FAULT
+                # Customer bases differ so much that only a disjoint distribution needs no baseline.
+                is_notable = key[0] != "distribution" or (shift.is_gross and shift.size == 1)
+                if verdict >= _Verdict.NEW or (
+                    is_notable and profile.main_class == self._class_index
+                ):
+                    by_column[key[1]].append(
+                        _Result(key, verdict, profile, self._class_index, shift)
+                    )
+            for results in by_column.values():
+                yield max(results, key=lambda item: (item.verdict, item.shift.is_gross))
+
+    def _judge_shift(self, profile: PartitionProfile, key: _Key, shift: Shift) -> _Verdict:
+        if profile not in self._changed:
+            return _Verdict.STEADY
+        kind, column = key
+        earlier = [item for item in self._baselines if self._get_values(item, column)[MISSING] >= 0]
         if not earlier:
             return _Verdict.FIRST
         if kind == "distribution":
-            is_continuous = holdout.values[index, DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
+            known = [item[key] for item in self._list_shifts(earlier) if key in item]
+            is_continuous = (
+                self._get_values(None, column)[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
+            )
             min_count = 1 if is_continuous or shift.is_gross else MIN_STABLE_BASELINE_COUNT
-            stable_count = len(earlier) - count_baseline_shifts()[column]
-            if stable_count < max(min_count, len(earlier) // 2 + 1):
-                is_known = any(
-                    key in shifts[item] and shifts[item][key].is_gross for item in earlier
-                )
-                return _Verdict.NEW if shift.is_gross and not is_known else _Verdict.STEADY
-        if not all(key in compare_pair(profile, item) for item in reversed(earlier)):
+            if len(earlier) - len(known) < max(min_count, len(known) + 1):
+                is_new = shift.is_gross and not any(item.is_gross for item in known)
+                return _Verdict.NEW if is_new else _Verdict.STEADY
+        if not all(key in self._compare_pair(profile, item) for item in reversed(earlier)):
             return _Verdict.STEADY
-        changes = sorted(compare_pair(profile, item)[key] for item in earlier)
-        values = profile.classes[class_index].values[index]
+        changes = sorted(self._compare_pair(profile, item)[key] for item in earlier)
+        changes, values = [shift, changes[len(changes) // 2]], self._get_values(profile, column)
         return (
-            _Verdict.FAULT
-            if _is_fault(kind, [shift, changes[len(changes) // 2]], class_index, values)
-            else _Verdict.NEW
+            _Verdict.FAULT if _is_fault(kind, changes, self._class_index, values) else _Verdict.NEW
         )
 
-    for profile in checked:
-        verdicts: list[tuple[_Key, _Verdict, _Result]] = []
-        for key, shift in shifts[profile].items():
-            verdict = judge_change(profile, key, shift) if profile in changed else _Verdict.STEADY
-            distinct_count = profile.classes[class_index].values[indexes[key[1]], DISTINCT]
-            # In a first job, and after all tables have changed a unit, other units are left out.
-            if (
-                (key[0], class_index) == ("scale", 1)
-                and shift.size >= UNIT_FACTOR
-                and distinct_count >= MIN_TAIL_DISTINCT_COUNT
-                and (
-                    verdict is _Verdict.FIRST
-                    or any(
-                        key not in shifts[item] and key in compare_pair(profile, item)
-                        for item in reversed(checked)
-                    )
-                )
-            ):
-                verdict = _Verdict.FAULT
-            # Customer bases differ so much that only disjoint distributions need no baseline.
-            is_notable = profile.main_class == class_index and (
-                key[0] != "distribution" or (shift.is_gross and shift.size == 1)
-            )
-            if is_notable or verdict >= _Verdict.NEW:
-                verdicts.append((key, verdict, (profile, class_index, shift)))
-        verdicts.sort(key=lambda item: (-item[1], not item[2][2].is_gross))
-        yield from reversed({item[0][1]: item for item in reversed(verdicts)}.values())
+    def _has_other_unit(
+        self, profile: PartitionProfile, key: _Key, shift: Shift, verdict: _Verdict
+    ) -> bool:
+        """Needs no earlier job, so it also finds the old unit after all tables have changed it."""
+        if (key[0], self._class_index) != ("scale", 1) or shift.size < UNIT_FACTOR:
+            return False
+        values = self._get_values(profile, key[1])
+        low, high = self._get_values(None, key[1])[EXTREME_MAGNITUDES]
+        # One of several partitions may hold the table's largest amounts, such as wire transfers.
+        is_segment = len(self._checked) > 1 and low <= values[MAGNITUDES][1] <= high
+        if is_segment or values[DISTINCT] < MIN_TAIL_DISTINCT_COUNT:
+            return False
+        return verdict is _Verdict.FIRST or any(
+            key not in shifts and key in self._compare_pair(profile, item)
+            for item, shifts in zip(self._checked, self._checked_shifts, strict=True)
+        )
+
+    @cached_property
+    def _checked_shifts(self) -> list[Shifts]:
+        return self._list_shifts(self._checked)
+
+    def _list_shifts(self, profiles: list[PartitionProfile]) -> list[Shifts]:
+        return self._comparison.list_shifts(profiles, self._class_index)
+
+    def _compare_pair(self, profile: PartitionProfile, baseline: PartitionProfile) -> Shifts:
+        if (pair := (profile, baseline)) not in self._pair_shifts:
+            first, second = (item.classes[self._class_index] for item in pair)
+            (self._pair_shifts[pair],) = compare_profiles([first], second, self._comparison.columns)
+        return self._pair_shifts[pair]
+
+    def _get_values(self, profile: PartitionProfile | None, column: str) -> Values:
+        """None selects the held-out table."""
+        selected = profile.classes[self._class_index] if profile else self._comparison.holdout
+        values: Values = selected.values[self._comparison.columns.index(column)]
+        return values
 
 
 def _is_fault(kind: str, changes: list[Shift], class_index: int, values: Values) -> bool:

@@ -5,6 +5,7 @@ out its partitions, not the member. Rows that are old but valid are a finding, a
 Findings hold coarse shares, counts and powers of ten, but no cell value and no file name.
 """
 
+import math
 import os
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -14,17 +15,19 @@ from msgspec.structs import replace
 from fedauc.data.column_statistics import MIN_ROW_COUNT
 from fedauc.data.partition_summary import summarize_partitions
 from fedauc.data.partitions import Partition, sum_row_counts
-from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.data.spec import FeatureSpec
 from fedauc.member import label_checks
-from fedauc.member.column_checks import check_columns
+from fedauc.member.column_checks import HoldoutComparison, check_columns
 from fedauc.member.consent import Consent
 from fedauc.member.data_history import JobRecord, PartitionRecord, ProfileRecord
+from fedauc.member.file_end_check import check_file_end, profile_file_end
 from fedauc.member.partition_cache import CacheEntry
-from fedauc.member.partition_profiles import Finding, Window, create_profiles
+from fedauc.member.partition_profiles import Finding, PartitionProfile, Window, create_profiles
 from fedauc.protocol.data_report import DataFinding
 
 # A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
 MIN_STALE_FRAUD_COUNT = 150
+MAX_PARTITION_KIND_COUNT = 32
 
 
 class LocalFinding(NamedTuple):
@@ -49,17 +52,23 @@ def check_partitions(
     consent: Consent,
 ) -> CheckResult:
     entries = [entry for entry in entries if any(entry.partition.row_counts)]
-    column_keys = list(map(normalize_column_name, spec.column_names))
+    comparison = HoldoutComparison(spec)
+    column_keys = comparison.columns
     window = _create_window(entries, earlier_jobs, spec, column_keys)
     findings: list[LocalFinding] = []
     faulty: set[Partition] = set()
-    for message, profiles in _run_checks(window, earlier_jobs, spec):
+    for message, profiles in _run_checks(window, earlier_jobs, spec, comparison):
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
             message = replace(message, is_fault=False, is_steady=True)
         if message.is_fault:
             faulty.update(partitions)
         findings.append(_name_partitions(message, partitions, len(entries)))
+    file_end = profile_file_end(window, spec) if earlier_jobs and not faulty else None
+    if file_end:
+        columns = {message.column for message, _ in findings if not message.is_steady}
+        messages = check_file_end(file_end, window, earlier_jobs, comparison)
+        findings += [LocalFinding(item) for item in messages if item.column not in columns]
 
     records = {entry.partition: _create_record(entry) for entry in entries}
     new_data_job_id = job_id
@@ -75,12 +84,19 @@ def check_partitions(
             )
     used = [partition for partition in records if partition not in faulty]
     changed = [profile for profile in window.changed if faulty.isdisjoint(profile.partitions)]
+    accepted = [profile for profile in window.accepted if faulty.isdisjoint(profile.partitions)]
     job = JobRecord(
         job_id=job_id,
         new_data_job_id=new_data_job_id,
         row_count=sum(sum_row_counts(list(records))),
         partitions=[records[partition] for partition in used],
         profile=ProfileRecord.encode_profile(changed[-1], column_keys) if changed else None,
+        other_profiles={
+            profile.partitions[0].checksum: ProfileRecord.encode_profile(profile, column_keys)
+            for profile in _select_distinct_profiles(accepted + changed, comparison)
+            if profile not in changed[-1:]
+        },
+        end_profile=ProfileRecord.encode_profile(file_end, column_keys) if file_end else None,
     )
     return CheckResult(used, findings, job)
 
@@ -104,15 +120,39 @@ def _create_window(
             groups.append([entry.partition])
             summaries.append(entry.summary)
     profiles = create_profiles(groups, summaries, spec)
+    replaced = dict(earlier_jobs[-1].other_profiles) if earlier_jobs else {}
+    for entry in entries:
+        replaced.pop(entry.partition.checksum, None)
     return Window(
         [profile for profile in profiles if profile.partitions[0].checksum not in checksums],
         [profile for profile in profiles if profile.partitions[0].checksum in checksums],
         [job.profile.decode_profile(column_keys) for job in earlier_jobs if job.profile],
+        [record.decode_profile(column_keys) for record in replaced.values()],
     )
 
 
+def _select_distinct_profiles(
+    profiles: list[PartitionProfile], comparison: HoldoutComparison
+) -> list[PartitionProfile]:
+    """Return the last profile of each kind: the same shifts, and the same order of fraud rate."""
+    by_kind = {}
+    for class_index in range(2):
+        selected = [profile for profile in profiles if profile.main_class == class_index]
+        for profile, shifts in zip(
+            selected, comparison.list_shifts(selected, class_index), strict=True
+        ):
+            positive_count, negative_count = profile.row_counts
+            order = round(math.log10((positive_count + 1) / (negative_count + 1)))
+            kinds = frozenset((key, item.direction, item.is_gross) for key, item in shifts.items())
+            by_kind[order, kinds] = profile
+    return list(by_kind.values())[-MAX_PARTITION_KIND_COUNT:]
+
+
 def _run_checks(
-    window: Window, earlier_jobs: Sequence[JobRecord], spec: FeatureSpec
+    window: Window,
+    earlier_jobs: Sequence[JobRecord],
+    spec: FeatureSpec,
+    comparison: HoldoutComparison,
 ) -> Iterator[Finding]:
     counts = {record.path: record.row_counts for job in earlier_jobs for record in job.partitions}
     yield from label_checks.check_label_spellings(window, spec)
@@ -121,7 +161,7 @@ def _run_checks(
     yield from label_checks.check_volume(
         window, earlier_jobs[-1].row_count if earlier_jobs else None
     )
-    yield from check_columns(window, spec)
+    yield from check_columns(window, comparison)
 
 
 def _name_partitions(message: DataFinding, partitions: list[Partition], total: int) -> LocalFinding:

@@ -12,6 +12,7 @@ from typing import Literal, Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedauc.data.column_statistics import (
     FIELD_COUNT,
@@ -80,6 +81,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     skipped_file_count: int = 0
     partitions: list[PartitionRecord]
     profile: ProfileRecord | None  # Of the last changed partition that was used.
+    # One of each other kind of partition, such as a region or a file of fraud cases. By checksum.
+    other_profiles: dict[str, ProfileRecord] = {}
+    end_profile: ProfileRecord | None = None  # Of the last rows, if the source is a single file.
 
 
 class DataHistory(msgspec.Struct, kw_only=True):
@@ -93,8 +97,17 @@ class DataHistory(msgspec.Struct, kw_only=True):
     def add_job(self, job: JobRecord) -> None:
         """A job without a changed partition displaces no job that had one."""
         earlier = self.list_jobs_before(job.job_id)
-        kept = [old for old in earlier[:-1] if old.profile] + earlier[-1:]
-        self.jobs = [*kept, job][-MAX_JOB_COUNT:]
+        repeated = {record.checksum for old in earlier[-1:] for record in old.partitions}
+        kept = [
+            replace(
+                old,
+                partitions=[item for item in old.partitions if item.checksum not in repeated],
+                other_profiles={},
+            )
+            for old in earlier[:-1]
+            if old.profile
+        ]
+        self.jobs = [*kept, *earlier[-1:], job][-MAX_JOB_COUNT:]
 
     def compute_digest(self, checksum: str) -> str:
         """Without the key, nobody can test a guess of the files against the digest."""

@@ -211,11 +211,10 @@ class DataLoader:
         while True:
             names = [name for name in map(str, files.paths) if name not in cache.errors]
             entries = [cache.entries[name] for name in names]
-            result = check_partitions(job_id, entries, earlier_jobs, spec, consent)
-            if cache.extend_samples(result.partitions, row_limits):
-                continue
             try:
-                return encode_partitions(result.partitions, spec, row_limits, seed), result
+                result = check_partitions(job_id, entries, earlier_jobs, spec, consent)
+                if not cache.extend_samples(result.partitions, row_limits):
+                    return encode_partitions(result.partitions, spec, row_limits, seed), result
             except DataError as error:
                 if error.path is None or error.path not in names:
                     raise

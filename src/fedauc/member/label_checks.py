@@ -162,6 +162,9 @@ def _compute_min_counts(
     total, previous = sum(profile.row_counts), previous_counts.get(profile.partitions[0].path)
     if previous and sum(previous) == total and len(window.present) > 1:
         return previous  # A partition that was written again has at least the labels that it had.
+    is_small = VOLUME_FACTOR * total < min(sum(old.row_counts) for old in window.baselines)
+    if is_small and not profile.main_class and len(window.present) > 1:
+        return 0, 0  # An added file of fraud cases.
     # The count must fall as well as the rate, so a bank that only adds legitimate rows takes part.
     return [
         min(old.row_counts[index] * min(1, total / sum(old.row_counts)) for old in window.baselines)

@@ -43,6 +43,7 @@ class Window(NamedTuple):
     changed: list[PartitionProfile]  # No earlier job has used these files.
     accepted: list[PartitionProfile]  # The other files of the source.
     remembered: list[PartitionProfile]  # The last changed partition of each recent job.
+    replaced: list[PartitionProfile]  # The kinds of partitions that the last job had, if gone.
 
     @property
     def present(self) -> list[PartitionProfile]:
@@ -50,7 +51,7 @@ class Window(NamedTuple):
 
     @property
     def baselines(self) -> list[PartitionProfile]:
-        return self.remembered + self.accepted
+        return self.remembered + self.replaced + self.accepted
 
 
 class Finding(NamedTuple):
