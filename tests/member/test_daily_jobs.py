@@ -1,6 +1,7 @@
 """Members' checks, records and promoted model on a running cluster."""
 
 import json
+from pathlib import Path
 
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -74,3 +75,27 @@ def test_bad_uploads_are_named_and_members_follow_the_promoted_model(tmp_path):
 
         with pytest.raises(JobError, match="no consent to the label 'is_foreign'"):
             run_job(label="is_foreign", load_timeout_seconds=1)
+
+
+def test_changes_of_all_tables_pass_with_a_cold_start_and_one_manual_promotion(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        client, files = cluster.client, list_member_files(tmp_path / "data")
+
+        def run_job(warm_start_version):
+            spec = JobSpec(holdout=cluster.holdout, rounds=4, warm_start_version=warm_start_version)
+            job = client.wait_for_job(client.submit_job(spec).job_id)
+            for member in client.get_job_report(job.job_id).members:
+                assert member.update_count and not any(f.is_fault for f in member.data_findings)
+            return job
+
+        run_job(None)
+        for change in (
+            lambda table: multiply_column(table, "amount", 100),
+            lambda table: table.drop_columns("balance"),
+        ):
+            for path in [Path(cluster.holdout), *files.values()]:
+                pq.write_table(change(pq.read_table(path)), path)
+            job = run_job(None)
+            assert job.promotion.outcome == "not promoted"
+            client.promote_version(job.last_version)
+            assert run_job("latest").promotion.outcome != "not promoted"

@@ -261,11 +261,12 @@ def test_column_that_all_tables_drop_is_no_finding(bank):
         ("missing_values:risk", lambda c: {"risk": np.where(c["label"], c["risk"], np.nan)}),
     ],
 )
-def test_wrong_held_out_table_is_a_steady_finding_with_a_direction(bank, expected, change):
+def test_wrong_held_out_table_is_a_finding_with_a_direction(bank, expected, change):
     bank.fit_spec(change)
     assert bank.run_day() == {expected: False}
     (finding,) = bank.report.findings
-    assert finding.is_steady and finding.is_gross and finding.direction == -1
+    assert finding.is_gross and finding.direction == -1
+    assert finding.is_steady == (finding.kind != "scale")
 
 
 def test_waived_partitions_become_a_baseline(bank):

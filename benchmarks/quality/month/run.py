@@ -55,6 +55,8 @@ def run_day(deployment: Deployment, day: int) -> dict:
         "day": day,
         "rounds": job["last_version"] - job["start_version"],
         "is_promoted": report["promoted_version"] == job["last_version"],
+        "is_unchanged": job["promotion"].get("is_unchanged", False),
+        "reason": job["promotion"]["reason"],
         **measure_scores(deployment.directory / "data" / "test.parquet", scores),
         "absent": {m["name"]: m["status"] for m in members if m["status"] != "participated"},
         **findings,
@@ -67,7 +69,10 @@ def summarize_days(days: list[dict]) -> dict:
 
     banks = sorted(set.intersection(*(set(day["banks"]) for day in days)))
     return {
-        "unpromoted_days": [day["day"] for day in days if not day["is_promoted"]],
+        "unchanged_days": [day["day"] for day in days if day["is_unchanged"]],
+        "refused_days": [
+            day["day"] for day in days if not (day["is_promoted"] or day["is_unchanged"])
+        ],
         "days_with_absent_members": [day["day"] for day in days if day["absent"]],
         "days_with_faults": [day["day"] for day in days if day["faults"]],
         **compute_means(days),

@@ -48,9 +48,6 @@ class _Verdict(IntEnum):
     FAULT = 3
 
 
-_SUFFIXES = {_Verdict.STEADY: ", as in earlier jobs", _Verdict.NEW: ", which is new"}
-
-
 class _Result(NamedTuple):
     key: _Key
     verdict: _Verdict
@@ -105,11 +102,13 @@ def _summarize_results(
         message = DataFinding(
             kind=kind,
             column=column[:MAX_TEXT_LENGTH],
-            text=text + _SUFFIXES.get(verdict, ""),
+            text=text + ", which is new" * (verdict is _Verdict.NEW),
             is_fault=verdict is _Verdict.FAULT,
             direction=shift.direction if is_widespread else 0,
             is_gross=shift.is_gross or (kind == "missing_values" and shift.size >= GROSS_SHARE),
-            is_steady=verdict is _Verdict.STEADY,
+            # A bank that has missed a change of unit needs attention every day.
+            is_steady=verdict is _Verdict.STEADY
+            and not (class_index and shift.size >= UNIT_FACTOR),
         )
         profiles = dict.fromkeys(item.profile for item in results if item.verdict is verdict)
         yield Finding(message, list(profiles))
