@@ -29,7 +29,7 @@ from fedauc.data.loading import find_holdout, list_member_files
 from fedauc.protocol.job import JobSpec
 
 WINDOW_DAY_COUNTS = 1, 30
-IDLE_SECONDS = 25
+IDLE_SECONDS = 15
 DELAYS = {"prepared": IDLE_SECONDS, "at_once": 0}
 DAY_COUNT = max(WINDOW_DAY_COUNTS) + len(DELAYS)
 
