@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health
+from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health, pack_bits
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}
 member_sets = st.sets(st.sampled_from([*ROSTER, "not enrolled"]))
@@ -16,7 +16,8 @@ def create_replicas():
 def run_intervals(replicas, members, interval_count=UNREACHABLE_INTERVALS + 1):
     for _ in range(interval_count):
         for replica, names in zip(replicas, members, strict=True):
-            replica.handle_interval(names, ROSTER)
+            bits = None if names is None else pack_bits(map(ROSTER.get, ROSTER.keys() & names))
+            replica.handle_interval(bits, pack_bits(ROSTER.values()))
     return [bool(replica.describe_unreachability()) for replica in replicas]
 
 

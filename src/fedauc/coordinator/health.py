@@ -6,7 +6,7 @@ heard by one peer and not by itself. So a minority of members cannot cause a han
 are offline count for nothing, and the peer can never be unreachable by the same comparison.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,8 +29,6 @@ class Health:
         self._reports: dict[int, _Report] = {}
         self._unreachable_intervals = 0
         self._reason = ""
-        self._members: tuple[Iterable[str], Mapping[str, int]] = (), {}  # The previous arguments.
-        self._own_bits = self._roster_bits = 0
 
     def describe_unreachability(self) -> str:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
@@ -38,32 +36,26 @@ class Health:
     def handle_report(self, peer_id: int, data: bytes) -> None:
         self._reports[peer_id] = _Report(int.from_bytes(data))
 
-    def handle_interval(
-        self, connected_members: Iterable[str] | None, roster: Mapping[str, int]
-    ) -> None:
-        """`connected_members` is None if unknown. `roster` has the index of each active member."""
+    def handle_interval(self, own_bits: int | None, roster_bits: int) -> None:
+        """`own_bits` is None if unknown. `roster_bits` marks the active members."""
         for peer_id, report in list(self._reports.items()):
             report.age_intervals += 1
             if report.age_intervals > REPORT_LIFETIME_INTERVALS:
                 del self._reports[peer_id]
-        if connected_members is None:
+        if own_bits is None:
             return
-        if (connected_members, roster) != self._members:
-            self._members = connected_members, roster
-            self._own_bits = _pack_bits(
-                roster[name] for name in connected_members if name in roster
-            )
-            self._roster_bits = _pack_bits(roster.values())
-        own_bits, roster_bits = self._own_bits, self._roster_bits
         self._broadcast(own_bits.to_bytes((own_bits.bit_length() + 7) // 8))
         for peer_id, report in sorted(self._reports.items()):
-            if 2 * (report.member_bits & roster_bits & ~own_bits).bit_count() > len(roster):
+            if (
+                2 * (report.member_bits & roster_bits & ~own_bits).bit_count()
+                > roster_bits.bit_count()
+            ):
                 self._unreachable_intervals += 1
                 self._reason = f"most members cannot reach it, but reach replica {peer_id}"
                 return
         self._unreachable_intervals = 0
 
 
-def _pack_bits(indexes: Iterable[int]) -> int:
+def pack_bits(indexes: Iterable[int]) -> int:
     is_set = np.bincount(np.fromiter(indexes, np.int64)) > 0
     return int.from_bytes(np.packbits(is_set, bitorder="little").tobytes(), "little")

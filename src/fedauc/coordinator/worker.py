@@ -12,6 +12,7 @@ import socket
 import msgspec
 
 from fedauc.coordinator.channel import Channel
+from fedauc.coordinator.health import pack_bits
 from fedauc.deployment.config import ServerConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
@@ -22,7 +23,7 @@ from fedauc.protocol.member_messages import (
     encode_message,
 )
 from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
-from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob
+from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, SetRoster
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 from fedauc.transport.link import open_link
@@ -45,7 +46,8 @@ _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
 class Heartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
     """Sent to the replica in every interval, from the time that the worker listens."""
 
-    member_names: list[str]  # Of the connections that are not stalled.
+    member_count: int  # Of the members with a connection that is not stalled.
+    member_bits: bytes  # Their roster indexes, as a big-endian bit set.
 
 
 class Worker:
@@ -58,6 +60,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._connections: set[Connection] = set()
         self._job_id = 0
+        self._member_indexes: dict[str, int] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
 
     async def run(self, channel_socket: socket.socket, link_descriptor: int) -> None:
@@ -73,9 +76,14 @@ class Worker:
             link=open_link(link_descriptor, config.get_worker_count()),
         )
         while True:
-            names = [item.identity.name for item in self._connections if not item.is_stalled]
-            self._channel.send(encode_message(Heartbeat(names)))
+            self._channel.send(encode_message(self._create_heartbeat()))
             await asyncio.sleep(HEARTBEAT_SECONDS)
+
+    def _create_heartbeat(self) -> Heartbeat:
+        names = {item.identity.name for item in self._connections if not item.is_stalled}
+        indexes = self._member_indexes
+        bits = pack_bits(indexes[name] for name in names if name in indexes)
+        return Heartbeat(len(names), bits.to_bytes((bits.bit_length() + 7) // 8))
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity
@@ -109,6 +117,8 @@ class Worker:
             message = _decode_coordinator_message(frame)
             if isinstance(message, LoadJob):
                 self._job_id = message.job_id
+            elif isinstance(message, SetRoster):
+                self._member_indexes = {name: index for index, name in enumerate(message.names)}
             try:
                 self._ingest.handle_coordinator_message(message)
             except Exception as error:

@@ -76,7 +76,6 @@ class _HostSession:
         )
         self._relay = Relay(self._worker_count, self._workers.send)
         self._started_indexes: set[int] = set()
-        self._member_count = 0
         connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
         connection.on_message = lambda data: self._relay.handle_coordinator_message(
             _decode_coordinator_message(data)
@@ -90,7 +89,7 @@ class _HostSession:
 
     async def _report_health(self) -> None:
         config, workers = self._config, self._workers
-        while workers.get_connected_members() is None:
+        while workers.get_member_bits() is None:
             await asyncio.sleep(START_POLL_SECONDS)
         hello = HostHello(__version__, config.host, config.member_port, self._worker_count)
         self._connection.send(encode_message(hello))
@@ -101,8 +100,6 @@ class _HostSession:
                 # Members expect the serial that the replica has seen.
                 reason = "its certificate was renewed"
                 break
-            if (members := workers.get_connected_members()) is not None:
-                self._member_count = len(members)
             self._send_report([])
             await asyncio.sleep(REPORT_INTERVAL_SECONDS)
         self._connection.close(reason)
@@ -122,4 +119,4 @@ class _HostSession:
             self._send_report(messages)
 
     def _send_report(self, messages: list[WorkerMessage]) -> None:
-        self._connection.send(encode_message(HostReport(self._member_count, messages)))
+        self._connection.send(encode_message(HostReport(self._workers.count_members(), messages)))

@@ -74,7 +74,7 @@ class _Slot:
     channel: Channel | None = None
     absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
     silence: _Silence = field(default_factory=_Silence)
-    member_names: list[str] = field(default_factory=list)
+    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(0, b""))
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
 
     def is_in_crash_loop(self) -> bool:
@@ -97,7 +97,6 @@ class WorkerPool:
         self._batcher = MessageBatcher(on_messages)
         self._on_start = on_start
         self._busy_timeout_seconds = BUSY_TIMEOUT_SECONDS
-        self._connected_members: frozenset[str] | None = None  # None after a change.
 
     def send(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
         frame = encode_message(message)
@@ -116,17 +115,18 @@ class WorkerPool:
                 return f"its worker {index} does not respond"
         return ""
 
-    def get_connected_members(self) -> frozenset[str] | None:
-        """Return the members with a live connection, or None if a worker's list is out of date."""
+    def count_members(self) -> int:
+        return sum(slot.heartbeat.member_count for slot in self._slots)
+
+    def get_member_bits(self) -> int | None:
+        """Return the bit set of the connected members, or None if a heartbeat is out of date."""
+        member_bits = 0
         for slot in self._slots:
             is_silent = slot.silence.interval_count > TOLERATED_SILENT_INTERVALS
             if is_silent or slot.absence_time or slot.is_in_crash_loop():
                 return None
-        if self._connected_members is None:
-            self._connected_members = frozenset().union(
-                *(slot.member_names for slot in self._slots)
-            )
-        return self._connected_members
+            member_bits |= int.from_bytes(slot.heartbeat.member_bits)
+        return member_bits
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))
@@ -179,9 +179,7 @@ class WorkerPool:
             slot.silence, messages = _Silence(), []
             for message in map(_decode_worker_message, frames):
                 if isinstance(message, Heartbeat):
-                    if message.member_names != slot.member_names:
-                        self._connected_members = None
-                    slot.absence_time, slot.member_names = None, message.member_names
+                    slot.absence_time, slot.heartbeat = None, message
                 else:
                     messages.append(message)
             self._batcher.add_messages(worker_index, messages)
