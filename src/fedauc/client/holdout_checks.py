@@ -8,8 +8,12 @@ column or label caused that. A fault prevents the promotion. See journal/promoti
 import math
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
 from fedauc.algorithms.comparison import ClassScores, estimate_auc
+from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.thresholds import MIN_FALSE_POSITIVE_COUNT
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.column_statistics import (
@@ -27,6 +31,8 @@ INVERTED_LABELS = "inverted_labels"
 RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
 ALERT_RATE = 0.001  # The false-positive rate that banks work at.
 MAX_SIZE_FACTOR = 4.0
+COPY_SAMPLE_SIZE = 10_000
+UNIQUE_SHARE = 0.98  # Of 512 profiled rows. Such a column has over `COPY_SAMPLE_SIZE` values.
 MAX_ALERT_RATE_FACTOR = 3.0
 DAILY_AUC_DRIFT = 0.01
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
@@ -64,10 +70,11 @@ def list_column_findings(
 def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFinding]:
     """`scores` are those that `model` gives the job's report rows."""
     assert model.metrics is not None
+    arguments = scores, model.metrics, model.version
+    results = [*_check_auc(*arguments), *_check_size(*arguments), *_check_alert_rates(*arguments)]
     return [
         DataFinding(kind=kind, text=text, is_fault=kind != LOWER_AUC)
-        for check in (_check_auc, _check_size, _check_alert_rates)
-        for kind, text in check(scores, model.metrics, model.version)
+        for kind, text in [*results, *_check_copies(scores[1][:COPY_SAMPLE_SIZE], model)]
     ]
 
 
@@ -106,6 +113,19 @@ def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterato
             yield "size", f"{text}, so it gives no threshold for {ALERT_RATE:.1%} false positives"
         elif count < min(earlier_count / MAX_SIZE_FACTOR, RECOMMENDED_REPORT_ROW_COUNTS[index]):
             yield "size", text
+
+
+def _check_copies(scores: FloatArray, model: TrainedModel) -> Iterator[tuple[str, str]]:
+    """If the model uses a column whose values hardly repeat, only copies have equal scores."""
+    distinct_count, statistics = len(np.unique(scores)), model.feature_spec.statistics
+    if statistics and MAX_SIZE_FACTOR * distinct_count < len(scores):
+        names = list_used_columns(model.model_settings, model.feature_spec, model.weights)
+        columns = [statistics.columns[normalize_column_name(name)] for name in names]
+        if any(column.distinct_count >= UNIQUE_SHARE * statistics.row_count for column in columns):
+            yield (
+                "copies",
+                f"only {distinct_count:,} of {len(scores):,} legitimate rows are distinct",
+            )
 
 
 def _check_alert_rates(
