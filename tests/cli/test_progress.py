@@ -2,7 +2,8 @@ from types import SimpleNamespace
 
 from fedauc.cli import progress
 from fedauc.cli.job_report import summarize_member_problems
-from fedauc.protocol.member_messages import DataFinding
+from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.job_report import ScreeningFinding
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress
 
 
@@ -26,6 +27,7 @@ def test_common_finding_does_not_displace_a_rare_one():
             name=str(index),
             status="participated",
             detail="",
+            screening_findings=[],
             data_findings=[DataFinding(kind="scale", text=text)],
         )
         for index, text in enumerate(["common"] * 12 + ["rare\x1b"])
@@ -33,4 +35,22 @@ def test_common_finding_does_not_displace_a_rare_one():
     assert summarize_member_problems(members, "the report") == [
         "0, 1, 2, 3, 4, 5, 6, 7, 8, 9 and 2 more: common",
         "12: rare\\x1b",
+    ]
+
+
+def test_each_screening_finding_is_printed_with_its_reason_and_versions():
+    findings = [
+        ScreeningFinding("clipped", "large", 3, 3, 1),
+        ScreeningFinding("excluded", "opposed", 4, 9, 5),
+    ]
+    member = SimpleNamespace(
+        name="west",
+        status="excluded",
+        detail="was excluded",
+        data_findings=[],
+        screening_findings=findings,
+    )
+    assert summarize_member_problems([member], "the report") == [
+        "west was clipped in version 3: large",
+        "west was excluded in 5 versions from 4 to 9: opposed",
     ]

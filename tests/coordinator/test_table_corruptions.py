@@ -34,7 +34,11 @@ def tables(cluster):
 def run_job(cluster, table, is_warm):
     pq.write_table(table, path := cluster.directory / "holdout.parquet")
     spec = JobSpec(
-        holdout=path, rounds=4 if is_warm else 12, warm_start_version="latest" if is_warm else None
+        holdout=path,
+        model={"hidden_sizes": [16]},
+        negative_batch_rows=8000,
+        rounds=3 if is_warm else 10,
+        warm_start_version="latest" if is_warm else None,
     )
     return cluster.client.wait_for_job(cluster.client.submit_job(spec).job_id)
 

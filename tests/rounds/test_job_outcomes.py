@@ -130,7 +130,6 @@ def test_unchanged_files_are_a_finding_only_if_most_members_have_new_data(
         report_data(member, has_new_data=True)
     report_data(system.members[5], findings=[DataFinding(kind="unchanged", text="unchanged files")])
     system.send_updates()
-    assert system.members[5].session.model.is_new_data_expected == is_expected
     assert bool(get_outcomes(system)[5].data_findings) == is_expected
 
 

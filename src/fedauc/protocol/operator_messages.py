@@ -78,7 +78,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     advanced_at: float = 0.0  # When `last_version` was created, or else `submitted_at`.
     round_deadline_seconds: float = 0.0  # The job fails this long after `advanced_at`.
     holdout_auc: float | None = None  # Of `last_version`.
-    is_new_data_expected: bool = False  # See `member_messages.Model`.
+    is_new_data_expected: bool = False  # Most members reported `has_new_data`.
     promotion: Promotion | None = None  # Set when the job finishes.
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.

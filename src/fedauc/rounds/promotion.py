@@ -145,13 +145,12 @@ def _list_new_faults(
 
 def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
     """Members' shared scores measure the parent of `record` without the table's labels."""
-    if record.version - 1 == job.plan.start_version or not record.snapshot.pool_size:
-        return
-    if (estimate := estimate_member_auc(record.snapshot.pool_entries)) is None:
+    if record.version - 1 == job.plan.start_version:
         return
     metrics = archive.read_version(record.version - 1)[0].metrics
     holdout_separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
-    if max(_bound_separation(*estimate, 1), 0) < MIN_SEPARATION_SHARE * holdout_separation:
+    estimate = holdout_separation > 0 and estimate_member_auc(record.snapshot.pool_entries)
+    if estimate and _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * holdout_separation:
         yield (
             f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
             f"{estimate[0]:.3f} on the members' rows"
