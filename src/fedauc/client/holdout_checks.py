@@ -24,7 +24,6 @@ from fedauc.data.column_statistics import (
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
-from fedauc.rounds.promotion import LOWER_AUC
 from fedauc.rounds.quorum import CLASS_NAMES
 
 INVERTED_LABELS = "inverted_labels"
@@ -34,7 +33,6 @@ MAX_SIZE_FACTOR = 4.0
 COPY_SAMPLE_SIZE = 10_000
 UNIQUE_SHARE = 0.98  # Of 512 profiled rows. Such a column has over `COPY_SAMPLE_SIZE` values.
 MAX_ALERT_RATE_FACTOR = 3.0
-DAILY_AUC_DRIFT = 0.01
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
 
@@ -73,7 +71,7 @@ def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFi
     arguments = scores, model.metrics, model.version
     results = [*_check_auc(*arguments), *_check_size(*arguments), *_check_alert_rates(*arguments)]
     return [
-        DataFinding(kind=kind, text=text, is_fault=kind != LOWER_AUC)
+        DataFinding(kind=kind, text=text, is_fault=True)
         for kind, text in [*results, *_check_copies(scores[1][:COPY_SAMPLE_SIZE], model)]
     ]
 
@@ -91,14 +89,11 @@ def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
 def _check_auc(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     auc = estimate_auc(*scores)
     text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
-    error = auc.standard_error * math.sqrt(1 + len(scores[0]) / sum(recorded.positive_histogram))
     if auc.high < recorded.auc - MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5):
         if auc.high < 0.5 < recorded.auc:
             yield INVERTED_LABELS, f"{text}, so its labels seem inverted"
         else:
             yield "auc", f"{text}, so its labels or columns have changed"
-    elif auc.value < recorded.auc - DAILY_AUC_DRIFT - 3 * error:
-        yield LOWER_AUC, f"{text}, so only a clearly better version is promoted"
 
 
 def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:

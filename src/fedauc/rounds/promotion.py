@@ -47,7 +47,6 @@ MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the member
 # A member has left for good once it has prevented the promotion on this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_LISTED_OBJECTIONS = 3
-LOWER_AUC = "lower_auc"  # A kind of finding: the table is either harder or damaged.
 
 
 def decide_promotion(
@@ -73,8 +72,6 @@ def decide_promotion(
         return Promotion(False, reason, baseline.version, baseline_auc, difference, True)
     is_promoted = difference.high >= -AUC_TOLERANCE and difference.value >= -MAX_AUC_LOSS
     relation = "against" if is_promoted else "is below"
-    if difference.low <= 0 and any(finding.kind == LOWER_AUC for finding in job.table_findings):
-        is_promoted, relation = False, "is not clearly above the unusually low"
     reason = (
         f"AUC {auc:.4f} {relation} {baseline_auc:.4f} of "
         f"version {baseline.version} on the same rows (difference {difference.value:+.4f}, "
@@ -115,6 +112,7 @@ def review_promotion(
         *(f"held-out table: {fault.text}" for fault in _list_new_faults(faults, state, archive)),
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
+        *_check_recorded_aucs(record, promotion, archive),
         *(
             f"the job lacks {name}, which held {share:.0%} of the promoted version's fraud rows "
             "(if it has left, run `fedauc revoke`)"
@@ -154,6 +152,28 @@ def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archiv
         yield (
             f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
             f"{estimate[0]:.3f} on the members' rows"
+        )
+
+
+def _check_recorded_aucs(
+    record: VersionCommitted, promotion: Promotion, archive: Archive
+) -> Iterator[str]:
+    """A damaged column lowers both models alike on the table, but only the new one at members."""
+    version, difference = promotion.baseline_version, promotion.auc_difference
+    if not (promotion.is_promoted and version and difference and difference.low <= 0):
+        return
+    earlier = archive.read_version(version)[0]
+    if (
+        not isinstance(earlier, VersionCommitted)
+        or earlier.metrics.auc - record.metrics.auc <= MAX_AUC_LOSS
+    ):
+        return
+    old, new = (estimate_member_auc(item.snapshot.pool_entries) for item in (earlier, record))
+    if old and new and old[0] - new[0] > MAX_AUC_LOSS:
+        yield (
+            f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
+            f"{record.metrics.auc:.3f} on the held-out table, and from {old[0]:.3f} to "
+            f"{new[0]:.3f} on the members' rows"
         )
 
 
