@@ -23,3 +23,17 @@ version: the default `[model]` had changed. A warm start now inherits the parent
 **Protocol versions.** Each side decodes only the message type and `protocol_version` first. Real processes
 of both releases were paired in both directions: `member`, `member --check` and `job list` named both
 versions in all six cases.
+
+## Format 3
+
+Format 2 had the split into history and training state only for format 1's records: its own were decoded with
+the live structs. So before any of them changed, `records_archived.py` took over format 2 as well. Fields with
+defaults sufficed, and a job of either earlier format that was running fails with a reason.
+
+Replay must keep the effect that a record had in its own release. Two rules changed (any operator's promotion
+during a job overrides it; a repeated attempt ID has no effect), so `state.py` applies them from format 3 on.
+Applied to old records, the first could have changed which version is promoted at the upgrade.
+
+**The second fixture** (739 KiB) is a deployment of 0.2.0 with its members' directories: daily partitions, a lookup
+column, a warm start, a rollback and a running job. Its test also runs the next day's job, which must be promoted
+and reach the members.
