@@ -1,20 +1,33 @@
-"""The measured margins of docs/threat-model.md, for a job's report."""
+"""The measured margins of docs/threat-model.md, for a job's report and for the tests."""
 
-# The least count of reference fraud rows, and the AUC that hostile members cost with it.
-MARGINS = (4500, 0.012), (900, 0.015), (225, 0.028)
+from typing import NamedTuple
+
+
+class Margin(NamedTuple):
+    """The AUC that 5% hostile members cost with at least `min_row_count` reference fraud rows."""
+
+    min_row_count: int
+    small_set: float  # Against a job in which they are honest.
+    large_set: float  # Against a job without them.
+
+
+MARGINS = Margin(4500, 0.009, 0.012), Margin(900, 0.010, 0.015), Margin(225, 0.028, 0.028)
+
+
+def get_margin(reference_fraud_row_count: int) -> Margin | None:
+    return next((item for item in MARGINS if reference_fraud_row_count >= item.min_row_count), None)
 
 
 def describe_margin(reference_fraud_row_count: int, is_screening_enabled: bool) -> str:
     if not is_screening_enabled:
         return "No margin applies against hostile members, because screening is disabled."
     prefix = f"With {reference_fraud_row_count:,} reference fraud rows,"
-    for min_row_count, margin in MARGINS:
-        if reference_fraud_row_count >= min_row_count:
-            return (
-                f"{prefix} the margin against 5% hostile members is {margin} AUC, relative to a "
-                "job without those members."
-            )
+    if margin := get_margin(reference_fraud_row_count):
+        return (
+            f"{prefix} the margin against 5% hostile members is {margin.large_set} AUC, relative "
+            "to a job without those members."
+        )
     return (
-        f"{prefix} no margin applies against hostile members; that requires {MARGINS[-1][0]} "
-        "or more."
+        f"{prefix} no margin applies against hostile members; that requires "
+        f"{MARGINS[-1].min_row_count} or more."
     )

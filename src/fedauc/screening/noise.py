@@ -13,7 +13,7 @@ from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 38
-PENALTY_GAIN = 15.0
+PENALTY_GAIN = 16.0
 MAX_PENALTY_DECREASE = 4  # Per round. Without evidence, the decrease is 1.
 MIN_MISSED_RATIO = 0.8  # Of the missed part of |D|^2 to the reference's sampling variance.
 
