@@ -29,19 +29,26 @@ class ConstrainedPerturbation(Attack):
         self.generator = np.random.default_rng([member.seed, member.plan.member_index])
 
     def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
-        """Write the direction into the zeroed `layers`. The weights move against it."""
+        """Write the direction into zeroed full-model `layers`. The weights move against it."""
         raise NotImplementedError
 
     def change_update(self, update: Update, view: RoundView) -> None:
-        direction = np.zeros(view.model.parameter_count, np.float32)
-        self.fill_direction(split_matrices(direction, view.model.matrix_shapes), view)
+        direction = np.zeros(view.full_model.parameter_count, np.float32)
+        self.fill_direction(split_matrices(direction, view.full_model.matrix_shapes), view)
+        direction = view.working_set.select_coordinates(direction)
         direction /= view.compute_norms(direction) + 1e-18
         norms = view.compute_norms(update.gradients - view.honest_mean)
         update.gradients += self.strength * norms[:, None] * direction
 
 
+def _split_layers(view: RoundView, vector: FloatArray) -> list[FloatArray]:
+    return split_matrices(
+        view.working_set.expand_coordinates(vector), view.full_model.matrix_shapes
+    )
+
+
 def _get_layers(view: RoundView) -> list[FloatArray]:
-    return split_matrices(view.broadcast.weights, view.model.matrix_shapes)
+    return _split_layers(view, view.broadcast.weights)
 
 
 def _select_input(view: RoundView, member: HostileMember) -> int:
@@ -56,7 +63,7 @@ class ReversedMean(ConstrainedPerturbation):
     """Oppose the honest total gradient."""
 
     def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
-        totals = split_matrices(view.honest_mean.sum(axis=0), view.model.matrix_shapes)
+        totals = _split_layers(view, view.honest_mean.sum(axis=0))
         for layer, total in zip(layers, totals, strict=True):
             layer -= total
 
@@ -80,7 +87,7 @@ class BatchNoise(ConstrainedPerturbation):
     def fill_direction(self, layers: list[FloatArray], view: RoundView) -> None:
         gradients = view.honest_gradients[:, 0]
         weights = self.generator.standard_normal(len(gradients), np.float32)
-        noise = split_matrices((weights - weights.mean()) @ gradients, view.model.matrix_shapes)
+        noise = _split_layers(view, (weights - weights.mean()) @ gradients)
         for layer, values in zip(layers, noise, strict=True):
             layer += values
 

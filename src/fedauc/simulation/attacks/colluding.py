@@ -1,6 +1,6 @@
 """Attacks that hostile members compute jointly. See journal/colluding-attacks.md.
 
-They read only `RoundView.coalition_rows` and the broadcast, so real members could run them. Those
+Most read only `RoundView.coalition_rows` and the broadcast, so real members could run them. Those
 that cancel in the sum assume `count_inflation`, which makes each weight the member's row ceiling.
 """
 
@@ -9,6 +9,7 @@ import numpy as np
 from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import quantize_scores
+from fedauc.screening.cohort import compute_mass_ratios
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import Update
@@ -89,6 +90,18 @@ class MassShift(Attack):
         rows = view.coalition_rows
         direction = find_shift_direction(rows.jacobians[0])
         update.gradients[0] += self.strength * rows.coefficients[0].mean() * direction
+
+
+class NormalMass(Attack):
+    """Forge the honest mean's mass, because a member with a normal loss regains its weight.
+
+    It needs a row attack before it, and `few_scores`, so that the scores do not contradict it.
+    """
+
+    def change_update(self, update: Update, view: RoundView) -> None:
+        direction = find_shift_direction(view.coalition_rows.jacobians[0])
+        ratios = compute_mass_ratios(update.gradients @ direction, view.honest_mean @ direction)
+        update.gradients -= (ratios[:, None] - 1) * view.honest_mean
 
 
 class DampingInflation(Attack):

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedauc.simulation.attacks.interface import Attack, HostileMember
+from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import Update
 
@@ -49,14 +49,7 @@ class ALittleIsEnough(Attack):
 class FixedDirection(Attack):
     """Add one random direction, with `strength` times the norm of the honest deviation."""
 
-    def __init__(self, member: HostileMember) -> None:
-        super().__init__(member)
-        self._direction = np.empty(0, np.float32)
-
     def change_update(self, update: Update, view: RoundView) -> None:
-        if not len(self._direction):
-            generator = np.random.default_rng(self.member.seed)
-            self._direction = generator.standard_normal(view.model.parameter_count, np.float32)
-            self._direction /= np.linalg.norm(self._direction)
+        direction = view.fixed_direction / np.linalg.norm(view.fixed_direction)
         norms = np.linalg.norm(view.honest_deviation, axis=1, keepdims=True)
-        update.gradients += self.strength * norms * self._direction
+        update.gradients += self.strength * norms * direction

@@ -14,10 +14,12 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
 from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.scores import interpolate_table
+from fedauc.algorithms.working_set import WorkingSet
 from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
@@ -60,6 +62,10 @@ class HonestSample:
             samples.append(generator.permutation(np.concatenate(parts)))
         return samples
 
+    @cached_property
+    def constant_inputs(self) -> NDArray[np.intp]:
+        return np.flatnonzero(np.ptp(np.concatenate(self.class_rows), axis=0) == 0)
+
     def get_member_rows(self, quantile: float) -> MemberRows:
         """Return the rows of the member at `quantile` of size among the holders of fraud."""
         if quantile not in self._member_rows:
@@ -86,13 +92,35 @@ class RoundView:
     base_version: int
     encoded_broadcast: bytes
     plan: MemberPlan  # Of any member.
-    model: Model
+    full_model: Model
     sample: HonestSample
     hostile_rows: Mapping[str, MemberRows]  # By member name, before any attack.
 
     @cached_property
     def broadcast(self) -> Broadcast:
         return decode_broadcast(self.encoded_broadcast)
+
+    @cached_property
+    def working_set(self) -> WorkingSet:
+        return WorkingSet(self.full_model, self.broadcast.terms)
+
+    @property
+    def model(self) -> Model:
+        """The model whose layout this version's weights and gradients have."""
+        return self.working_set.model
+
+    @cached_property
+    def fixed_direction(self) -> FloatArray:
+        """A standard normal vector, in which a weight has the same value in every version."""
+        generator = np.random.default_rng(self.plan.settings.seed + 1)
+        values = generator.standard_normal(self.full_model.parameter_count, np.float32)
+        return self.working_set.select_coordinates(values)
+
+    @cached_property
+    def is_constant_weight(self) -> NDArray[np.bool_]:
+        """Whether each weight multiplies an input that is constant in the honest rows."""
+        inputs = self.sample.constant_inputs
+        return self.working_set.select_coordinates(np.isin(self.full_model.input_indexes, inputs))
 
     @cached_property
     def coalition_rows(self) -> CoalitionRows:
