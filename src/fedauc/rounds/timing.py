@@ -2,18 +2,24 @@
 
 An update counts only in the round of its base version, and the trainer selects each round's kind:
 
-- A *prompt round* waits until the straggler deadline: the time to the quorum, plus that time again
-  or `straggler_timeout_seconds` if longer. Among hundreds of members some packet is lost in every
-  round, so once the missing members are a negligible tail, the round lasts only a little longer.
+- A *prompt round* waits until the straggler deadline: while answers keep arriving, but at most as
+  long again as the quorum took. So a slow link lengthens the round and wastes no upload. Among
+  hundreds of members some packet is lost in every round, so once the missing members are a
+  negligible tail, the round lasts only a little longer.
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
   job it also waits for members to connect and to read their files.
 
-A member is *slow* if its last two answers took longer than a prompt round allows. It receives only
-the models of waiting rounds, so that it is idle when one opens, unless a quorum needs it.
+A member is *slow* if its last two answers took longer than a prompt round allows, or its only
+answer twice as long. It receives only the models of waiting rounds, so that it is idle when one
+opens, unless a quorum needs it.
+
+Arrays are indexed by member index. Times are in seconds on a monotonic clock.
 """
 
+import enum
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,122 +28,203 @@ from fedauc.protocol.job import JobSpec
 from fedauc.rounds.quorum import Quorum
 
 Mask = NDArray[np.bool_]
+Seconds = NDArray[np.float64]
 
 TAIL_SHARE = 0.03  # Of the members, and of each class's weight.
 TAIL_TIME_FACTOR = 1.25
 
 
-class RoundTimer:
-    """Arrays are indexed by member index. Times are in seconds on a monotonic clock."""
+@dataclass(frozen=True)
+class Timeouts:
+    straggler_seconds: float
+    slow_member_seconds: float
+    connect_deadline: float
+    load_deadline: float
 
+    def __post_init__(self) -> None:
+        # Otherwise a waiting round would give a slow member less time than a prompt one.
+        assert 0 <= self.straggler_seconds <= self.slow_member_seconds
+
+
+def create_timeouts(spec: JobSpec, job_start_time: float) -> Timeouts:
+    return Timeouts(
+        spec.straggler_timeout_seconds,
+        max(spec.slow_member_timeout_seconds, spec.straggler_timeout_seconds),
+        job_start_time + spec.connect_timeout_seconds,
+        job_start_time + spec.load_timeout_seconds,
+    )
+
+
+class MemberState(enum.IntEnum):
+    NEW = 0  # Has neither its rows nor a model.
+    LOADING = 1  # Has a model, and reads its files.
+    COMPUTING = 2  # Has not answered its newest model.
+    IDLE = 3
+
+
+class MemberTimes:
+    def __init__(self, member_count: int) -> None:
+        self.states = np.full(member_count, MemberState.NEW, np.int8)
+        self.model_times = np.zeros(member_count)
+        self.delay_counts = np.zeros(member_count, np.int64)  # Of the answers that were timed.
+        self.usual_delays = np.zeros(member_count)
+        self._last_delays = np.zeros(member_count)
+
+    def record_models(self, members: Mask | int, now: float) -> None:
+        has_rows = self.states[members] >= MemberState.COMPUTING
+        self.states[members] = np.where(has_rows, MemberState.COMPUTING, MemberState.LOADING)
+        self.model_times[members] = now
+
+    def record_rows_loaded(self, member_index: int, now: float) -> None:
+        if self.states[member_index] == MemberState.NEW:
+            self.states[member_index] = MemberState.IDLE
+        elif self.states[member_index] == MemberState.LOADING:
+            self.states[member_index], self.model_times[member_index] = MemberState.COMPUTING, now
+
+    def record_answers(self, indexes: NDArray[np.int64], now: float) -> Seconds:
+        """Return the delays of the members whose time for reading files is known."""
+        timed = indexes[self.states[indexes] == MemberState.COMPUTING]
+        self.usual_delays[timed] = self.predict_usual_delays(timed, now)
+        self._last_delays[timed] = now - self.model_times[timed]
+        self.delay_counts[timed] += 1
+        self.states[indexes] = MemberState.IDLE
+        return np.asarray(self._last_delays[timed])
+
+    def predict_usual_delays(self, members: Mask | NDArray[np.int64], now: float) -> Seconds:
+        """Return the `usual_delays` that computing members would have if they answered now."""
+        delays, has_delay = now - self.model_times[members], self.delay_counts[members] > 0
+        return np.where(has_delay, np.minimum(delays, self._last_delays[members]), delays / 2)
+
+
+@dataclass
+class RoundProgress:
+    open_time: float
+    is_waiting_round: bool
+    answer_time: float = -math.inf  # Of the newest answer.
+    quorum_seconds: float = math.inf  # This and the next are counted from `open_time`.
+    tail_seconds: float = math.inf
+    # The longest pause between answers that the speed of the members or of the link explains.
+    expected_gap_seconds: float = 0.0
+
+
+def compute_straggler_deadline(timeouts: Timeouts, progress: RoundProgress) -> float:
+    quorum_time = progress.open_time + progress.quorum_seconds
+    gap_seconds = max(progress.expected_gap_seconds, timeouts.straggler_seconds)
+    return min(
+        max(progress.answer_time, quorum_time) + gap_seconds,
+        quorum_time + max(progress.quorum_seconds, timeouts.straggler_seconds),
+    )
+
+
+def compute_waiting_deadlines(timeouts: Timeouts, open_time: float, times: MemberTimes) -> Seconds:
+    """Return until when a waiting round waits for each connected member."""
+    seconds, load_deadline = timeouts.slow_member_seconds, timeouts.load_deadline
+    # A member may first have to finish an older model. Reconnecting gains no more than that.
+    start_times = np.minimum(times.model_times, open_time + seconds)
+    has_just_loaded = (times.delay_counts == 0) & (times.model_times <= load_deadline)
+    deadlines = np.where(has_just_loaded, times.model_times, start_times) + seconds
+    deadlines[(times.delay_counts > 1) & (times.usual_delays > seconds)] = -math.inf
+    lacks_rows = times.states < MemberState.COMPUTING
+    return np.where(lacks_rows, np.maximum(start_times + seconds, load_deadline), deadlines)
+
+
+def compute_round_deadline(
+    timeouts: Timeouts,
+    progress: RoundProgress,
+    times: MemberTimes,
+    is_awaited: Mask,
+    is_straggler: Mask,
+    is_connected: Mask,
+) -> float:
+    """Return when a round that has its quorum stops waiting for the members in `is_awaited`."""
+    deadline = progress.open_time
+    if is_straggler.any():
+        tail_deadline = progress.open_time + TAIL_TIME_FACTOR * progress.tail_seconds
+        deadline = min(compute_straggler_deadline(timeouts, progress), tail_deadline)
+    if not progress.is_waiting_round:
+        return deadline
+    deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)
+    deadlines[~is_connected] = timeouts.connect_deadline
+    return float(deadlines[is_awaited].max(initial=deadline))
+
+
+class RoundTimer:
     def __init__(self, spec: JobSpec, quorum: Quorum, job_start_time: float, now: float) -> None:
         member_count = len(quorum.is_member)
-        self._spec, self._quorum, self._job_start_time = spec, quorum, job_start_time
-        self.open_time = now
-        self._round_count = 0
-        self._is_waiting_round = False
-        self._quorum_seconds: float | None = None
-        self._tail_seconds = math.inf
-        self._prompt_seconds = self._first_round_seconds = spec.straggler_timeout_seconds
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
-        self._is_loading = np.ones(member_count, np.bool_)
-        self._is_busy = np.zeros(member_count, np.bool_)  # Has not answered its newest model.
-        self._model_times = np.full(member_count, now)
-        # Each member's last two answer times, newest first; NaN if unknown.
-        self._delays = np.full((2, member_count), np.nan)
+        self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
+        self._times = MemberTimes(member_count)
+        self._has_connected = np.zeros(member_count, np.bool_)
+        self._progress = RoundProgress(now, False)
+        self._previous_quorum_seconds = math.inf
+        self._delays: list[Seconds] = []  # Of the open round's answers.
+        self._prompt_seconds = self._timeouts.straggler_seconds  # What the last round allowed.
 
     def select_deferred_members(
         self, is_waiting_round: bool, is_connected: Mask, now: float
     ) -> None:
         """Set `is_deferred` for the next round, before its model is published."""
-        self._prompt_seconds = self._compute_straggler_seconds()
-        if self._round_count == 1:
-            self._first_round_seconds = self._prompt_seconds
-        delays = np.where(self._is_busy, [now - self._model_times, self._delays[0]], self._delays)
-        is_slow = self._is_slow(delays) & ~self._is_loading
-        self.is_deferred = is_slow & is_connected & (not is_waiting_round)
+        times, progress = self._times, self._progress
+        if (deadline := compute_straggler_deadline(self._timeouts, progress)) < math.inf:
+            self._prompt_seconds = deadline - progress.open_time
+        delays, is_computing = times.usual_delays.copy(), times.states == MemberState.COMPUTING
+        delays[is_computing] = times.predict_usual_delays(is_computing, now)
+        self.is_deferred = (delays > self._prompt_seconds) & is_connected & (not is_waiting_round)
 
     def open_round(self, is_waiting_round: bool, now: float) -> None:
-        self._round_count += 1
-        self._is_waiting_round = is_waiting_round
-        self.open_time, self._quorum_seconds, self._tail_seconds = now, None, math.inf
-        self._record_models(~self._is_busy & ~self.is_deferred, now)
+        self._previous_quorum_seconds = self._progress.quorum_seconds
+        self._progress, self._delays = RoundProgress(now, is_waiting_round), []
+        self._send_models(~self.is_deferred, now)
 
     def get_deferral_deadline(self) -> float:
         """Return when a round without a quorum must call `send_deferred_models`."""
-        return self.open_time + self._prompt_seconds if self.is_deferred.any() else math.inf
+        is_needed = self.is_deferred.any()
+        return self._progress.open_time + self._prompt_seconds if is_needed else math.inf
 
     def send_deferred_models(self, now: float) -> None:
-        self._record_models(self.is_deferred & ~self._is_busy, now)
+        self._send_models(self.is_deferred, now)
         self.is_deferred[:] = False
 
     def record_model_request(self, member_index: int, now: float) -> None:
         """The member has connected, or its update was refused."""
+        self._has_connected[member_index] = True
         if not self.is_deferred[member_index]:
-            self._record_models(member_index, now)
+            self._times.record_models(member_index, now)
 
     def record_rows_loaded(self, member_index: int, now: float) -> None:
         """Time spent on reading files does not make a member slow."""
-        if self._is_loading[member_index]:
-            self._is_loading[member_index] = False
-            self._model_times[member_index] = now
+        self._times.record_rows_loaded(member_index, now)
 
     def record_answers(self, member_indexes: Sequence[int], now: float) -> None:
-        indexes = np.array(member_indexes)
-        indexes = indexes[self._is_busy[indexes]]
-        delays = np.where(self._is_loading[indexes], np.nan, now - self._model_times[indexes])
-        self._delays[:, indexes] = delays, self._delays[0, indexes]
-        self._is_busy[indexes] = self._is_loading[indexes] = False
+        self._delays.append(self._times.record_answers(np.array(member_indexes, np.int64), now))
+        self._progress.answer_time = now
 
     def compute_close_time(self, is_awaited: Mask, is_connected: Mask, now: float) -> float:
         """Return when to stop waiting for the members in `is_awaited`, given a quorum by `now`."""
-        if self._quorum_seconds is None:
-            self._quorum_seconds = now - self.open_time
-        # In a leader's first round, members are still moving to it.
-        is_straggler = is_awaited & (is_connected | (self._round_count == 1))
-        is_straggler &= (self._model_times >= self.open_time) & ~self._is_slow(self._delays)
-        close_time = self._compute_straggler_deadline(is_straggler, now)
-        if self._is_waiting_round:
-            deadlines = self._compute_waiting_deadlines(is_connected)
-            return float(deadlines[is_awaited].max(initial=close_time))
-        return close_time
-
-    def _is_slow(self, delays: NDArray[np.float64]) -> Mask:
-        # The first round can close before the workers have sent its model to every member.
-        is_inconclusive = np.isnan(delays[1]) & (delays[0] <= 2 * self._first_round_seconds)
-        return np.asarray((np.fmin(*delays) > self._prompt_seconds) & ~is_inconclusive)
-
-    def _record_models(self, members: Mask | int, now: float) -> None:
-        self._is_busy[members], self._model_times[members] = True, now
-
-    def _compute_waiting_deadlines(self, is_connected: Mask) -> NDArray[np.float64]:
-        spec, timeout = self._spec, self._spec.slow_member_timeout_seconds
-        # A member may first have to finish an older model. Reconnecting gains no more than that.
-        deadlines = np.minimum(self._model_times, self.open_time + timeout) + timeout
-        deadlines[self._delays.min(axis=0) > timeout] = -math.inf
-        load_deadline = self._job_start_time + spec.load_timeout_seconds
-        deadlines[self._is_loading] = np.maximum(deadlines[self._is_loading], load_deadline)
-        is_first_answer = np.isnan(self._delays[0]) & ~self._is_loading
-        is_first_answer &= self._model_times <= load_deadline
-        deadlines[is_first_answer] = self._model_times[is_first_answer] + timeout
-        connect_deadline = self._job_start_time + spec.connect_timeout_seconds
-        return np.where(is_connected, deadlines, connect_deadline)
-
-    def _compute_straggler_deadline(self, is_straggler: Mask, now: float) -> float:
-        if not is_straggler.any():
-            return now
+        times, progress = self._times, self._progress
+        if progress.quorum_seconds == math.inf:
+            self._record_quorum(now)
+        # A member that has never connected may still be moving to a new leader.
+        is_straggler = is_awaited & (is_connected | ~self._has_connected)
+        is_straggler &= times.model_times >= progress.open_time
+        is_straggler &= times.usual_delays <= self._prompt_seconds
         if (
-            not self._is_waiting_round
-            and self._tail_seconds == math.inf
+            not progress.is_waiting_round
+            and progress.tail_seconds == math.inf
             and self._quorum.compute_share(is_straggler) <= TAIL_SHARE
         ):
-            self._tail_seconds = TAIL_TIME_FACTOR * (now - self.open_time)
-        return self.open_time + min(self._compute_straggler_seconds(), self._tail_seconds)
+            progress.tail_seconds = now - progress.open_time
+        return compute_round_deadline(
+            self._timeouts, progress, times, is_awaited, is_straggler, is_connected
+        )
 
-    def _compute_straggler_seconds(self) -> float:
-        quorum_seconds = self._quorum_seconds or 0.0
-        # A long wait for the quorum, as after an outage, must not double itself. A leader's first
-        # quorum waited for connections or files, so it does not predict how long the others take.
-        limit_seconds = self._spec.slow_member_timeout_seconds if self._round_count > 1 else 0.0
-        extra_seconds = min(quorum_seconds, limit_seconds)
-        return quorum_seconds + max(extra_seconds, self._spec.straggler_timeout_seconds)
+    def _record_quorum(self, now: float) -> None:
+        self._progress.quorum_seconds = now - self._progress.open_time
+        if (delays := np.concatenate([[], *self._delays])).size:
+            # An outage must not double itself. Unlike a slow link, it delays only one round.
+            max_seconds = max(self._previous_quorum_seconds, self._timeouts.slow_member_seconds)
+            self._progress.expected_gap_seconds = min(float(np.median(delays)), max_seconds)
+
+    def _send_models(self, is_recipient: Mask, now: float) -> None:
+        is_free = np.isin(self._times.states, [MemberState.NEW, MemberState.IDLE])
+        self._times.record_models(is_recipient & is_free, now)
