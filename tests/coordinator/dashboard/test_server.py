@@ -1,6 +1,8 @@
 import asyncio
 import base64
 import ssl
+from contextlib import closing
+from http.client import HTTPSConnection
 
 import aiohttp
 import msgspec
@@ -145,3 +147,18 @@ async def test_idle_connections_are_evicted_and_finished_ones_released(tmp_path,
     for _, writer in idle:
         writer.close()
     await wait_until_async(lambda: not dashboards.servers[1]._listener._start_times)
+
+
+@run_in_loop
+async def test_compressed_body_is_refused_without_the_loop_of_consensus(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    await send_request(dashboards, "/healthz")
+    # This client blocks the replica's loop, so only another thread can answer it.
+    client = HTTPSConnection(
+        "127.0.0.1", dashboards.port, timeout=20, context=create_context(dashboards)
+    )
+    with closing(client):
+        client.request(
+            "GET", "/healthz", headers={"Content-Encoding": "gzip", "Content-Length": "510000"}
+        )
+        assert client.getresponse().status == 413

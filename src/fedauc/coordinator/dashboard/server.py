@@ -3,8 +3,10 @@
 - Every route is a GET and changes nothing.
 - `/healthz` and `/readyz` are open and reveal one word. Every other route needs the dashboard
   password, by HTTP Basic authentication with any user name.
-- It shares the event loop and the file descriptors of consensus, so a connection serves one
-  request, and connections are bounded in number, lifetime and rate.
+- TLS and HTTP run on an event loop of their own. Only an accepted request's handler, which reads
+  the replica's state, runs on the loop of consensus. No request body is read or decompressed.
+- It shares the process with consensus, so a connection serves one request, and connections are
+  bounded in number, lifetime and rate.
 """
 
 import asyncio
@@ -21,6 +23,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from fedauc.coordinator.dashboard.collector import Collector, Source
 from fedauc.coordinator.dashboard.metrics import ReplicaMetrics, is_ready
 from fedauc.coordinator.dashboard.page import render_page
+from fedauc.coordinator.loop_thread import run_in_loop_thread
 from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
@@ -55,14 +58,22 @@ class Dashboard:
             "/healthz": self._get_health,
             "/readyz": self._get_readiness,
         }
-        self._server = web.Server(self._handle_request, access_log=None)
+        self._replica_loop = asyncio.get_running_loop()
         port = config.replicas[config.replica_id].dashboard_port
-        self._listener = Listener(
-            bind_socket(config.listen_host, port), self._serve_socket, MAX_CONNECTION_COUNT
-        )
+        self._socket = bind_socket(config.listen_host, port)
+        self._task = asyncio.create_task(run_in_loop_thread(self._serve_requests, "dashboard"))
+        self._task.add_done_callback(lambda _: self._socket.close())
 
     def close(self) -> None:
-        self._listener.close()
+        self._task.cancel()
+
+    async def _serve_requests(self) -> None:
+        self._server = web.Server(
+            self._handle_request, access_log=None, auto_decompress=False, lingering_time=0
+        )
+        self._listener = Listener(self._socket, self._serve_socket, MAX_CONNECTION_COUNT)
+        with contextlib.closing(self._listener):
+            await asyncio.Event().wait()
 
     async def _serve_socket(self, client_socket: socket.socket, address: object) -> None:
         context = self._config.credentials.get_dashboard_context()
@@ -93,8 +104,12 @@ class Dashboard:
             elif request.method not in ("GET", "HEAD"):
                 response = web.Response(status=405, text="the dashboard is read-only\n")
                 response.headers["Allow"] = "GET, HEAD"
+            elif request.body_exists:
+                response = web.Response(status=413, text="a request must have no body\n")
             else:
-                response = await self._routes[request.path](request)
+                handler = self._routes[request.path](request)
+                future = asyncio.run_coroutine_threadsafe(handler, self._replica_loop)
+                response = await asyncio.wrap_future(future)
         except FedaucError as error:
             response = web.Response(status=503, text=f"{error}\n")
         response.headers.update(RESPONSE_HEADERS)
