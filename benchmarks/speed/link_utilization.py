@@ -22,6 +22,7 @@ CASES = {
     "1 Gbit/s, 80 ms jitter": TrafficSettings(jitter_seconds=0.08),
     "1 Gbit/s, 10% slow links": TrafficSettings(slow_link_count=100),
     "1 Gbit/s, compute to 1 s": TrafficSettings(max_compute_seconds=1.0),
+    "1 Gbit/s, 6 other downloads": TrafficSettings(foreign_stream_count=6),
     "10 Gbit/s": TrafficSettings(10_000),
     "100 Mbit/s": TrafficSettings(100, 300),
     "10 Mbit/s": TrafficSettings(10, 30),

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
+from fedauc.simulation.bottleneck import Stream
 from testing.deterministic.links import Endpoint, FlowEnd, Machine, connect_endpoints
 from testing.deterministic.scheduler import Scheduler
 
@@ -22,6 +23,7 @@ class TrafficSettings:
     jitter_seconds: float = 0.0
     max_compute_seconds: float = 0.03
     slow_link_count: int = 0  # So many members have a link of 2 Mbit/s.
+    foreign_stream_count: int = 0  # Endless downloads of other programs on the same link.
 
 
 class RoundTraffic:
@@ -49,6 +51,9 @@ class RoundTraffic:
             self.connections.append(end)
         scheduler.random.shuffle(self.connections)
         scheduler.run_for(2.0)
+        for _ in range(settings.foreign_stream_count):
+            stream = Stream([self.machine.downlink], lambda: scheduler.now, scheduler.call_later)
+            stream.write_bytes(1 << 62, lambda start, end: None)
 
     def compute_min_seconds(self) -> float:
         """Return the time that a round's larger direction needs on the link."""

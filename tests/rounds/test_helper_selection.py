@@ -36,7 +36,7 @@ def test_helper_that_reaches_no_follower_is_replaced_once_per_peer():
     epochs = create_epochs(5, lambda: now)
     for epoch_number in range(5):
         epochs.start_epoch((1, epoch_number))
-        for _ in range(12):
+        for _ in range(30):
             for peer_id in range(1, 5):
                 has_seed = peer_id == epochs.helper_id
                 epochs.record_reply(

@@ -100,3 +100,14 @@ async def test_handshake_needs_no_temporary_file(network, monkeypatch):
     monkeypatch.setattr(tempfile, "gettempdir", raise_disk_full)
     await network.serve()
     assert (await network.connect()).is_open
+
+
+@run_in_loop
+async def test_server_learns_that_its_bytes_do_not_arrive(network):
+    await network.serve()
+    link = close_after_test(FaultyLink(network.server.port))
+    await endpoints.connect(HOST, await link.open(), network.member, LIMITS, 0, network.dialed)
+    link.drop_bytes("downstream")
+    (served,) = network.served.connections
+    await wait_until_async(lambda: served.is_stalled or not served.is_open)
+    assert served.is_open

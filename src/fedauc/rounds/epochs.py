@@ -17,6 +17,7 @@ from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequ
 logger = logging.getLogger(__name__)
 
 PINGS_PER_TIMEOUT = 4
+MAX_SEED_PINGS = 20  # A responsive peer gets the helper's seed within so many intervals.
 
 
 @dataclass
@@ -103,7 +104,9 @@ class Epochs:
         else:
             self._seed_holder_ids.pop(peer_id, None)
         # A peer that the helper's seed does not reach is of no use, and times out.
-        peer.lacks_seed = not message.has_noise_seed and self.helper_id not in (None, peer_id)
+        if not peer.lacks_seed:
+            peer.missed_count = 0  # The wait for the seed starts now, however late this answer is.
+        peer.lacks_seed = not message.has_noise_seed and self.helper_id in self._seed_holder_ids
         if not peer.lacks_seed:
             peer.is_live, peer.missed_count = True, 0
         if not message.is_intact or message.sent_count != peer.received_count:
@@ -126,10 +129,18 @@ class Epochs:
             self._select_helper()
 
     def _count_missed_pings(self) -> None:
+        is_helper_late = (
+            self.helper_id is not None
+            and self._peers[self.helper_id].missed_count > PINGS_PER_TIMEOUT
+        )
         for peer_id, peer in self._peers.items():
             peer.missed_count += 1
-            is_suspected = peer.lacks_seed or not self._environment.is_peer_responsive(peer_id)
-            if peer.is_live and peer.missed_count > PINGS_PER_TIMEOUT and is_suspected:
+            if peer.lacks_seed and is_helper_late:  # It sends the seed in answer to a ping.
+                peer.missed_count = min(peer.missed_count, PINGS_PER_TIMEOUT + 1)
+            limit: float = PINGS_PER_TIMEOUT
+            if self._environment.is_peer_responsive(peer_id):
+                limit = MAX_SEED_PINGS if peer.lacks_seed else math.inf
+            if peer.is_live and peer.missed_count > limit:
                 peer.is_live = False
                 peer.failure_count += 1
                 if peer_id in (self.helper_id, self.awaited_screener_id):

@@ -26,13 +26,16 @@ TARGET_DELAY_SECONDS = 0.012
 DRAIN_SECONDS = 0.15  # A queue is drained within this time, but at no less than half the capacity.
 BURST_SECONDS = 0.01  # Unused time that may be made up for.
 STARTUP_GAIN = 2.0
+MAX_PEAK_GAIN = 4.0
 MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.2, 4.0
 MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
-MIN_MEASURED_SECONDS = 0.04
+MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
 MAX_JITTER_SECONDS = 0.15  # A longer delay includes a retransmission.
 JITTER_SAMPLE_COUNT = 32
-MEMORY_SECONDS = 15.0  # Of the peak and the tolerated delay. After this idle time, all is reset.
+MEMORY_SECONDS = 15.0  # Of the peak rate. After this idle time, all is reset.
+OVERLOAD_SECONDS = 1.5  # Of waiting without a break.
+OVERLOAD_HOLD_SECONDS = 5.0  # Bridges the pause between two rounds.
 _SLOT_COUNT = 64
 
 
@@ -45,10 +48,13 @@ class RateState(ctypes.Structure):
         ("delivery_rate", ctypes.c_double),
         ("peak_rate", ctypes.c_double),
         ("tolerated_delay", ctypes.c_double),  # That of other traffic.
+        ("high_sample_count", ctypes.c_int64),  # Consecutive.
         ("last_delay", ctypes.c_double),
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
         ("has_congested", ctypes.c_bool),
         ("free_time", ctypes.c_double),  # When all reservations have ended.
+        ("backlog_time", ctypes.c_double),  # Since when reservations have had to wait.
+        ("overload_end_time", ctypes.c_double),
         ("wait_time", ctypes.c_double),  # The start of the last reservation that had to wait.
         ("waited_seconds", ctypes.c_double),  # Since the delay last crossed the target.
         ("delivery_time", ctypes.c_double),
@@ -57,6 +63,7 @@ class RateState(ctypes.Structure):
         ("interval_bytes", ctypes.c_double),
         ("interval_waited_seconds", ctypes.c_double),
         ("congestion_time", ctypes.c_double),  # Since when the delay is high, or 0.
+        ("congestion_delay", ctypes.c_double),  # The lowest.
         ("congestion_bytes", ctypes.c_double),
         ("congestion_seconds", ctypes.c_double),
         ("congestion_rate", ctypes.c_double),
@@ -76,6 +83,10 @@ class LinkRate:
         rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
         return max(rate, MIN_BYTES_PER_SECOND)
 
+    def is_overloaded(self, now: float) -> bool:
+        """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
+        return bool(now < self._state.overload_end_time)
+
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the time from which `byte_count` bytes may be sent."""
         state = self._state
@@ -89,8 +100,7 @@ class LinkRate:
         start_time: float = max(state.free_time, now - BURST_SECONDS)
         state.free_time = start_time + seconds
         if start_time > now:
-            state.wait_time = start_time
-            state.interval_waited_seconds += seconds
+            self._record_wait(start_time, seconds, now)
         return start_time
 
     def record_delivery(
@@ -100,7 +110,11 @@ class LinkRate:
         state, slot = self._state, connection_id % _SLOT_COUNT
         state.sample_times[slot], state.sample_delays[slot] = now, delay_seconds
         state.delivery_time = now
-        if delay_seconds < MAX_JITTER_SECONDS:
+        is_low = delay_seconds < TARGET_DELAY_SECONDS + state.tolerated_delay
+        state.high_sample_count = 0 if is_low else state.high_sample_count + 1
+        if 2 * state.high_sample_count > JITTER_SAMPLE_COUNT:  # Jitter leaves some delays low.
+            state.jitter *= 0.8
+        elif delay_seconds < MAX_JITTER_SECONDS:
             difference = min(abs(delay_seconds - state.last_delay), self._get_high_delay())
             state.jitter += (difference - state.jitter) / JITTER_SAMPLE_COUNT
             state.last_delay = delay_seconds
@@ -111,6 +125,17 @@ class LinkRate:
         if now >= state.interval_end_time:
             self._end_interval(now)
 
+    def _record_wait(self, start_time: float, seconds: float, now: float) -> None:
+        state = self._state
+        if now > state.wait_time + DRAIN_SECONDS:
+            state.backlog_time = now
+        state.wait_time = start_time
+        state.interval_waited_seconds += seconds
+        if now > state.backlog_time + OVERLOAD_SECONDS:
+            state.overload_end_time = now + OVERLOAD_HOLD_SECONDS
+        elif not state.has_congested and start_time > state.backlog_time + MIN_MEASURED_SECONDS:
+            state.overload_end_time = max(state.overload_end_time, now + OVERLOAD_SECONDS)
+
     def _end_interval(self, now: float) -> None:
         state = self._state
         start_time, state.interval_start_time = state.interval_start_time, now
@@ -120,24 +145,29 @@ class LinkRate:
         if seconds < INTERVAL_SECONDS / 2 or not delays:
             return  # Another process has just ended this interval.
         decay = math.exp(-seconds / MEMORY_SECONDS)
-        weight = -math.expm1(-seconds / MIN_MEASURED_SECONDS)
+        weight = -math.expm1(-seconds / self._get_measured_seconds())
         state.delivery_rate += weight * (byte_count / seconds - state.delivery_rate)
         state.peak_rate = max(decay * state.peak_rate, state.delivery_rate)
-        state.tolerated_delay *= decay
         delay = delays[len(delays) // 4]  # A queue on the shared link delays every connection.
+        state.tolerated_delay = min(state.tolerated_delay, delay)
         is_high = delay > self._get_high_delay()
         if is_high != bool(state.congestion_time):
             self._start_phase(start_time if is_high else 0)
         elif is_high:
+            state.congestion_delay = min(state.congestion_delay, delay)
             state.congestion_bytes += byte_count
             # A longer interval includes time in which nothing was sent.
             state.congestion_seconds += min(
-                seconds, max(MIN_MEASURED_SECONDS, 4 * byte_count / self.get_rate())
+                seconds, max(self._get_measured_seconds(), 4 * byte_count / self.get_rate())
             )
         if is_high:
             self._reduce_rate(delay, waited_seconds, state.wait_time > start_time)
         else:
             self._increase_rate(byte_count / seconds, min(waited_seconds, MIN_MEASURED_SECONDS))
+
+    def _get_measured_seconds(self) -> float:
+        rate: float = max(self._state.capacity, MIN_BYTES_PER_SECOND)
+        return max(MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES / rate)
 
     def _get_high_delay(self) -> float:
         return float(TARGET_DELAY_SECONDS + 2 * self._state.jitter + self._state.tolerated_delay)
@@ -146,7 +176,11 @@ class LinkRate:
         state = self._state
         if state.drain_share:
             state.waited_seconds = 0
-        state.congestion_time, state.drain_share = congestion_time, 0
+        state.congestion_time, state.congestion_delay, state.drain_share = (
+            congestion_time,
+            math.inf,
+            0,
+        )
         state.congestion_bytes = state.congestion_seconds = state.congestion_rate = 0
 
     def _list_delays(self, start_time: float) -> list[float]:
@@ -157,13 +191,14 @@ class LinkRate:
         state = self._state
         state.waited_seconds += waited_seconds
         growth = min(MIN_GROWTH_PER_SECOND + 2 * state.waited_seconds**2, MAX_GROWTH_PER_SECOND)
-        state.capacity = self.get_rate() * math.exp(growth * waited_seconds)
+        if state.capacity < MAX_PEAK_GAIN * state.peak_rate:
+            state.capacity *= math.exp(growth * waited_seconds)
         if not state.has_congested:
-            state.capacity = max(state.capacity, STARTUP_GAIN * delivery_rate)
+            state.capacity = max(self.get_rate(), STARTUP_GAIN * delivery_rate)
 
     def _reduce_rate(self, delay: float, waited_seconds: float, is_waiting: bool) -> None:
         state = self._state
-        is_measured = state.congestion_seconds >= MIN_MEASURED_SECONDS
+        is_measured = state.congestion_seconds >= self._get_measured_seconds()
         if is_measured:
             state.capacity = min(state.capacity, state.peak_rate)
         if len(self._list_delays(state.congestion_time)) < MIN_CONGESTED_CONNECTIONS:
@@ -180,4 +215,4 @@ class LinkRate:
             state.congestion_rate = max(state.congestion_rate, mean_rate)
             state.capacity = state.congestion_rate
         if state.waited_seconds > MAX_DRAIN_SECONDS + 2 * delay:
-            state.tolerated_delay = 2 * delay
+            state.tolerated_delay = min(state.congestion_delay, delay)

@@ -1,0 +1,222 @@
+"""A job without faults on links of limited capacity, which member and peer traffic share.
+
+The state machines, the flow control and the failure detectors are the production ones, with default
+timeouts. The model is tiny, so each large message counts with its length in a real job.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from itertools import combinations, permutations
+from typing import NamedTuple
+
+import msgspec
+
+from fedauc.pki.identity import Enrollment
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.member_messages import HelperUpload, ReplicaMessage, Reply, Update, WorkerHost
+from fedauc.replication.messages import AppendRequest, Heartbeat, Message, Vote
+from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
+from fedauc.rounds.role_messages import RoleMessage
+from fedauc.rounds.submission import create_job_record
+from fedauc.simulation.recording import Recorder
+from testing.deterministic.cluster import TICK_SECONDS, Cluster, ReplicaProcess
+from testing.deterministic.consortium import Consortium
+from testing.deterministic.coordinator_host import CoordinatorHost
+from testing.deterministic.links import Endpoint, FlowEnd, Machine, connect_endpoints
+from testing.deterministic.member_host import MemberHost
+from testing.deterministic.privacy_checker import PrivacyChecker
+from testing.deterministic.round_traffic import BYTES_PER_MEGABIT
+from testing.deterministic.scheduler import Scheduler
+
+MESSAGE_BYTES = {"Reply": 29_000, "StartRound": 300_000, "MaskSum": 110_000}
+UPLOAD_BYTES = 107_000
+ENTRY_BYTES = 250_000
+WORKER_COUNT = 7
+ROUND_TRIP_SECONDS = 0.03, 0.055, 0.08
+
+
+class OverloadResult(NamedTuple):
+    round_seconds: float
+    election_count: int
+    epoch_count: int
+    upload_ratio: float  # The updates that members sent, divided by those in the versions.
+    min_participant_count: int
+    failover_seconds: float  # After the job: from the leader's crash to its successor's election.
+
+
+def _send_message(end: FlowEnd, deliver: Callable[..., None], message: object) -> None:
+    if isinstance(message, Message) and isinstance(message.body, AppendRequest):
+        byte_count = ENTRY_BYTES * sum(bool(entry.data) for entry in message.body.entries)
+    else:
+        byte_count = MESSAGE_BYTES.get(type(message).__name__, 0)
+    end.send(byte_count or len(msgspec.msgpack.encode(message)), partial(deliver, message))
+
+
+class _LimitedCluster(Cluster):
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        replica_count: int,
+        bytes_per_second: float,
+        consortium: Consortium,
+    ) -> None:
+        super().__init__(scheduler, replica_count)
+        self.hosts: dict[int, CoordinatorHost] = {}
+        self.privacy_checker = PrivacyChecker()
+        self.epoch_ids: set[object] = set()
+        self.create_application = partial(self._create_host, consortium)
+        replica_ids = range(replica_count)
+        machines = [Machine(scheduler, bytes_per_second, WORKER_COUNT) for _ in replica_ids]
+        mains = [machine.create_process() for machine in machines]
+        self.workers = [[item.create_process() for _ in range(WORKER_COUNT)] for item in machines]
+        self._report_overloads(mains)
+        self._streams: dict[tuple[int, int], FlowEnd] = {}
+        self._heartbeat_streams: dict[tuple[int, int], FlowEnd] = {}
+        for first, second in combinations(replica_ids, 2):
+            end = connect_endpoints(scheduler, mains[first], mains[second], ROUND_TRIP_SECONDS[-1])
+            self._streams[first, second], self._streams[second, first] = end, end.peer
+        for own, peer in permutations(replica_ids, 2):
+            self._streams[own, peer].on_partial_message = partial(self._report_part, own, peer)
+            self._heartbeat_streams[own, peer] = connect_endpoints(
+                scheduler, Endpoint(machines[own]), Endpoint(machines[peer]), ROUND_TRIP_SECONDS[-1]
+            )
+
+    def send(self, sender_id: int, receiver_id: int, message: Message) -> None:
+        deliver = partial(self._deliver_message, sender_id, receiver_id)
+        if isinstance(message.body, Heartbeat | Vote):
+            _send_message(self._heartbeat_streams[sender_id, receiver_id], deliver, message)
+        if not isinstance(message.body, Heartbeat):
+            _send_message(self._streams[sender_id, receiver_id], deliver, message)
+
+    def _report_overloads(self, mains: list[Endpoint]) -> None:
+        for replica_id, process in self.processes.items():
+            link = mains[replica_id].link
+            process.node.set_overload(link is not None and link.is_overloaded())
+        self.scheduler.call_later(TICK_SECONDS, self._report_overloads, mains)
+
+    def _report_part(self, receiver_id: int, sender_id: int) -> None:
+        if process := self.processes.get(receiver_id):
+            process.node.handle_partial_message(sender_id)
+
+    def _create_host(self, consortium: Consortium, process: ReplicaProcess) -> CoordinatorHost:
+        send = partial(self._send_role_message, process.replica_id)
+        host = CoordinatorHost(process, consortium.create_engine(), WORKER_COUNT, [], send)
+        self.hosts[process.replica_id] = host
+        return host
+
+    def _send_role_message(self, sender_id: int, receiver_id: int, message: RoleMessage) -> None:
+        self.privacy_checker.check_role_message(sender_id, receiver_id, message)
+        self.epoch_ids.add(message.epoch_id)
+        host = self.hosts[receiver_id]
+        deliver = partial(host.process.execute_action, host.handle_peer_message, sender_id)
+        _send_message(self._streams[sender_id, receiver_id], deliver, message)
+
+
+class _EqualConsortium(Consortium):
+    def __init__(self, scheduler: Scheduler, member_count: int) -> None:
+        super().__init__(scheduler.random, uses_real_engine=True)
+        self.enrollments = [
+            Enrollment(f"member_{index}", index + 1, (20, 50)) for index in range(member_count)
+        ]
+        self._rows = [self._draw_member_rows((20, 50)) for _ in range(member_count)]
+
+
+class _LimitedMember(MemberHost):
+    def __init__(self, cluster: _LimitedCluster, consortium: Consortium, index: int) -> None:
+        self._cluster, self._worker_index = (
+            cluster,
+            cluster.scheduler.random.randrange(WORKER_COUNT),
+        )
+        super().__init__(
+            cluster.scheduler,
+            consortium.enrollments[index].name,
+            consortium.enrollments[index].serial,
+            Recorder(lambda event: None),
+            cluster.replica_count,
+            lambda replica_id, host: cluster.hosts[replica_id].workers[self._worker_index],
+            consortium.compute_update,
+            cluster.privacy_checker,
+            Counter(),
+        )
+        self.update_count = 0
+        self._has_sent_values = False  # To the helper, so the next `Update` holds only their key.
+        self.misbehaviour_probability = self.max_delay_seconds = 0.0
+        self._max_compute_seconds = 0.03
+
+    def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
+        super().handle_message(replica_id, message)
+        if isinstance(message, Reply) and message.assignment:
+            self.session.report_data(
+                DataReport(job_id=message.assignment.job_id, row_counts=(20, 50))
+            )
+
+    def _connect_replica(self, replica_id: int, host: WorkerHost | None) -> None:
+        if replica_id not in self._cluster.processes:
+            return
+        super()._connect_replica(replica_id, host)
+        connection, scheduler = self.connections[-1], self._scheduler
+        worker = self._cluster.workers[replica_id][self._worker_index]
+        seconds = scheduler.random.choice(ROUND_TRIP_SECONDS)
+        end = connect_endpoints(scheduler, Endpoint(is_member=True), worker, seconds)
+        deliver = connection.outbound.send
+
+        def send_message(message: object) -> None:
+            is_upload = isinstance(message, Update | HelperUpload) and not self._has_sent_values
+            self._has_sent_values = isinstance(message, HelperUpload)
+            if is_upload:
+                self.update_count += 1
+                end.send(UPLOAD_BYTES, partial(deliver, message))
+            else:
+                _send_message(end, deliver, message)
+
+        connection.outbound.send = send_message  # type: ignore[method-assign]
+        connection._link.send = partial(_send_message, end.peer, connection.inbound.send)
+
+
+def run_overload_job(
+    seed: int, megabits_per_second: float, member_count: int = 60, round_count: int = 4
+) -> OverloadResult:
+    """Even seeds run three replicas and odd seeds five."""
+    scheduler = Scheduler(seed)
+    consortium = _EqualConsortium(scheduler, member_count)
+    bytes_per_second = megabits_per_second * BYTES_PER_MEGABIT
+    cluster = _LimitedCluster(scheduler, 5 if seed % 2 else 3, bytes_per_second, consortium)
+    cluster.start_all_replicas()
+    members = [_LimitedMember(cluster, consortium, index) for index in range(member_count)]
+    scheduler.run_for(3.0)
+    leader, start_time = cluster.find_leader(), scheduler.now
+    assert leader is not None
+    initial_term = leader.store.metadata.term
+    _submit_job(cluster.hosts[leader.replica_id], consortium, round_count)
+    states = [host.coordinator.state for host in cluster.hosts.values()]
+    scheduler.run_until(lambda: all(item.version == round_count for item in states), "the job", 3e3)
+    job_seconds = scheduler.now - start_time
+    term = max(process.store.metadata.term for process in cluster.processes.values())
+    records = [decode_record(entry.data) for entry in cluster.checker.committed]
+    counts = [len(record.updates) for record in records if isinstance(record, VersionCommitted)]
+    cluster.stop_replica(leader.replica_id)
+    scheduler.run_until(cluster.find_leader, "the election", step_seconds=0.01)
+    return OverloadResult(
+        job_seconds / round_count,
+        term - initial_term,
+        len(cluster.epoch_ids),
+        sum(member.update_count for member in members) / sum(counts),
+        min(counts),
+        scheduler.now - start_time - job_seconds,
+    )
+
+
+def _submit_job(host: CoordinatorHost, consortium: Consortium, round_count: int) -> None:
+    coordinator, scheduler = host.coordinator, host.process.scheduler
+    for record in (MembersEnrolled(consortium.enrollments), *map(ChunkStored, consortium.chunks)):
+        host.process.execute_action(coordinator.propose_record, record)
+    state, last_index = coordinator.state, host.process.store.last_index
+    scheduler.run_until(lambda: state.applied_index >= last_index, "the held-out table")
+    request = consortium.create_request(1, 0)
+    spec = JobSpec(rounds=round_count, model=request.spec.model)
+    request = msgspec.structs.replace(request, spec=spec)
+    engine = consortium.create_engine()
+    job = create_job_record(request, state, coordinator.archive, engine, scheduler.now)
+    host.process.execute_action(coordinator.propose_record, job)

@@ -1,0 +1,19 @@
+import pytest
+
+from fedauc.transport.link_rate import LinkRate
+from testing.deterministic.overload import run_overload_job
+
+
+@pytest.mark.parametrize(("seed", "megabits_per_second"), [(0, 1000), (1, 100), (2, 10), (4, 1)])
+def test_job_keeps_its_leader_and_repeats_no_upload(seed, megabits_per_second):
+    result = run_overload_job(seed, megabits_per_second, round_count=3)
+    assert (result.election_count, result.epoch_count) == (0, 1)
+    assert result.upload_ratio <= 1.2
+    assert result.failover_seconds <= 3
+    assert result.round_seconds > 60 / megabits_per_second  # The link does limit the job.
+
+
+def test_large_job_keeps_its_leader_only_with_flow_control(monkeypatch):
+    assert run_overload_job(2, 20, member_count=200, round_count=2).election_count == 0
+    monkeypatch.setattr(LinkRate, "get_rate", lambda rate: 1e12)
+    assert run_overload_job(2, 20, member_count=200, round_count=2).election_count > 0

@@ -1,0 +1,65 @@
+import math
+
+import pytest
+
+from tests.replication.support import ScriptedCluster
+
+
+def hold_messages(cluster, sender_id, seconds):
+    for receiver_id in range(cluster.replica_count):
+        cluster.conditions.hold_times[sender_id, receiver_id] = cluster.scheduler.now + seconds
+
+
+def measure_failover(cluster):
+    start_time = cluster.scheduler.now
+    cluster.stop_replica(cluster.find_leader().replica_id)
+    cluster.wait_until(cluster.find_leader)
+    return cluster.scheduler.now - start_time
+
+
+@pytest.mark.parametrize(("quiet_seconds", "max_failover_seconds"), [(0, 3), (90, 0.8)])
+def test_timeout_backs_off_despite_commits_until_the_delays_end(
+    quiet_seconds, max_failover_seconds
+):
+    cluster, election_counts = ScriptedCluster(3), []
+    for _ in range(30):
+        cluster.commit_entry(b"data")
+        hold_messages(cluster, cluster.find_leader().replica_id, 1.0)
+        cluster.scheduler.run_for(4)
+        election_counts.append(len(cluster.checker.leader_logs))
+    assert election_counts[5] == election_counts[-1]
+    cluster.scheduler.run_for(quiet_seconds)
+    assert measure_failover(cluster) < max_failover_seconds
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_overloaded_leader_keeps_its_role_through_a_retransmission(is_overloaded):
+    cluster = ScriptedCluster(3)
+    leader = cluster.find_leader()
+    leader.node.set_overload(is_overloaded)
+    cluster.scheduler.run_for(1)
+    hold_messages(cluster, leader.replica_id, 1.2)
+    cluster.scheduler.run_for(3)
+    assert (cluster.find_leader() is leader) == is_overloaded
+
+
+@pytest.mark.parametrize(("busy_seconds", "keeps_role"), [(1.9, True), (math.inf, False)])
+def test_leader_outlasts_a_long_computation_but_not_an_endless_one(busy_seconds, keeps_role):
+    cluster = ScriptedCluster(3)
+    leader = cluster.find_leader()
+    leader.block_event_loop(busy_seconds)
+    cluster.scheduler.run_for(3)
+    assert (cluster.find_leader() is leader) == keeps_role
+
+
+def test_leader_whose_heartbeats_alone_arrive_is_replaced():
+    cluster = ScriptedCluster(3)
+    leader = cluster.find_leader()
+
+    def intercept_message(sender_id, receiver_id, message):
+        is_heartbeat = type(message.body).__name__ == "Heartbeat"
+        return math.inf if sender_id == leader.replica_id and not is_heartbeat else 0
+
+    cluster.intercept = intercept_message
+    cluster.scheduler.run_for(6)
+    assert cluster.find_leader() not in (leader, None)
