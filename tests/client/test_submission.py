@@ -4,11 +4,17 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.factory import (
+    create_model,
+    create_spec_model,
+    list_used_columns,
+    transfer_weights,
+)
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.api import JobSpec, TrainedModel, predict_table
 from fedauc.client.baseline import score_baseline
 from fedauc.client.submission import create_request, read_job_holdout
+from fedauc.data.spec import FeatureSpec
 from fedauc.protocol.job import convert_settings
 
 
@@ -59,3 +65,28 @@ def test_digest_of_a_directory_is_that_of_its_sha256sum_lines(tmp_path):
         spec = JobSpec(holdout=str(source))
         request = create_request(spec, "request", read_job_holdout(spec, None), None)
         assert request.table_digests == {"holdout": hashlib.sha256(lines.encode()).hexdigest()}
+
+
+def test_baseline_gives_the_scores_of_a_model_that_uses_only_some_columns(tmp_path):
+    pq.write_table(create_table(0), path := tmp_path / "holdout.parquet")
+    spec = JobSpec(holdout=str(path), reference_fraction=0)
+    holdout = read_job_holdout(spec, None)
+    kept_spec = FeatureSpec(holdout.spec.features[1:])
+    count = create_spec_model(spec.model, kept_spec).parameter_count
+    weights = np.random.default_rng(0).normal(size=count).astype(np.float32)
+    model = TrainedModel(
+        version=1,
+        job_name="old",
+        label="label",
+        feature_spec=holdout.spec,
+        model_settings=spec.model,
+        weights=transfer_weights(spec.model, kept_spec, holdout.spec, weights.tobytes()),
+        metrics=compute_metrics(weights, weights),
+    )
+    assert list_used_columns(spec.model, holdout.spec, model.weights) == ["velocity"]
+    (chunk,), scores = (
+        score_baseline(spec, model, holdout).chunks.values(),
+        predict_table(model, path),
+    )
+    expected = np.r_[scores[holdout.labels], scores[~holdout.labels]]
+    np.testing.assert_allclose(np.frombuffer(chunk, np.float32), expected, atol=1e-4)

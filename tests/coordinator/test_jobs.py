@@ -162,10 +162,16 @@ def test_promoted_model_is_paired_with_the_new_one_row_by_row(cluster, first_job
         warm_start_version="latest",
         learning_rate=1e-9,
     )
-    assert job.promotion.outcome == "unchanged"
-    assert "left the model unchanged" in export_model(cluster, tmp_path)
+    assert "legitimate rows are distinct; training did not improve" in job.promotion.reason
     assert job.promotion.baseline_auc == pytest.approx(first_job.holdout_auc, abs=1e-4)
     assert job.promotion.auc_difference.standard_error < 1e-4
+
+
+def test_warm_start_that_keeps_its_weights_leaves_the_model_unchanged(cluster, first_job, tmp_path):
+    job = run_job(cluster, warm_start_version="latest", learning_rate=1e-9)
+    assert job.promotion.outcome == "unchanged"
+    assert cluster.client.get_promoted_version() == first_job.last_version
+    assert "left the model unchanged" in export_model(cluster, tmp_path)
 
 
 def test_promoted_model_is_scored_on_the_new_table(cluster, first_job, tmp_path):

@@ -1,23 +1,25 @@
 """Scores a job's report rows with the promoted model, and checks the table against that model."""
 
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from dataclasses import replace
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
 from fedauc.algorithms.comparison import ClassScores
+from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.holdout_checks import list_column_findings, list_score_findings
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.rows import Holdout
-from fedauc.data.spec import normalize_column_name
+from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError, escape_text
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline
 from fedauc.rounds.records import compute_digest
-from fedauc.training.holdout import MAX_CHUNK_BYTES, compute_report_mask
+from fedauc.training.holdout import MAX_CHUNK_BYTES, Indexes, compute_report_mask
 
 BLOCK_ROW_COUNT = 1 << 14
 
@@ -59,15 +61,28 @@ def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> 
     network, weights = model.create_network([module] if module else []), model.get_weights()
     is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
     indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
-
-    def score_block(start: int) -> FloatArray:
-        block = indexes[start : start + BLOCK_ROW_COUNT]
-        return network.compute_scores(weights, holdout.encode_rows(block, model.feature_spec))
-
-    # A user's module need not be thread-safe.
-    with ThreadPoolExecutor(1 if module else pa.cpu_count()) as executor:
-        parts = executor.map(score_block, range(0, len(indexes), BLOCK_ROW_COUNT))
-        scores = np.concatenate(list(parts), dtype=np.float32)
+    encode_rows = _create_row_encoder(model, holdout)
+    blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
+    parts = [network.compute_scores(weights, encode_rows(block)) for block in blocks]
+    scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")
     return scores[labels], scores[~labels]
+
+
+def _create_row_encoder(model: TrainedModel, holdout: Holdout) -> Callable[[Indexes], FloatArray]:
+    """The inputs of the columns that the model does not use stay 0."""
+    spec = model.feature_spec
+    names = list_used_columns(model.model_settings, spec, model.weights) or spec.column_names
+    is_used = [feature.column in names for feature in spec.features]
+    used_spec = FeatureSpec(tuple(compress(spec.features, is_used)))
+    is_used_input = np.repeat(is_used, [feature.width for feature in spec.features])
+    batches = [replace(batch, cells=batch.cells.select(names)) for batch in holdout.batches]
+    table = replace(holdout, spec=used_spec, batches=batches)
+
+    def encode_rows(indexes: Indexes) -> FloatArray:
+        inputs = np.zeros((spec.input_width, len(indexes)), np.float32)
+        inputs[is_used_input] = table.encode_rows(indexes).T
+        return inputs.T
+
+    return encode_rows
