@@ -159,4 +159,5 @@ def test_streamed_chunks_equal_those_of_the_whole_matrix(
         for table in (holdout, holdout.reference)
     )
     expected = parts.encode_holdout(*parts.split_holdout(rows, fraction, separate))
-    assert parts.encode_table(holdout, fraction) == expected
+    chunks, probe_rows = parts.encode_table(holdout, fraction)
+    assert (list(chunks), probe_rows) == expected

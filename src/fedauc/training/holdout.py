@@ -6,7 +6,7 @@ the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
 
 import enum
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -63,6 +63,13 @@ class EncodedHoldout(NamedTuple):
     probe_rows: bytes
 
 
+class ChunkStream(NamedTuple):
+    """An `EncodedHoldout` whose first chunks can be uploaded while the others are encoded."""
+
+    chunks: Iterator[bytes]
+    probe_rows: bytes
+
+
 def compute_report_mask(
     holdout: LabelledRows | Holdout, reference_fraction: float | None, has_reference_table: bool
 ) -> NDArray[np.bool_]:
@@ -101,7 +108,7 @@ def _compute_masks(
     return np.r_[is_report, np.zeros_like(is_new)], np.r_[is_reference, is_new]
 
 
-def encode_table(holdout: Holdout, reference_fraction: float | None) -> EncodedHoldout:
+def encode_table(holdout: Holdout, reference_fraction: float | None) -> ChunkStream:
     """Do `split_holdout` and `encode_holdout` without the features of all rows in memory."""
     separate, row_count = holdout.reference, len(holdout.labels)
     is_report, is_reference = _compute_masks(holdout, reference_fraction, separate)
@@ -110,6 +117,8 @@ def encode_table(holdout: Holdout, reference_fraction: float | None) -> EncodedH
 
     def encode_reference_rows(indexes: Indexes) -> FloatArray:
         rows = reference[indexes]
+        if separate is None:
+            return holdout.encode_rows(rows)
         parts = rows[rows < row_count], rows[rows >= row_count] - row_count
         return np.concatenate([t.encode_rows(part) for t, part in zip(tables, parts, strict=False)])
 
@@ -124,7 +133,7 @@ def encode_table(holdout: Holdout, reference_fraction: float | None) -> EncodedH
 
 
 def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHoldout:
-    return _encode_parts(
+    chunks, probe_rows = _encode_parts(
         report.features.shape[1],
         report.features.__getitem__,
         report.labels,
@@ -132,6 +141,7 @@ def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHold
         reference.labels,
         reference.row_hashes,
     )
+    return EncodedHoldout(list(chunks), probe_rows)
 
 
 def _encode_parts(
@@ -141,7 +151,7 @@ def _encode_parts(
     get_reference_rows: Callable[[Indexes], FloatArray],
     labels: NDArray[np.bool_],
     row_hashes: NDArray[np.uint64],
-) -> EncodedHoldout:
+) -> ChunkStream:
     """Both functions take ascending indexes. `labels` and `row_hashes` are the reference's."""
     is_validation = row_hashes % VALIDATION_MODULUS == 0
     masks = {Part.STEP: ~is_validation, Part.VALIDATION: is_validation}
@@ -155,26 +165,33 @@ def _encode_parts(
         kept[part] = np.r_[
             order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]
         ]
-    probe = _select_probe_indexes(len(labels))
+    kept[Part.REPORT] = np.arange(len(report_labels))
     block_row_count = _BLOCK_CHUNK_COUNT * compute_chunk_row_count(input_width)
 
-    def encode_report_block(start: int) -> list[bytes]:
-        rows = np.arange(start, min(start + block_row_count, len(report_labels)))
-        first_index = start // block_row_count * _BLOCK_CHUNK_COUNT
+    def encode_block(block: tuple[Part, int]) -> list[bytes]:
+        part, index = block
+        rows = kept[part][index * block_row_count :][:block_row_count]
+        used, order = np.unique(rows, return_inverse=True)
+        features, block_labels = (
+            (get_report_rows(used), report_labels[used])
+            if part == Part.REPORT
+            else (get_reference_rows(used), labels[used])
+        )
         return encode_holdout_chunks(
-            get_report_rows(rows), report_labels[rows], first_index=first_index
+            features, block_labels, part, order, index * _BLOCK_CHUNK_COUNT
         )
 
-    with create_array_executor() as executor:
-        blocks = executor.map(encode_report_block, range(0, len(report_labels), block_row_count))
-        used = np.unique(np.concatenate([probe, *kept.values()]))
-        features, chunks = get_reference_rows(used), []
-        for part, rows in kept.items():
-            chunks += encode_holdout_chunks(
-                features, labels[used], part, np.asarray(used.searchsorted(rows))
-            )
-        chunks += [chunk for block in blocks for chunk in block]
-    return EncodedHoldout(chunks, features[used.searchsorted(probe)].astype(np.float32).tobytes())
+    def iterate_chunks() -> Iterator[bytes]:
+        blocks = [
+            (p, i) for p, rows in kept.items() for i in range(-(-len(rows) // block_row_count))
+        ]
+        with create_array_executor() as executor:
+            for chunks in executor.map(encode_block, blocks):
+                yield from chunks
+
+    used, order = np.unique(_select_probe_indexes(len(labels)), return_inverse=True)
+    probe_rows = get_reference_rows(used)[order].astype(np.float32).tobytes()
+    return ChunkStream(iterate_chunks(), probe_rows)
 
 
 def count_max_chunks(report_row_count: int, input_width: int) -> int:
