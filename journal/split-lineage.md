@@ -22,7 +22,8 @@ find no row, the tables are disjoint and the old rules do not matter. If they fi
 refuses to measure. So a dropped column or a new unit costs a cold start only if the tables overlap.
 
 Over 32 equal rows get one hash each, from their rank within their class. Golden-ratio steps stratify the split: each
-pattern and class is divided to within 3 rows.
+pattern and class is divided to within 3 rows. At first that also separated a table whose rows a join had repeated 100
+times, which recorded an AUC of 1.0 for a true 0.89. Copies have one label, so the rule now needs patterns with both.
 
 ## Memory and threads
 `job submit` encoded all rows, and then copied both parts. Rows are now encoded block by block, and reference rows beyond

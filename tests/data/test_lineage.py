@@ -127,6 +127,11 @@ def test_equal_feature_rows_are_divided_between_the_parts(tmp_path):
     assert np.abs(np.bincount(cells, is_report - 0.5)).max() <= 3
 
 
+def test_many_copies_of_each_row_stay_together(tmp_path):
+    hashes = read_table(tmp_path, pa.concat_tables([TABLE[:50]] * 100)).row_hashes
+    assert (hashes.reshape(100, 50) == hashes[:50]).all()
+
+
 def test_evaluate_and_compare_leave_out_reference_rows(parent):
     model = create_basis_model(parent.spec)
     expected = evaluate_model(model, TABLE.take(sorted(list_report_rows(TABLE, parent))))
