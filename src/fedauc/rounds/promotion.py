@@ -160,8 +160,10 @@ def _check_recorded_aucs(
 ) -> Iterator[str]:
     """A damaged column lowers both models alike on the table, but only the new one at members."""
     version, difference = promotion.baseline_version, promotion.auc_difference
-    if not (promotion.is_promoted and version and difference and difference.low <= 0):
+    if not (promotion.is_promoted and version and difference):
         return
+    if difference.low > 0 and archive.get_job(record.job_id).parent_version == version:
+        return  # A new fraud pattern also lowers both AUCs, and this version is learning it.
     earlier = archive.read_version(version)[0]
     if (
         not isinstance(earlier, VersionCommitted)
