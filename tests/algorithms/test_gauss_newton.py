@@ -21,6 +21,7 @@ class DenseProblem:
             unit_count=4, head_size=2, negative_head_size=2, hidden_sizes=hidden_sizes
         )
         self.model = model = create_model(settings, 3, (0, 1))
+        self.hyperparameters = select_hyperparameters(settings)
         generator = np.random.default_rng(0)
         rows = generator.standard_normal((ROW_COUNT, 3), np.float32) * np.float32(input_scales)
         row_weights = generator.random(ROW_COUNT, np.float32) / ROW_COUNT
@@ -53,7 +54,9 @@ class DenseProblem:
 def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count, tolerance):
     monkeypatch.setattr(gauss_newton, "ITERATION_COUNT", iteration_count)
     dense = DenseProblem(hidden_sizes)
-    optimizer = gauss_newton.GaussNewton(dense.model, gauss_newton.DEFAULT_LEARNING_RATE, 1)
+    optimizer = gauss_newton.GaussNewton(
+        dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
+    )
     state, step = optimizer.create_state(dense.weights, False), np.zeros_like(dense.weights)
     for seed in range(3):
         damping, ridge = optimizer.compute_diagonals(state, dense.problem)
@@ -61,9 +64,7 @@ def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count
         gradient = dense.draw_gradient(seed)
         expected = np.linalg.solve(
             dense.exact + metric + np.diag(ridge),
-            select_hyperparameters(dense.model).momentum * metric @ step
-            - gradient
-            - ridge * dense.weights,
+            dense.hyperparameters.momentum * metric @ step - gradient - ridge * dense.weights,
         )
         state = optimizer.prepare_step(state, dense.problem)(Gradient(gradient, False))
         step, state = state.iterate - dense.weights, state._replace(iterate=dense.weights)
@@ -72,7 +73,9 @@ def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count
 
 def test_step_from_a_huge_gradient_stays_in_the_trust_region():
     dense = DenseProblem()
-    optimizer = gauss_newton.GaussNewton(dense.model, gauss_newton.DEFAULT_LEARNING_RATE, 1)
+    optimizer = gauss_newton.GaussNewton(
+        dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
+    )
     apply_gradient = optimizer.prepare_step(
         optimizer.create_state(dense.weights, False), dense.problem
     )
@@ -88,7 +91,9 @@ def test_discrepancy_limits_the_step_on_an_input_that_the_curvature_rows_lack():
     jacobian = dense.model.compute_jacobian(dense.weights, members)
     class_gradient = jacobian.sum_gradients(dense.problem.row_weights)
     discrepancy = np.float32(class_gradient - dense.problem.row_weights @ dense.jacobian)
-    optimizer = gauss_newton.GaussNewton(dense.model, gauss_newton.DEFAULT_LEARNING_RATE, 1)
+    optimizer = gauss_newton.GaussNewton(
+        dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
+    )
     apply_gradient = optimizer.prepare_step(
         optimizer.create_state(dense.weights, False), dense.problem
     )

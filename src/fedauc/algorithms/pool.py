@@ -85,6 +85,11 @@ class ScorePool:
         self.segments = {key: self.segments[key] for key in reversed(self._live_counts)}
         self.mean_age = age_sum / max(self.size, 1)
 
+    def has_new_members(self, segment: Segment) -> bool:
+        """Return whether `segment` has scores of a member that the newest segment lacks."""
+        newest = next(reversed(self.segments.values()), segment)
+        return not np.isin(segment.groups["member_index"], newest.groups["member_index"]).all()
+
     def get_versions(self) -> list[int]:
         return list(self.segments)
 
