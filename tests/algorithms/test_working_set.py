@@ -40,3 +40,12 @@ def test_used_columns_are_those_with_a_nonzero_term_or_lookup_weights():
     working_set = WorkingSet(model, np.array([square_of_age]))
     weights = working_set.expand_coordinates(np.ones(working_set.model.parameter_count, np.float32))
     assert list_used_columns(SETTINGS, spec, weights.tobytes()) == ["shop", "age"]
+
+
+@given(row_count=st.integers(1, 3), order=st.sampled_from("CF"))
+@settings(derandomize=True, deadline=None)
+def test_float64_weights_of_predictions_score_rows_of_any_memory_order(row_count, order):
+    model = create_model(SETTINGS, 7, (0, 2, 5))
+    weights, rows = model.initialize_weights(0), np.ones((row_count, 7), np.float32, order)
+    scores = model.compute_scores(weights.astype(np.float64), rows)
+    np.testing.assert_allclose(scores, model.compute_scores(weights, rows), atol=1e-5)

@@ -178,7 +178,8 @@ class BasisNetwork(Model):
         self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
 
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
-        if rows.flags.f_contiguous:  # Only then, and with `mode`, does `take` need no buffer.
+        # Only in this case, and with `mode`, does `take` need no buffer.
+        if rows.flags.f_contiguous and rows.dtype == embedding.dtype:
             rows.T.take(self.term_inputs, axis=0, out=embedding[:-1], mode="clip")
         else:
             embedding[:-1] = rows.T[self.term_inputs]
