@@ -24,7 +24,7 @@ from fedauc.replication.offline import open_log_read_only
 from fedauc.simulation.checker.events import UpdateSent, read_events
 from fedauc.simulation.checker.masked_sum import PAYLOAD_HEADER, unmask_payload
 from fedauc.simulation.checker.payloads import PayloadFiles
-from fedauc.simulation.checker.records import JobStarted, decode_record
+from fedauc.simulation.checker.records import VersionCommitted, decode_record
 
 PATTERN_BYTES = 32
 MIN_DISTINCT_VALUES = 6  # Of an unmasked excerpt's 8. Fewer could match unrelated small integers.
@@ -66,16 +66,19 @@ def hash_windows(words: NDArray[np.uint64]) -> NDArray[np.int64]:
 
 
 def extract_patterns(
-    payload: bytes, mask_key: bytes, base_version: int, parameter_count: int
+    payload: bytes, helper_payload: bytes, mask_key: bytes, base_version: int, encoded_length: int
 ) -> Iterator[tuple[bytes, str]]:
-    yield mask_key, "mask key"
-    yield mask_key.hex().encode()[:PATTERN_BYTES], "hexadecimal mask key"
     try:
-        gradients = unmask_payload(payload, mask_key, base_version, parameter_count).gradients
+        update = unmask_payload(payload, helper_payload, mask_key, base_version, encoded_length)
     except (ValueError, struct.error):
         return  # A hostile member's malformed payload.
-    if gradients:
-        yield payload[PAYLOAD_HEADER.size :][:PATTERN_BYTES], "masked gradient"
+    *_, route, _, header_key = PAYLOAD_HEADER.unpack_from(payload)
+    for key in (mask_key, header_key)[: 1 + route]:
+        yield key, "mask key"
+        yield key.hex().encode()[:PATTERN_BYTES], "hexadecimal mask key"
+    if gradients := update.gradients:
+        values = helper_payload if route else payload[sum(map(len, update.score_codes.values())) :]
+        yield values[PAYLOAD_HEADER.size :][:PATTERN_BYTES], "masked gradient"
     for gradient in gradients.values():
         start = min(int(gradient.argmax()), len(gradient) - PATTERN_BYTES // 4)
         excerpt = gradient[start : start + PATTERN_BYTES // 4]
@@ -83,23 +86,27 @@ def extract_patterns(
             yield excerpt.tobytes(), "unmasked gradient"
 
 
-def read_patterns(parameter_count: int, history_path: Path) -> dict[bytes, str]:
+def read_patterns(lengths: dict[int, int], history_path: Path) -> dict[bytes, str]:
+    """`lengths` has the encoded length of each base version's updates."""
+    read_payload = PayloadFiles(history_path.parent).read_payload
     kinds: dict[bytes, str] = {}
     for event in read_events(history_path):
         if isinstance(event, UpdateSent) and event.payload:
-            payload = PayloadFiles(history_path.parent).read_payload(event.payload)
-            mask_key = bytes.fromhex(event.mask_key)
-            kinds.update(extract_patterns(payload, mask_key, event.base_version, parameter_count))
+            helper_payload = read_payload(event.helper_payload) if event.helper_payload else b""
+            fields = read_payload(event.payload), helper_payload, bytes.fromhex(event.mask_key)
+            length = lengths.get(event.base_version, lengths[max(lengths)])
+            kinds.update(extract_patterns(*fields, event.base_version, length))
     return kinds
 
 
 def audit_disks(history_directory: Path, replica_directories: list[Path]) -> None:
-    """The run's jobs must have one model size, and the replicas must have finished their scrub."""
+    """The replicas must have finished their scrub."""
     entries = (entry for _, _, entry in open_log_read_only(replica_directories[0] / "log") if entry)
-    job = next(item for item in map(decode_record, entries) if isinstance(item, JobStarted))
+    versions = (item for item in map(decode_record, entries) if isinstance(item, VersionCommitted))
+    lengths = {item.version - 1: len(item.snapshot.aggregate) // 8 for item in versions}
     kinds: dict[bytes, str] = {}
     with ProcessPoolExecutor() as processes:
-        read_history = partial(read_patterns, len(job.snapshot.weights) // 4)
+        read_history = partial(read_patterns, lengths)
         for patterns in processes.map(read_history, history_directory.glob("*.jsonl")):
             kinds |= patterns
         logs = list(processes.map(verify_log, [path / "log" for path in replica_directories]))

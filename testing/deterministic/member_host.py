@@ -25,13 +25,14 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.protocol.promoted_model import PromotedModel
 from fedauc.rounds.ingest import MemberLink
-from fedauc.simulation.conflicting_update import create_conflicting_update
+from fedauc.simulation.conflicting_update import create_conflicting_update, find_gradient_offset
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.training import payload
 from testing.deterministic.coordinator_host import WorkerProcess
 from testing.deterministic.model_store import VirtualModelStore
 from testing.deterministic.privacy_checker import PrivacyChecker
 from testing.deterministic.scheduler import Channel, Process, Scheduler
+from testing.tampering import add_to_first_value
 
 
 class Connection:
@@ -97,6 +98,7 @@ class MemberHost:
         self._compute_update = compute_update
         self._privacy_checker = privacy_checker
         self._counts = counts
+        self._encoded_length = 0
         self._max_compute_seconds = scheduler.draw_duration(0.01, 0.4)
         self._start_process()
 
@@ -178,7 +180,7 @@ class MemberHost:
         if isinstance(message, Update) and self.misbehaviour_probability:
             send_extra = partial(self._send_extra, replica_id, self.session.get_mask_key())
             if self.may_damage_masks and draw_boolean(0.2):
-                send_extra("wrong mask", _change_key(message))
+                send_extra("wrong mask", _damage_mask(message, self._encoded_length))
             elif draw_boolean(self.misbehaviour_probability):
                 seconds = self._scheduler.draw_duration(0.001, 0.3)
                 if draw_boolean(0.6):
@@ -206,10 +208,15 @@ class MemberHost:
         if assignment is not self.session.assignment:
             self._start_task()
             return
-        self.session.submit_update(model, self._compute_update(assignment, model))
+        update = self._compute_update(assignment, model)
+        self._encoded_length = update.gradients.shape[1]
+        self.session.submit_update(model, update)
 
 
-def _change_key(update: Update) -> Update:
+def _damage_mask(update: Update, encoded_length: int) -> Update:
+    """Change a masked value or the key."""
+    if update.base_version % 2 and len(update.payload) > find_gradient_offset(update.payload):
+        return add_to_first_value(update, encoded_length, 2**30)
     data = bytearray(update.payload)
     data[HEADER_DTYPE.itemsize - 2] ^= 1
     return replace(update, payload=bytes(data))

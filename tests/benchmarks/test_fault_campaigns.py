@@ -41,7 +41,7 @@ def test_disk_audit_finds_each_kind_of_secret_at_any_offset(tmp_path):
     sent = history.find_event(UpdateSent)
     parameter_count = len(history.find_record(version=1).snapshot.weights) // 4
     payload, mask_key = history.payloads[sent.payload[1]], bytes.fromhex(sent.mask_key)
-    arguments = payload, mask_key, sent.base_version, parameter_count
+    arguments = payload, b"", mask_key, sent.base_version, parameter_count
     search, path = PatternSearch(dict(extract_patterns(*arguments))), tmp_path / "segment"
     path.write_bytes(b"".join(history.entries))
     assert search.search_file(path) == []

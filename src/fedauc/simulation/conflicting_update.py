@@ -12,10 +12,14 @@ def create_conflicting_update(update: Update) -> Update:
     """Change the first gradient value, or the lowest score if the helper has the gradients."""
     payload, offset = bytearray(update.payload), HEADER_DTYPE.itemsize
     if len(payload) > offset:
-        (header,) = np.frombuffer(update.payload, HEADER_DTYPE, 1)
-        if header["route"] == Route.HELPER:
+        if np.frombuffer(update.payload, HEADER_DTYPE, 1)["route"] == Route.HELPER:
             np.frombuffer(payload, np.int16, 1, offset)[0] -= 1
         else:
-            code_count = header["score_counts"][header["batch_sizes"] >= MIN_GROUP_ROWS].sum()
-            payload[offset + 2 * int(code_count) + 1] ^= 1
+            payload[find_gradient_offset(update.payload) + 1] ^= 1
     return msgspec.structs.replace(update, payload=bytes(payload))
+
+
+def find_gradient_offset(payload: bytes) -> int:
+    (header,) = np.frombuffer(payload, HEADER_DTYPE, 1)
+    code_count = header["score_counts"][header["batch_sizes"] >= MIN_GROUP_ROWS].sum()
+    return HEADER_DTYPE.itemsize + 2 * int(code_count)
