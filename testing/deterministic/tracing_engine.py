@@ -91,7 +91,13 @@ class _Trainer:
         counts = summaries.batch_sizes, summaries.row_counts.astype(np.float64)
         is_distrusted = np.zeros(len(key_indexes), np.bool_)
         plan = create_plan(
-            summaries.member_indexes, key_indexes, *counts, is_distrusted, has_screener, generator
+            summaries.member_indexes,
+            key_indexes,
+            *counts,
+            is_distrusted,
+            has_screener,
+            generator,
+            self._plan.settings.min_sum_rows,
         )
         return SimpleNamespace(plan=plan, screening_request=self._weights)
 
