@@ -71,7 +71,7 @@ class LinkedDeployment(LocalDeployment):
 
 @asynccontextmanager
 async def run_linked_deployment(
-    directory: Path, data_directory: Path
+    directory: Path, data_directory: Path, peer_bytes_per_second: float | None = None
 ) -> AsyncIterator[LinkedDeployment]:
     with ExitStack() as stack:
         start_group = stack.enter_context(supervise_groups())
@@ -81,7 +81,11 @@ async def run_linked_deployment(
             config = load_replica_config(cluster.get_replica_directory(replica_id))
             for peer_id, address in enumerate(config.replicas):
                 is_self = peer_id == replica_id
-                link = FaultyLink(address.member_port if is_self else address.control_port)
+                link = (
+                    FaultyLink(address.member_port)
+                    if is_self
+                    else FaultyLink(address.control_port, peer_bytes_per_second)
+                )
                 port = await link.open()
                 stack.callback(link.close)
                 if is_self:
@@ -183,6 +187,9 @@ FAULTS = {
     "spinning_worker": partial(signal_worker, signal.SIGUSR1),
     "leader_refuses_members": partial(break_member_link, FaultyLink.refuse_connections),
     "leader_drops_members": partial(break_member_link, FaultyLink.drop_connections),
+    "leader_reaches_no_member": partial(
+        break_member_link, lambda link: link.drop_connections(("downstream",))
+    ),
     "member_upstream_loss": partial(break_member_link, lambda link: link.drop_bytes("upstream")),
     "member_downstream_loss": partial(
         break_member_link, lambda link: link.drop_bytes("downstream")
@@ -213,7 +220,7 @@ async def count_disruptions(deployment: LinkedDeployment, seconds: float) -> int
 
 async def measure_faults(directory: Path, arguments: argparse.Namespace) -> bool:
     data_directory = arguments.data or write_small_consortium(directory)
-    async with run_linked_deployment(directory, data_directory) as deployment:
+    async with run_linked_deployment(directory, data_directory, arguments.peer_rate) as deployment:
         job = await deployment.submit_job(ENDLESS_ROUND_COUNT)
         is_met = await count_disruptions(deployment, arguments.healthy_seconds) == 0
         await deployment.wait_for_version(1)
@@ -249,6 +256,7 @@ def main() -> None:
     )
     parser.add_argument("--data", type=Path, help="default: a consortium of four members")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--peer-rate", type=float, help="bytes per second between replicas")
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--healthy-seconds", type=float, default=10.0)
     parser.add_argument("--limit", type=float, default=10.0, help="the longest accepted gap")

@@ -14,7 +14,8 @@ class FaultyLink:
         self.upstream_bytes = self.connection_count = 0
         self._server_port = server_port
         self._bytes_per_second = bytes_per_second
-        self._policy: Literal["relay", "drop", "refuse"] = "relay"  # For new connections.
+        self._is_refusing = False
+        self._new_dropped_directions: tuple[Direction, ...] = ()
         self._dropped_directions: dict[asyncio.Task[None], set[Direction]] = {}
 
     async def open(self) -> int:
@@ -31,27 +32,27 @@ class FaultyLink:
         for dropped in self._dropped_directions.values():
             dropped.update(directions)
 
-    def drop_connections(self) -> None:
-        self._policy = "drop"
-        self.drop_bytes(*BOTH_DIRECTIONS)
+    def drop_connections(self, directions: tuple[Direction, ...] = BOTH_DIRECTIONS) -> None:
+        self._new_dropped_directions = directions
+        self.drop_bytes(*directions)
 
     def refuse_connections(self) -> None:
-        self._policy = "refuse"
+        self._is_refusing = True
         for task in self._dropped_directions:
             task.cancel()
 
     def repair_connections(self) -> None:
-        self._policy = "relay"
+        self._is_refusing, self._new_dropped_directions = False, ()
         for task, dropped in self._dropped_directions.items():
             if dropped:
                 task.cancel()
 
     def _accept_connection(self, reader, writer) -> None:
-        if self._policy == "refuse":
+        if self._is_refusing:
             writer.transport.abort()
             return
         self.connection_count += 1
-        dropped = set(BOTH_DIRECTIONS if self._policy == "drop" else ())
+        dropped = set(self._new_dropped_directions)
         task = asyncio.create_task(self._relay_connection(reader, writer, dropped))
         self._dropped_directions[task] = dropped
         task.add_done_callback(self._dropped_directions.pop)

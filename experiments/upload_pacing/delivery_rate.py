@@ -1,4 +1,4 @@
-"""Congestion control for the leader's link, across all member connections of one worker.
+"""The upload pacer that byte credit replaced (journal/flow-control.md).
 
 A thousand simultaneous uploads overflow the link's queue. Some then wait for a TCP retransmission,
 and so do the replicas' heartbeats. TCP cannot prevent that, because an upload ends before its

@@ -13,7 +13,10 @@ def test_job_keeps_its_leader_and_repeats_no_upload(seed, megabits_per_second):
     assert result.round_seconds > 60 / megabits_per_second  # The link does limit the job.
 
 
-def test_large_job_keeps_its_leader_only_with_flow_control(monkeypatch):
-    assert run_overload_job(2, 20, member_count=200, round_count=2).election_count == 0
+def test_large_job_loses_members_and_time_without_flow_control(monkeypatch):
+    controlled = run_overload_job(2, 20, member_count=200, round_count=2)
+    assert (controlled.election_count, controlled.min_participant_count) == (0, 200)
     monkeypatch.setattr(LinkRate, "get_rate", lambda rate: 1e12)
-    assert run_overload_job(2, 20, member_count=200, round_count=2).election_count > 0
+    uncontrolled = run_overload_job(2, 20, member_count=200, round_count=2)
+    assert uncontrolled.min_participant_count < 180
+    assert uncontrolled.round_seconds > 1.5 * controlled.round_seconds

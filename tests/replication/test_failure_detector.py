@@ -63,3 +63,26 @@ def test_leader_whose_heartbeats_alone_arrive_is_replaced():
     cluster.intercept = intercept_message
     cluster.scheduler.run_for(6)
     assert cluster.find_leader() not in (leader, None)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_crashed_leader_is_replaced_without_a_timeout(seed):
+    cluster = ScriptedCluster(3, seed)
+    leader_id = cluster.find_leader().replica_id
+    cluster.stop_replica(leader_id)
+    cluster.scheduler.run_for(0.01)
+    for process in cluster.processes.values():
+        process.execute_action(process.node.handle_disconnect, leader_id)
+    cluster.scheduler.run_for(0.2)
+    assert cluster.find_leader()
+
+
+def test_one_closed_connection_causes_no_election():
+    cluster = ScriptedCluster(3)
+    leader_id, follower_id, _ = cluster.list_leader_first()
+    for own_id, peer_id in [(leader_id, follower_id), (follower_id, leader_id)]:
+        cluster.processes[own_id].node.handle_disconnect(peer_id)
+        cluster.conditions.drop_times[own_id, peer_id] = cluster.scheduler.now + 0.3
+    cluster.scheduler.run_for(3)
+    assert list(cluster.checker.leader_logs) == [1]
+    assert cluster.find_leader().node.is_peer_responsive(follower_id)

@@ -33,6 +33,7 @@ class Peers:
         # Each gets the peer's id and the data. A message of a topic without a handler is dropped.
         self.handlers: dict[int, Callable[[int, bytes], None]] = {}
         self.on_partial_message: Callable[[int], None] = lambda peer_id: None
+        self.on_disconnect: Callable[[int], None] = lambda peer_id: None
         self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
         self._config = config
         self._connections: dict[int, list[Connection]] = {id_: [] for id_ in self.peer_ids}
@@ -68,6 +69,7 @@ class Peers:
             connections.remove(connection)
             if not connections:
                 self._log_error(peer_id, reason)
+                self.on_disconnect(peer_id)
 
         connections.append(connection)
         connection.on_message = partial(self._handle_message, peer_id)

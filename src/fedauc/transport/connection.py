@@ -47,6 +47,7 @@ _PARSE_BYTES = 16 * 1024  # The rate limit is applied after parsing each slice o
 _PING_PAYLOAD = b"p"  # Distinguishes the answer to a ping from the server's acknowledgement.
 _STALLED_PING_PAYLOAD = b"s"
 _TCP_INFO = struct.Struct("52xI")  # Up to `tcpi_last_data_recv`, in milliseconds.
+_KERNEL_TICK_SECONDS = 0.004  # The resolution of that field.
 
 logger = logging.getLogger(__name__)
 
@@ -250,7 +251,8 @@ class Connection(asyncio.Protocol):
             AttributeError,
         ):  # The socket was closed before its last bytes were parsed.
             return self.receive_time
-        return min(self.receive_time, time.monotonic() - int(_TCP_INFO.unpack(info)[0]) / 1000)
+        age_seconds = int(_TCP_INFO.unpack(info)[0]) / 1000 - _KERNEL_TICK_SECONDS
+        return min(self.receive_time, time.monotonic() - age_seconds)
 
     def _write_report(self, report: CreditReport) -> None:
         if self._check_writable():

@@ -65,7 +65,10 @@ class CreditFlow:
         write_report: Callable[[CreditReport], None],
         write_slice: Callable[[CreditReport | None, bytes, int, int], None],
     ) -> None:
-        """`write_slice` gets the report to write first, a message, and a range of its bytes."""
+        """`connection_id` is random.
+
+        `write_slice` gets the report to write first, a message, and a range of its bytes.
+        """
         self.queued_bytes = 0
         self._link, self._connection_id, self._is_peer_member = link, connection_id, is_peer_member
         self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
@@ -76,7 +79,9 @@ class CreditFlow:
         self._messages: deque[bytes] = deque()  # The first one is metered.
         self._offset = 0  # In the first message.
         self._demand_bytes = self._sent_bytes = 0
-        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes)
+        # Members connect site by site. In that order, a broadcast would end with the farthest site.
+        position = connection_id % 1024 / 1024 if is_peer_member else 1.0
+        self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes, position)
         self._outbound_filter = _DelayFilter()
 
         self._credit_bytes = 0 if link else UNLIMITED_BYTES

@@ -27,7 +27,7 @@ DRAIN_SECONDS = 0.15  # A queue is drained within this time, but at no less than
 BURST_SECONDS = 0.01  # Unused time that may be made up for.
 STARTUP_GAIN = 2.0
 MAX_PEAK_GAIN = 4.0
-MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.2, 4.0
+MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.1, 4.0
 MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
 MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
@@ -74,8 +74,8 @@ class RateState(ctypes.Structure):
 
 
 class LinkRate:
-    def __init__(self, state: RateState) -> None:
-        self._state = state
+    def __init__(self, state: RateState, opposite_state: RateState) -> None:
+        self._state, self._opposite_state = state, opposite_state
 
     def get_rate(self) -> float:
         """Return the bytes per second that are admitted now."""
@@ -96,11 +96,21 @@ class LinkRate:
             state.capacity, state.interval_start_time = capacity, now
         if now > state.free_time + DRAIN_SECONDS:
             self._start_phase(0)
+        opposite = self._opposite_state
+        if (
+            not (state.has_congested or state.congestion_time)
+            and now < opposite.delivery_time + MEMORY_SECONDS
+        ):
+            state.capacity = max(
+                state.capacity, opposite.peak_rate / 2
+            )  # Most links are symmetric.
         seconds = byte_count / self.get_rate()
+        if state.free_time > now - BURST_SECONDS:
+            state.interval_waited_seconds += seconds
         start_time: float = max(state.free_time, now - BURST_SECONDS)
         state.free_time = start_time + seconds
         if start_time > now:
-            self._record_wait(start_time, seconds, now)
+            self._record_wait(start_time, now)
         return start_time
 
     def record_delivery(
@@ -125,12 +135,11 @@ class LinkRate:
         if now >= state.interval_end_time:
             self._end_interval(now)
 
-    def _record_wait(self, start_time: float, seconds: float, now: float) -> None:
+    def _record_wait(self, start_time: float, now: float) -> None:
         state = self._state
         if now > state.wait_time + DRAIN_SECONDS:
             state.backlog_time = now
         state.wait_time = start_time
-        state.interval_waited_seconds += seconds
         if now > state.backlog_time + OVERLOAD_SECONDS:
             state.overload_end_time = now + OVERLOAD_HOLD_SECONDS
         elif not state.has_congested and start_time > state.backlog_time + MIN_MEASURED_SECONDS:
@@ -190,7 +199,7 @@ class LinkRate:
     def _increase_rate(self, delivery_rate: float, waited_seconds: float) -> None:
         state = self._state
         state.waited_seconds += waited_seconds
-        growth = min(MIN_GROWTH_PER_SECOND + 2 * state.waited_seconds**2, MAX_GROWTH_PER_SECOND)
+        growth = min(MIN_GROWTH_PER_SECOND + 2 * state.waited_seconds**3, MAX_GROWTH_PER_SECOND)
         if state.capacity < MAX_PEAK_GAIN * state.peak_rate:
             state.capacity *= math.exp(growth * waited_seconds)
         if not state.has_congested:
@@ -199,6 +208,8 @@ class LinkRate:
     def _reduce_rate(self, delay: float, waited_seconds: float, is_waiting: bool) -> None:
         state = self._state
         is_measured = state.congestion_seconds >= self._get_measured_seconds()
+        if not is_waiting and state.delivery_rate < state.peak_rate / 2:
+            return  # The link has spare capacity, so the delay is elsewhere.
         if is_measured:
             state.capacity = min(state.capacity, state.peak_rate)
         if len(self._list_delays(state.congestion_time)) < MIN_CONGESTED_CONNECTIONS:
