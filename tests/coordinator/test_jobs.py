@@ -204,6 +204,17 @@ def test_table_in_another_unit_is_blamed_and_no_member_is(cluster, tmp_path):
     assert "held-out table fault: at " in cluster.run_command("job", "report").stdout
 
 
+def test_cell_that_the_promoted_model_cannot_read_is_a_refusal_and_is_not_logged(cluster, tmp_path):
+    def add_text(flags):
+        return [[*["J. Doe"] * 20, *("yes" if flag else "no" for flag in flags[20:].to_pylist())]]
+
+    path = write_table(cluster, tmp_path, is_foreign=add_text)
+    promotion = run_job(cluster, holdout=path).promotion
+    assert promotion.outcome == "not promoted"
+    assert "cannot be compared with version 12" in promotion.reason
+    assert "is_foreign" in promotion.reason and "Doe" not in promotion.reason
+
+
 def test_truncated_table_is_no_evidence(cluster, tmp_path):
     pq.write_table(pq.read_table(cluster.holdout)[:200], tmp_path / "holdout.parquet")
     job = run_job(cluster, holdout=tmp_path / "holdout.parquet", warm_start_version="latest")

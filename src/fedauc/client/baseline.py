@@ -12,6 +12,7 @@ from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.holdout_checks import list_column_findings, list_score_findings
 from fedauc.client.model_file import ModelFileError, TrainedModel
+from fedauc.data.errors import DataError
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError, escape_text
@@ -37,6 +38,8 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> Scor
     try:
         scores = _score_report_rows(spec, model, holdout)
         findings += list_score_findings(model, scores)
+    except DataError as data_error:
+        error = data_error.anonymous_summary  # The log must not hold a cell of the table.
     except FedaucError as scoring_error:
         error = str(scoring_error)
     if error:
