@@ -23,9 +23,9 @@ def test_seed_reproduces_the_schedule(workload_name):
 def test_removal_of_crash_vectors_is_detected():
     # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
     # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
-    run_schedule(29129, "log")
+    run_schedule(40857, "log")
     with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_schedule(29129, "log")
+        run_schedule(40857, "log")
 
 
 @pytest.mark.parametrize(
