@@ -51,8 +51,14 @@ class TermTest:
         self._direction_shares = values / (values + values.mean())
         self._direction_shares /= self._direction_shares.sum()
 
-    def compute_z_scores(self, gradient: FloatArray, variance: float) -> Matrix:
-        """`variance` times the curvature is the sampling covariance of `gradient`."""
+    def compute_z_scores(
+        self, gradient: FloatArray, variance: float, noise_sample: FloatArray
+    ) -> Matrix:
+        """`variance` times the curvature is the sampling covariance of `gradient`.
+
+        `noise_sample` has the distribution of the noise that members added for privacy. That noise
+        is not proportional to the curvature, so it dominates for rare and for correlated terms.
+        """
         term_gradients = gradient[self._coordinates]
         is_trained = np.append(self.weight_norms > 0, True)
         # The moments' sampling error adds a part of the trained terms' gradient to the others.
@@ -61,21 +67,39 @@ class TermTest:
         variances = variance * self._direction_curvatures
         variances += squares.sum(axis=0) / self._effective_row_count
         statistics = (self._fitted - term_gradients) @ self._directions
-        statistics *= np.sqrt(np.append(1, self._direction_shares) / variances)
+        noise = noise_sample[self._coordinates] @ self._directions
+        noise_variances = np.square(noise).sum(axis=0) / self._moments.trace()
+        total_variances = variances + noise_variances
+        scales = np.sqrt(np.append(1, self._direction_shares) / total_variances)
+        sampling_share = self._direction_shares @ (variances / total_variances)[1:]
+        additive_sampling_share = variances[0] / total_variances[0]
+        additive_noise_ratio = (1 - additive_sampling_share) / max(1 - sampling_share, 1e-9)
+        columns = (
+            [statistics * scales, (noise * scales)[:, 1:]] if noise.any() else [statistics * scales]
+        )
         root_variance = 2 / 9 * float(self._direction_shares @ self._direction_shares)
 
         def convert_residuals(residuals: Matrix, moments: Matrix) -> Matrix:
-            additive, others = residuals[:, 0], residuals[:, 1:]
+            additive, others, noise = (
+                residuals[:, 0],
+                residuals[:, 1 : len(scales)],
+                residuals[:, len(scales) :],
+            )
+            noise_squares = np.einsum("ij,ij->i", noise, noise)
+            additive_variances = (
+                additive_sampling_share * moments + additive_noise_ratio * noise_squares
+            )
+            squares = np.einsum("ij,ij->i", others, others)
             # The cube root of a chi-squared variable is nearly normal (Wilson and Hilferty, 1931).
-            roots = np.cbrt(np.einsum("ij,ij->i", others, others) / moments)
+            roots = np.cbrt(squares / (sampling_share * moments + noise_squares))
             return np.asarray(
                 np.maximum(
-                    MIN_Z_SCORE / MIN_ADDITIVE_Z_SCORE * abs(additive) / np.sqrt(moments),
+                    MIN_Z_SCORE / MIN_ADDITIVE_Z_SCORE * abs(additive) / additive_variances**0.5,
                     (roots - 1 + root_variance) / math.sqrt(root_variance),
                 )
             )
 
-        return run_forward_selection(self._moments, statistics, convert_residuals)
+        return run_forward_selection(self._moments, np.hstack(columns), convert_residuals)
 
     def create_removal_map(self, is_kept: Mask) -> LinearMap:
         """Return the map of weights that replaces other terms by their regression on `is_kept`."""

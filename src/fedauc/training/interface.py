@@ -29,10 +29,9 @@ from fedauc.training.payload import Update
 from fedauc.training.settings import TrainingSettings
 
 if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
-    from fedauc.training.learner import StepSolver
     from fedauc.training.planner import PlannedSum, PreparedRound
     from fedauc.training.problem import RoundProblem
-    from fedauc.training.trainer import ProposedStep
+    from fedauc.training.trainer import PreparedStep, ProposedStep
 
 
 class TrainingError(FedaucError):
@@ -125,7 +124,7 @@ class Trainer(Protocol):
     ) -> "PreparedRound":
         """Create the screening vectors. Run the reference tasks unless they have results."""
 
-    def prepare_step(self, problem: "RoundProblem") -> "StepSolver":
+    def prepare_step(self, problem: "RoundProblem") -> "PreparedStep":
         """Do the part of the step that needs no sum. It may run beside `plan_sum`."""
 
     def plan_sum(
@@ -139,7 +138,7 @@ class Trainer(Protocol):
         """Return the sum's plan, and the request for `Engine.screen_products`."""
 
     def apply_step(
-        self, planned: "PlannedSum", solver: "StepSolver", opened: OpenedSum
+        self, planned: "PlannedSum", prepared_step: "PreparedStep", opened: OpenedSum
     ) -> "ProposedStep":
         """Apply the optimizer. The weights are finite, but `Snapshot.weights` may still differ."""
 
