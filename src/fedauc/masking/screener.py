@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.masking.plan import Integers, SumPlan
+from fedauc.masking.helper import RefusedOpeningError
+from fedauc.masking.plan import MIN_GROUP_ROWS, Integers, SumPlan
 from fedauc.masking.quantization import compute_batch_scales
 from fedauc.masking.streams import expand_product_noise
 
@@ -39,6 +40,9 @@ class Screener:
 
     def screen_groups(self, request: ScreeningRequest) -> ScreeningResult:
         plan = SumPlan(request.plan)
+        min_rows = min(MIN_GROUP_ROWS, request.min_sum_rows)
+        if (plan.compute_group_totals(plan.row_counts) < min_rows)[plan.group_indexes >= 0].any():
+            raise RefusedOpeningError(f"a screened group has fewer than {min_rows} rows")
         units = np.frombuffer(request.product_units).reshape(2, -1)
         vector_count = units.shape[1]
         noise = expand_product_noise(
