@@ -115,3 +115,24 @@ def test_reconnecting_extends_a_waiting_round_by_one_timeout_at_most():
 
 def test_waiting_round_waits_for_a_connection_until_the_connect_timeout():
     assert reach_quorum(create_timer(OTHERS, is_waiting_round=True), 0.1, ~IS_FIRST) == 5
+
+
+def test_member_without_rows_gets_a_timeout_after_the_load_deadline():
+    assert reach_quorum(create_timer(OTHERS, now=100, is_waiting_round=True), 100.1) == 106
+
+
+def test_deferred_member_that_reconnects_gets_a_whole_waiting_round():
+    timer = create_timer()
+    reach_quorum(timer, 0.1)
+    timer.record_answers([0], 5)
+    open_next_round(timer, 5)
+    timer.record_model_request(0, 5)
+    reach_quorum(timer, 5.1)
+    open_next_round(timer, 50, is_waiting_round=True)
+    assert reach_quorum(timer, 50.1) == 56
+
+
+@pytest.mark.parametrize(("is_waiting_round", "expected_time"), [(False, 1.25 * 40), (True, 80)])
+def test_only_a_prompt_round_leaves_out_a_tail(monkeypatch, is_waiting_round, expected_time):
+    monkeypatch.setattr("fedauc.rounds.timing.TAIL_SHARE", 0.2)
+    assert reach_quorum(create_timer(is_waiting_round=is_waiting_round), 40) == expected_time
