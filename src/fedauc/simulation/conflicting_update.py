@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.masking.plan import MIN_GROUP_ROWS, Route
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.protocol.member_messages import Update
@@ -13,7 +14,8 @@ def create_conflicting_update(update: Update) -> Update:
     payload, offset = bytearray(update.payload), HEADER_DTYPE.itemsize
     if len(payload) > offset:
         if np.frombuffer(update.payload, HEADER_DTYPE, 1)["route"] == Route.HELPER:
-            np.frombuffer(payload, np.int16, 1, offset)[0] -= 1
+            codes = np.frombuffer(payload, np.int16, offset=offset)
+            codes[0] = max(codes[0] - 1, -MAX_SCORE_CODE)
         else:
             payload[find_gradient_offset(update.payload) + 1] ^= 1
     return msgspec.structs.replace(update, payload=bytes(payload))
