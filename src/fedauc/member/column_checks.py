@@ -37,6 +37,7 @@ MIN_FAULT_DISTANCE = 0.75  # Halving the values of a narrow column gives about 0
 # A column is stable if most baselines have the held-out table's distribution. A column of few
 # values, which may be the day, needs several baselines for that.
 MIN_STABLE_BASELINE_COUNT = 3
+MIN_STABLE_ROW_COUNT = 50  # With fewer, MIN_DISTANCE is not significant, so a shift may be missed.
 
 _Key = tuple[str, str]  # The kind and the column.
 
@@ -164,7 +165,12 @@ class _ClassCheck:
                 self._get_values(None, column)[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
             )
             min_count = 1 if is_continuous or shift.is_gross else MIN_STABLE_BASELINE_COUNT
-            if len(earlier) - len(known) < max(min_count, len(known) + 1):
+            stable_count = sum(
+                key not in shifts
+                and item.classes[self._class_index].row_count >= MIN_STABLE_ROW_COUNT
+                for item, shifts in zip(earlier, self._list_shifts(earlier), strict=True)
+            )
+            if stable_count < max(min_count, len(known) + 1):
                 is_new = shift.is_gross and not any(item.is_gross for item in known)
                 return _Verdict.NEW if is_new else _Verdict.STEADY
         if not all(key in self._compare_pair(profile, item) for item in reversed(earlier)):

@@ -68,7 +68,11 @@ def check_partitions(
     if file_end:
         columns = {message.column for message, _ in findings if not message.is_steady}
         messages = check_file_end(file_end, window, earlier_jobs, comparison)
-        findings += [LocalFinding(item) for item in messages if item.column not in columns]
+        findings += [
+            LocalFinding(item)
+            for item in messages
+            if item.column not in columns and not consent.allows_finding(item.kind, item.column)
+        ]
 
     records = {entry.partition: _create_record(entry) for entry in entries}
     new_data_job_id = job_id
@@ -154,10 +158,14 @@ def _run_checks(
     spec: FeatureSpec,
     comparison: HoldoutComparison,
 ) -> Iterator[Finding]:
-    counts = {record.path: record.row_counts for job in earlier_jobs for record in job.partitions}
+    counts = {
+        os.fsdecode(record.path): record.row_counts
+        for job in earlier_jobs
+        for record in job.partitions
+    }
     yield from label_checks.check_label_spellings(window, spec)
-    yield from label_checks.check_label_rates(window, {os.fsdecode(p): counts[p] for p in counts})
-    yield from label_checks.check_label_signal(window)
+    yield from label_checks.check_label_rates(window, counts)
+    yield from label_checks.check_label_signal(window, counts)
     yield from label_checks.check_volume(
         window, earlier_jobs[-1].row_count if earlier_jobs else None
     )

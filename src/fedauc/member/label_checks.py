@@ -1,7 +1,7 @@
 """Checks the labels and the row counts of the changed partitions. See journal/data-checks.md."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import dropwhile, takewhile
 
 import numpy as np
@@ -97,7 +97,7 @@ def check_label_rates(
         yield Finding(DataFinding(kind="label_rate", text=text, is_fault=bool(faulty)), profiles)
 
 
-def check_label_signal(window: Window) -> Iterator[Finding]:
+def check_label_signal(window: Window, known_paths: Collection[str]) -> Iterator[Finding]:
     """Finds labels that belong to other rows: the fraud rows then are like the legitimate ones."""
     weights = np.array(list(map(_compute_pair_count, window.baselines)))
     candidates = [profile for profile in window.changed if _compute_pair_count(profile)]
@@ -105,18 +105,21 @@ def check_label_signal(window: Window) -> Iterator[Finding]:
         return
     differences = [profile.class_differences for profile in window.baselines]
     signal = np.average(differences, axis=0, weights=weights).ravel()
-    groups = [candidates, *([profile] for profile in candidates)]
-    losses = [_measure_signal_loss(group, signal, weights.sum()) for group in groups]
-    for limit in FAULT_STANDARD_ERRORS, SIGNAL_WARNING_STANDARD_ERRORS:
-        lost_groups = [group for group, loss in zip(groups, losses, strict=True) if loss >= limit]
-        if profiles := [item for item in candidates if any(item in group for group in lost_groups)]:
-            text = (
-                "no column distinguishes the fraud rows from the legitimate rows, as some did in "
-                "earlier files, so the labels may belong to other rows"
-            )
-            is_fault = limit == FAULT_STANDARD_ERRORS
-            yield Finding(DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles)
-            return
+    joint_loss = _measure_signal_loss(candidates, signal, weights.sum())
+    losses = {}
+    for profile in candidates:
+        loss = _measure_signal_loss([profile], signal, weights.sum())
+        # Late labels rewrite a partition daily, and each further test may give a false warning.
+        is_repeated = profile.partitions[0].path in known_paths and loss < FAULT_STANDARD_ERRORS
+        losses[profile] = joint_loss if is_repeated else max(loss, joint_loss)
+    is_fault = max(losses.values()) >= FAULT_STANDARD_ERRORS
+    limit = FAULT_STANDARD_ERRORS if is_fault else SIGNAL_WARNING_STANDARD_ERRORS
+    if profiles := [profile for profile in candidates if losses[profile] >= limit]:
+        text = (
+            "no column distinguishes the fraud rows from the legitimate rows, as some did in "
+            "earlier files, so the labels may belong to other rows"
+        )
+        yield Finding(DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles)
 
 
 def _measure_signal_loss(
