@@ -9,7 +9,7 @@ UNSCREENED = ScreeningSettings(enabled=False)
 
 def test_warm_start_on_reversed_labels_rejects_steps_and_ends_with_its_best_weights():
     consortium = create_consortium([(300, 300)] * 4)
-    settings = TrainingSettings(rounds=14, screening=UNSCREENED, sum_noise=0)
+    settings = TrainingSettings(rounds=14, learning_rate=0.5, screening=UNSCREENED, sum_noise=0)
     *_, parent = run_rounds(consortium, settings)
     consortium.members = [MemberRows(rows[1], rows[0], rows[2]) for rows in consortium.members]
     results = list(run_rounds(consortium, settings, initial_weights=parent.snapshot.weights))

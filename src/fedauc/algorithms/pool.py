@@ -85,11 +85,6 @@ class ScorePool:
         self.segments = {key: self.segments[key] for key in reversed(self._live_counts)}
         self.mean_age = age_sum / max(self.size, 1)
 
-    def has_new_members(self, segment: Segment) -> bool:
-        """Return whether `segment` has scores of a member that the newest segment lacks."""
-        newest = next(reversed(self.segments.values()), segment)
-        return not np.isin(segment.groups["member_index"], newest.groups["member_index"]).all()
-
     def get_versions(self) -> list[int]:
         return list(self.segments)
 
@@ -110,7 +105,7 @@ class ScorePool:
             is_used = (self._live_counts[key] > 0) & ~is_excluded[groups["member_index"]]
             weights = groups["weight"] * is_used
             if weights.tobytes() != segment.cached_weights:
-                segment.cached_histograms = _bin_segment(segment, weights)
+                segment.cached_histograms = bin_segment(segment, weights)
                 segment.cached_weights = weights.tobytes()
             occupied = np.flatnonzero(segment.cached_histograms.any(axis=0))
             histograms.append(decay * segment.cached_histograms[:, occupied])
@@ -133,7 +128,7 @@ def compute_affine_map(
     return scales, target_frame["mean"] - scales * source_frames["mean"]
 
 
-def _bin_segment(segment: Segment, weights: NDArray[np.float32]) -> NDArray[np.float64]:
+def bin_segment(segment: Segment, weights: NDArray[np.float32]) -> NDArray[np.float64]:
     """Return [2, len(GRID)]. `weights` has one row per group."""
     counts = segment.groups["score_count"]
     # Counting codes first leaves one small product to divide each weight between grid points.

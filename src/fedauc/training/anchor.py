@@ -6,7 +6,7 @@ curvature weights c, the scores s and the anchor's scores a of the coordinator's
     sum_i c_i (s_i - a_i - shift)^2 / 2
 
 has the Hessian of the loss, so the parent counts as much as the members' rows. Its share, and so
-that of a hostile member that trained it, halves with each job. See journal/warm-start-anchor.md.
+that of a hostile member that trained it, falls with each job. See journal/warm-start-anchor.md.
 """
 
 import numpy as np

@@ -1,0 +1,123 @@
+"""Whole jobs in which one member holds a fraud pattern that the held-out table lacks."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedauc.algorithms import hyperparameters
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.algorithms.model import ModelSettings
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.broadcast import decode_broadcast
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
+
+SETTINGS = TrainingSettings(
+    model=ModelSettings(unit_count=8, head_count=1, head_size=8),
+    positive_batch_rows=4000,
+    negative_batch_rows=4000,
+    sum_noise=0,
+    screening=ScreeningSettings(enabled=False),
+)
+MODEL = create_model(SETTINGS.model, INPUT_WIDTH, range(INPUT_WIDTH))
+HOLDER_INDEX = 4
+
+
+def draw_pattern_rows(seed, row_count):
+    rows = np.random.default_rng(seed).standard_normal((row_count, INPUT_WIDTH), np.float32)
+    rows[:, 4] += 3
+    return rows
+
+
+def compute_pattern_scores(weights):
+    """Return the scores of new rows of the pattern, and of new legitimate rows."""
+    class_rows = draw_pattern_rows(3, 500), draw_rows(np.random.default_rng(4), 2000, False)
+    return [MODEL.compute_scores(np.frombuffer(weights, np.float32), rows) for rows in class_rows]
+
+
+def compute_pattern_auc(weights):
+    return compute_metrics(*compute_pattern_scores(weights)).auc
+
+
+def compute_learned_share(weights, complete_weights):
+    return (compute_pattern_auc(weights) - 0.5) / (compute_pattern_auc(complete_weights) - 0.5)
+
+
+def train_weights(consortium, initial_weights=None, **options):
+    *_, final = run_rounds(consortium, SETTINGS, initial_weights=initial_weights, **options)
+    return final.snapshot.weights
+
+
+@pytest.fixture(scope="module")
+def consortium():
+    consortium = create_consortium([(900, 4000)] * 4 + [(200, 500)])
+    consortium.members[HOLDER_INDEX].positive[:] = draw_pattern_rows(2, 200)
+    generator = np.random.default_rng(5)
+    features = np.concatenate([draw_rows(generator, 2000, True), draw_rows(generator, 8000, False)])
+    return replace(consortium, holdout_features=features, holdout_labels=np.arange(10_000) < 2000)
+
+
+@pytest.fixture(scope="module")
+def other_members(consortium):
+    return replace(consortium, members=consortium.members[:HOLDER_INDEX])
+
+
+@pytest.fixture(scope="module")
+def parent_weights(consortium):
+    return train_weights(consortium)
+
+
+def test_job_publishes_the_pattern_of_a_slow_member_after_few_waiting_rounds(
+    consortium, parent_weights
+):
+    results = list(run_rounds(consortium, SETTINGS, slow_members=[HOLDER_INDEX]))
+    versions = [result.version for result in results if HOLDER_INDEX in result.member_indexes]
+    assert len(versions) <= 6 and results[-1].snapshot.validation.selected_version in versions
+    assert compute_learned_share(results[-1].snapshot.weights, parent_weights) > 0.9
+
+
+def test_absent_members_pattern_survives_one_job_and_fades_over_several(
+    other_members, parent_weights
+):
+    chain = [parent_weights]
+    for _ in range(6):
+        chain.append(train_weights(other_members, chain[-1]))
+    assert compute_learned_share(chain[1], parent_weights) > 0.85
+    assert compute_learned_share(chain[-1], parent_weights) < 0.5
+
+
+def test_warm_start_learns_a_new_pattern(consortium, other_members, parent_weights):
+    weights = train_weights(consortium, train_weights(other_members))
+    assert compute_learned_share(weights, parent_weights) > 0.85
+
+
+def test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start(consortium, parent_weights):
+    margins = []
+    for result in run_rounds(consortium, SETTINGS, initial_weights=parent_weights):
+        iterate = decode_broadcast(result.snapshot.broadcast).weights
+        positive, negative = compute_pattern_scores(iterate.tobytes())
+        margins.append(np.median(positive) - np.quantile(negative, 0.99))
+    assert abs(np.diff(margins)).max() < 0.3
+
+
+def test_warm_start_from_a_poor_parent_reaches_a_cold_starts_auc(other_members):
+    random_weights = MODEL.initialize_weights(0).tobytes()
+    *_, cold = run_rounds(other_members, SETTINGS)
+    *_, warm = run_rounds(other_members, SETTINGS, initial_weights=random_weights)
+    assert warm.metrics.auc > cold.metrics.auc - 0.001 and warm.version <= cold.version
+
+
+def test_job_keeps_its_recorded_hyperparameters_and_anchor_after_a_failover(
+    consortium, parent_weights, monkeypatch
+):
+    running, restored = (Job(consortium, SETTINGS, weights=parent_weights) for _ in range(2))
+    changed = msgspec.structs.replace(hyperparameters.BASIS_NETWORK, noise_factor=2.0)
+    expected = [running.run_round() for _ in range(3)]
+    monkeypatch.setattr(hyperparameters, "BASIS_NETWORK", changed)
+    for snapshot in expected:
+        restored.restore_trainer()
+        assert restored.run_round() == snapshot
