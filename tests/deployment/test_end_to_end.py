@@ -24,10 +24,6 @@ connect_timeout_seconds = 60
 positive_batch_rows = 2000
 negative_batch_rows = 2000
 """
-SMALL_HOLDOUT_FAILURE = pytest.mark.xfail(
-    raises=AssertionError,
-    reason="with 250 reference fraud rows, a warm start sometimes falls below the cold start",
-)
 
 
 class Shell:
@@ -113,7 +109,7 @@ def score_with_onnxruntime(model_path, table):
     return session.run(["score"], inputs)[0]
 
 
-@pytest.mark.parametrize("holdout_stride", [2, pytest.param(20, marks=SMALL_HOLDOUT_FAILURE)])
+@pytest.mark.parametrize("holdout_stride", [2, 20])
 def test_consortium_trains_daily_through_revocation_and_failover(
     shell, ports, tmp_path, holdout_stride
 ):
