@@ -7,6 +7,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.member import partition_cache
 from fedauc.member.data_loader import DataLoader
 from tests.member.support import ROW_COUNT, WindowBank, convert_to_cents, replace_column
@@ -186,3 +187,13 @@ def test_other_modes_remove_the_rows_from_disk(tmp_path, read_paths, mode, expec
         bank.loader.prepare_partitions()
         bank.run_job()
     assert b"wallet" not in read_cache_bytes(bank) and len(read_paths) == expected_read_count
+
+
+def test_decimal_mark_follows_the_columns_of_the_job_and_not_the_prepared_ones(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0, data="rows.csv")
+    rows = "1.500;0.25;0.5;1\n" + "2,5;0.25;0.5;0\n" * 3
+    (tmp_path / "rows.csv").write_text(f"Export\nAmount;version;build;label\n{rows}")
+    bank.spec = FeatureSpec((NumericFeature("amount", (0, 2000), (0, 20)),))
+    bank.loader.prepare_partitions()
+    bank.run_job()
+    assert bank.checked.rows.positive.tolist() == [[15]]

@@ -147,6 +147,23 @@ def test_repeated_day_in_another_order_is_a_finding(bank):
     assert bank.run_job() == {"unchanged": False}
 
 
+def test_copy_of_a_partition_is_a_finding(bank):
+    bank.paths[1].with_name("copy.parquet").write_bytes(bank.paths[1].read_bytes())
+    assert bank.run_day() == {"volume": False}
+
+
+def test_one_of_many_baselines_makes_a_shift_steady(tmp_path):
+    def remove_risk(columns):
+        return {"risk": columns["risk"] * np.nan}
+
+    bank, counts = WindowBank(tmp_path, day_count=0), {"row_count": 60, "fraud_count": 3}
+    for index in range(70):
+        bank.add_day(remove_risk if index == 11 else None, **counts)
+    bank.run_job()
+    assert bank.run_day(remove_risk, **counts) == {}
+    assert bank.run_day(convert_to_cents, **counts) == {"scale:amount": True}
+
+
 def test_one_file_that_only_loses_rows_is_a_finding(tmp_path):
     bank = WindowBank(tmp_path, day_count=1, row_count=6000, fraud_count=300)
     bank.run_job()

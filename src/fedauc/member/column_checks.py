@@ -5,6 +5,7 @@ only if it is gross and no baseline shares it. So a bank that is unusual but ste
 does one whose change the held-out table shares. See journal/data-checks.md.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
@@ -38,6 +39,7 @@ MIN_FAULT_DISTANCE = 0.75  # Halving the values of a narrow column gives about 0
 # values, which may be the day, needs several baselines for that.
 MIN_STABLE_BASELINE_COUNT = 3
 MIN_STABLE_ROW_COUNT = 50  # With fewer, MIN_DISTANCE is not significant, so a shift may be missed.
+MAX_COMPARED_COUNT = 32  # Baselines per shift. Bounds the time for a source of many files.
 
 _Key = tuple[str, str]  # The kind and the column.
 
@@ -173,6 +175,12 @@ class _ClassCheck:
             if stable_count < max(min_count, len(known) + 1):
                 is_new = shift.is_gross and not any(item.is_gross for item in known)
                 return _Verdict.NEW if is_new else _Verdict.STEADY
+        if (step := math.ceil(len(earlier) / MAX_COMPARED_COUNT)) > 1:
+            pairs = zip(earlier, self._list_shifts(earlier), strict=True)
+            gaps = {
+                item: abs(shifts[key].size - shift.size) for item, shifts in pairs if key in shifts
+            }
+            earlier = earlier[::step] + sorted(gaps, key=gaps.__getitem__)[:MAX_COMPARED_COUNT]
         if not all(key in self._compare_pair(profile, item) for item in reversed(earlier)):
             return _Verdict.STEADY
         changes = sorted(self._compare_pair(profile, item)[key] for item in earlier)

@@ -169,6 +169,10 @@ def _run_checks(
     yield from label_checks.check_volume(
         window, earlier_jobs[-1].row_count if earlier_jobs else None
     )
+    partitions = [item for profile in window.present for item in profile.partitions]
+    if copy_count := len(partitions) - len({partition.checksum for partition in partitions}):
+        text = f"partitions that are copies of others, and repeat their rows: {copy_count}"
+        yield Finding(DataFinding(kind="volume", text=text))
     yield from check_columns(window, comparison)
 
 
