@@ -4,7 +4,11 @@ from fedauc.algorithms.noise import MAX_CORRELATED_COLUMNS, Noise, compute_corre
 
 
 def draw_noise(probe_rows, deviations):
-    noise = Noise(compute_correlations(probe_rows.astype(np.float32)), deviations, 0)
+    noise = Noise(
+        compute_correlations(probe_rows.astype(np.float32)),
+        np.full(probe_rows.shape[1], deviations, np.float32),
+        0,
+    )
     zeros = np.zeros((512, probe_rows.shape[1]), np.float32)
     return noise.perturb_rows(zeros, np.random.default_rng(0))
 
