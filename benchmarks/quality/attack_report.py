@@ -47,6 +47,11 @@ class Report:
         target = min(result["auc"], baseline["auc"]) - HOSTILE_MARGIN
         return count_target_rounds(result, target) / count_target_rounds(baseline, target)
 
+    def measure_coordinate_ratio(self, result: dict) -> float:
+        runs = result, self.get_baseline(result, attack="absent")
+        attacked, absent = (fmean(run["rounds"]["gradient_length"]) for run in runs)
+        return attacked / absent
+
     def print_table(self, title: str, measure: Measure, select_worst: Callable = max) -> None:
         rows = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
         for cell, result in self._results.items():
@@ -59,6 +64,10 @@ class Report:
         for row, by_data in sorted(rows.items()):
             cells = [format_cell([*by_data[n].values()], select_worst) for n in self._data_names]
             print(f"| {row} | {' | '.join(cells)} |")
+
+
+def measure_named_share(result: dict) -> float:
+    return sum(version <= 5 for version in result["named_hostile"]) / (result["hostile_count"] or 1)
 
 
 def count_target_rounds(result: dict, target_auc: float) -> float:
@@ -88,9 +97,15 @@ def main() -> None:
         ("Rounds relative to the baseline", report.measure_round_ratio),
         ("AUC of the worst rare pattern", lambda r: min(r["rare_aucs"], default=math.nan), min),
         ("Honest weight removed", lambda result: 1 - fmean(result["rounds"]["honest_weight"])),
-        ("Findings against honest members", lambda r: fmean(r["rounds"]["honest_findings"])),
+        ("Honest members that are named", lambda result: len(result["named_honest"])),
+        ("Share of the hostile members named within five rounds", measure_named_share, min),
+        ("Uploaded coordinates relative to absent", report.measure_coordinate_ratio),
     ]:
         report.print_table(*table)
+    for title, has_attack in ("without", False), ("with", True):
+        jobs = [item for item in results if (item["attack"] not in ("", "absent")) == has_attack]
+        count = sum(bool(item["named_honest"]) for item in jobs)
+        print(f"\n{count} of {len(jobs)} jobs {title} an attack name an honest member.")
 
 
 if __name__ == "__main__":
