@@ -70,3 +70,45 @@ one disk, and no promoted model was scored.
 
 The checksum is XXH3 because it reads every byte. Simulated members do not write `update` lines to
 their records, so `simulate` omits one SHA-256 of the payload and one append per round.
+
+## From whole files to partitions
+
+Everything above describes aceec95. On the month data, its checks were wrong both ways. A bank's migration to cents
+and a stopped export gave no finding in days 34 to 36, because a day is a thirtieth of the sample. But a file that was
+a day late, or held 20% salaries, kept a bank out, and the warm start then forgot its fraud pattern.
+
+The rule "different from the held-out table, and from each own baseline" stays. Three things changed: it is applied
+to each changed partition and class, a fault costs only that partition, and old rows are never a fault. That removed
+the flag in the first model and the member's exit after one round.
+
+| Question | Tried | Kept |
+|---|---|---|
+| Negated, swapped or constant columns | A Kolmogorov-Smirnov distance of 0.6 from the held-out table named 222 of 311 honest airports, 123 of them in one direction | It needs baselines that agree with the table. Without any, only disjoint distributions are a finding |
+| When that is a fault | 0.6 left out a valid day of the property test, on which a narrow column had drifted | 0.75 |
+| One finding per column | Taking the first kind let a harmless tail shift hide a gross one, in 6 of 30 seeds | The most severe kind |
+| Gross against each baseline | One baseline with 30% missing values would excuse 90% | Different from each, and gross against the median |
+| Which partitions the history remembers | The last changed one. A source that is split by channel or class, and replaced daily, then has faults on day 2 | Also one of each kind, by its shifts and fraud rate |
+| Calendar columns | Baselines of few rows show no significant shift, so the weekday counted as stable | Only baselines of 50 rows count |
+| Rows exported again | A digest of all rows needs every CSV cell | Hashes of the fraud rows, which are sampled anyway. A reordered file without fraud is missed |
+| 35% of one file in cents | It was a fault, but cannot be told from salaries | A finding. The last fortieth of a single file is checked too, which named the migration on its first day with `--flat` |
+
+**Labels that belong to other rows** change no marginal distribution. Scoring them with the promoted model would also
+flag a new fraud pattern, which matters most. The check instead projects each column's class difference on that of the
+baselines, and requires that no column distinguishes the classes. Detected of 50 partitions with random labels, at 3.5
+standard errors, and in brackets false warnings in 400 clean ones:
+
+| Fraud rows; baselines | Data | Mean ranks | With squared ranks and Stein's correction (kept) |
+|---|---|---|---|
+| 15; 24 | month | 38 (0) | 47 (2) |
+| 30; 24 | month | 48 (0) | 49 (0) |
+| 30; 24 | mixed | 8 (0) | 45 (0) |
+| 30; 1 | mixed | 3 (9, of which 2 faults) | 15 (3) |
+| 100; 1 | mixed | 16 (2) | 42 (0) |
+| 30; 24 | flights | 50 (0) | 50 (2) |
+
+The kept form had no false fault in 6,000 clean partitions. To keep 300 banks from alerting daily, a warning needs
+4 standard errors, and a partition that is rewritten for late labels is tested alone only for a fault.
+
+**Findings as count queries.** "92% are not among the categories" told the operator that 3 of 40 fraud rows had one chosen
+value. Rounding the text is not enough, because the operator also sets the threshold. So the share itself is rounded to
+eighths before any comparison. An operator can still move a share across such a step, over several jobs.
