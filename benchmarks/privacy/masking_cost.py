@@ -24,7 +24,7 @@ MODES = "exact", "masked", "two replicas"
 consortia = {}  # Shared with the forked processes.
 
 
-def sum_exactly(trainer, snapshot, updates, generator, min_sum_rows, has_screener):
+def sum_exactly(epoch, trainer, version, snapshot, updates, generator, has_screener):
     views, member_indexes = list(updates.values()), np.array(list(updates))
     summaries = Summaries(
         member_indexes,
@@ -37,16 +37,15 @@ def sum_exactly(trainer, snapshot, updates, generator, min_sum_rows, has_screene
     prepared = trainer.prepare_round(problem, generator)
     planned = trainer.plan_sum(prepared, summaries, member_indexes, True, generator)
     vectors, request = prepared.vectors, planned.screening_request
-    gradients = np.zeros((2, len(views), snapshot.gradient_length), np.float32)
-    for position, class_index in np.argwhere(summaries.batch_sizes):
-        gradients[class_index, position] = views[position].get_gradient(class_index)
+    gradients = np.stack([view.gradients for view in views], axis=1)
     products = gradients @ vectors.get_matrix().astype(np.float32).T / vectors.scales
     multipliers, reply = TrainingEngine().screen_products(request, products.swapaxes(0, 1))
     weights = summaries.row_counts * multipliers[:, None]
     coefficients = (weights / weights.sum(axis=0)).astype(np.float32)
     sums = (coefficients.T[:, None] @ gradients)[:, 0]
     opened = OpenedSum(Aggregate(sums, coefficients, (1.0, 1.0)), summaries, reply)
-    return SimpleNamespace(step=trainer.apply_step(planned, trainer.prepare_step(problem), opened))
+    step = trainer.apply_step(planned, trainer.prepare_step(problem), opened)
+    return SimpleNamespace(step=step, plan=planned.plan)
 
 
 def run_job(directory, mode, seed):
@@ -54,7 +53,7 @@ def run_job(directory, mode, seed):
     versions = range(settings.get_round_limit() if mode == "two replicas" else 0)
     with ExitStack() as stack:
         if mode == "exact":
-            stack.enter_context(patch("testing.in_process.sum_updates", sum_exactly))
+            stack.enter_context(patch("testing.aggregation.InProcessEpoch.run_round", sum_exactly))
             stack.enter_context(patch("fedauc.masking.plan.MIN_GROUP_ROWS", 1))
         options = {"two_replica_versions": versions, "evaluation_interval": 10**6}
         for result in run_rounds(consortia[directory], settings, **options):
