@@ -9,7 +9,7 @@ from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import Assignment, Model
+from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
 from fedauc.rounds.records import compute_digest
 from fedauc.training.engine import TrainingEngine
@@ -68,7 +68,7 @@ class Consortium:
             f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests, baseline=baseline
         )
 
-    def compute_update(self, assignment: Assignment, model: Model) -> Update:
+    def compute_update(self, assignment: Assignment, model: RoundModel) -> Update:
         member_index = assignment.plan.member_index
         rows = self._rows[member_index]
         if not self.uses_real_engine:

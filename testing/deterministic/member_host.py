@@ -16,9 +16,9 @@ from fedauc.protocol.member_messages import (
     Assignment,
     HelperUpload,
     MemberMessage,
-    Model,
     ReplicaMessage,
     Reply,
+    RoundModel,
     Unsubscribe,
     Update,
     WorkerHost,
@@ -80,7 +80,7 @@ class MemberHost:
         recorder: Recorder,
         replica_count: int,
         find_worker: Callable[[int, WorkerHost | None], WorkerProcess | None],
-        compute_update: Callable[[Assignment, Model], payload.Update],
+        compute_update: Callable[[Assignment, RoundModel], payload.Update],
         privacy_checker: PrivacyChecker,
         counts: Counter[str],
     ) -> None:
@@ -203,7 +203,7 @@ class MemberHost:
             seconds = self._scheduler.random.random() * self._max_compute_seconds
             self.process.call_later(seconds, self._finish_task, self.session.assignment, model)
 
-    def _finish_task(self, assignment: Assignment, model: Model) -> None:
+    def _finish_task(self, assignment: Assignment, model: RoundModel) -> None:
         self._is_computing = False
         if assignment is not self.session.assignment:
             self._start_task()

@@ -11,9 +11,9 @@ from fedauc.protocol.member_messages import (
     Decline,
     HelperKey,
     Leadership,
-    Model,
     Receipt,
     Reply,
+    RoundModel,
     Subscribe,
     Update,
     compute_payload_digest,
@@ -26,7 +26,7 @@ UPDATE = create_update(0, 5, (40, 40))
 
 def create_model(version, digest=None, parent_digest=None):
     digest, parent_digest = digest or bytes([version]), parent_digest or bytes([version - 1])
-    return Model(1, version, digest, parent_digest, b"weights")
+    return RoundModel(1, version, digest, parent_digest, b"weights")
 
 
 def create_helper_key(helper_id):

@@ -3,7 +3,7 @@ import itertools
 
 from msgspec.structs import replace
 
-from fedauc.protocol.member_messages import Model, Receipt, Reply, Subscribe, Update
+from fedauc.protocol.member_messages import Receipt, Reply, RoundModel, Subscribe, Update
 from fedauc.simulation.checker.events import Disconnected
 from fedauc.simulation.deferred_recording import DeferredRecorder
 from fedauc.simulation.recording import Recorder
@@ -14,7 +14,9 @@ def record_traffic(recorder):
     recorder.record_sent("bank", 0, update)
     recorder.emit(Disconnected(recorder.get_time(), "bank", 0))
     recorder.record_sent("bank", 1, Subscribe(None))
-    reply = Reply(Receipt(1, 0, "accepted", b"digest"), None, Model(1, 1, b"new", b"old", b"x"))
+    reply = Reply(
+        Receipt(1, 0, "accepted", b"digest"), None, RoundModel(1, 1, b"new", b"old", b"x")
+    )
     recorder.record_reply("bank", 1, reply, False)
 
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from fedauc.protocol.member_messages import Decline, Model, WorkerHost
+from fedauc.protocol.member_messages import Decline, RoundModel, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
 from fedauc.replication.interface import EntryUnavailableError
@@ -181,14 +181,14 @@ class WorkerDirectory:
         deferred_members = leader.participation.list_deferred_members() if leader else set()
         return Publish(self._create_model(), accepted, deferred_members)
 
-    def _create_model(self) -> Model | None:
+    def _create_model(self) -> RoundModel | None:
         state = self._state
         if not state.is_newest_job_loadable():
             return None
         job, snapshot = state.jobs[-1], None
         if state.get_running_job():
             snapshot = self._archive.read_snapshot(state.snapshot_index)
-        return Model(
+        return RoundModel(
             job.job_id,
             state.version,
             state.digest,
