@@ -194,6 +194,5 @@ class WorkerDirectory:
             state.digest,
             state.parent_digest,
             snapshot.broadcast if snapshot else None,
-            job.is_new_data_expected,
             snapshot.gradient_norms if snapshot else (1.0, 1.0),
         )
