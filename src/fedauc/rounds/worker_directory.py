@@ -118,10 +118,9 @@ class WorkerDirectory:
             environment.send(indexes, SetRoster(names, set(state.revoked_serials)))
             for index in indexes:
                 workers[index].has_roster = True
-        for index, worker in workers.items():
-            if worker.job_id < len(state.jobs) and state.is_newest_job_loadable():
-                environment.send([index], self._create_load_message(state.jobs[-1], index))
-                worker.job_id = len(state.jobs)
+        indexes = [index for index, worker in workers.items() if worker.job_id < len(state.jobs)]
+        if indexes and state.is_newest_job_loadable():
+            self._send_job(state.jobs[-1], indexes)
 
     def publish_state(self, term: int, leader: JobLeader | None) -> None:
         """Send what only the workers of the leader of `term` hold, to those that lack it."""
@@ -159,21 +158,23 @@ class WorkerDirectory:
         hosts = [worker.host for worker in self._workers.values() if worker.host]
         self._environment.send_to_local_workers(SetWorkerHosts(hosts))
 
-    def _create_load_message(self, job: Job, worker_index: int) -> LoadJob:
-        record = self._archive.read_job(job)
-        has_shard = job.state == "running" and self._workers[worker_index].host is None
-        digests = record.chunk_digests if has_shard else []
-        digests = digests[worker_index :: self._environment.worker_count]
-        return LoadJob(
-            job.job_id,
-            job.attempt_id,
-            job.name,
-            record.spec.label,
-            record.feature_spec,
-            record.plan,
-            record.members,
-            [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
-        )
+    def _send_job(self, job: Job, worker_indexes: list[int]) -> None:
+        environment, record = self._environment, self._archive.read_job(job)
+        for index in worker_indexes:
+            has_shard = job.state == "running" and self._workers[index].host is None
+            digests = record.chunk_digests[index :: environment.worker_count] if has_shard else []
+            message = LoadJob(
+                job.job_id,
+                job.attempt_id,
+                job.name,
+                record.spec.label,
+                record.feature_spec,
+                record.plan,
+                record.members,
+                [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
+            )
+            environment.send([index], message)
+            self._workers[index].job_id = job.job_id
 
     def _create_publication(
         self, accepted: list[UpdateRecord], leader: JobLeader | None
