@@ -72,10 +72,9 @@ def extract_patterns(
         update = unmask_payload(payload, helper_payload, mask_key, base_version, encoded_length)
     except (ValueError, struct.error):
         return  # A hostile member's malformed payload.
-    *_, route, _, header_key = PAYLOAD_HEADER.unpack_from(payload)
-    for key in (mask_key, header_key)[: 1 + route]:
-        yield key, "mask key"
-        yield key.hex().encode()[:PATTERN_BYTES], "hexadecimal mask key"
+    *_, route, _, _ = PAYLOAD_HEADER.unpack_from(payload)
+    yield mask_key, "mask key"
+    yield mask_key.hex().encode()[:PATTERN_BYTES], "hexadecimal mask key"
     if gradients := update.gradients:
         values = helper_payload if route else payload[sum(map(len, update.score_codes.values())) :]
         yield values[PAYLOAD_HEADER.size :][:PATTERN_BYTES], "masked gradient"

@@ -45,7 +45,7 @@ def test_each_holder_receives_either_the_values_or_their_key(system):
     for _ in range(MESSAGES_PER_MODEL + 1):
         run_checked_round(system)
         assert list_routes(system) == USUAL_ROUTES
-    key = member.session._masker.mask_keys[1]
+    key = member.session._masker.mask_key
     assert key in member.updates[-1].payload and key not in uploads[-1].payload
     assert len(member.updates[-1].payload) == 60 + 2 * ROW_COUNTS[1][1]
 

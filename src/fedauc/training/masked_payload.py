@@ -39,8 +39,9 @@ class Masker:
         key_pair = KeyPair(draw_secret(KEY_BYTES))
         self._helper_key, self._public_key = helper_key, key_pair.public_key
         # By route. The leader receives the second, and the helper can derive only the first.
-        self.mask_keys = key_pair.derive_mask_key(helper_key, member_index), draw_secret(KEY_BYTES)
-        self._streams = [MaskStream(key) for key in self.mask_keys]
+        self._keys = key_pair.derive_mask_key(helper_key, member_index), draw_secret(KEY_BYTES)
+        self._streams = [MaskStream(key) for key in self._keys]
+        self.mask_key = b""  # Of the newest update, for the simulator's history.
         self._member_index = member_index
         self._last_versions = [-1 for _ in Route]
 
@@ -61,7 +62,7 @@ class Masker:
     ) -> tuple[bytes, bytes]:
         """Return the leader's payload and the helper's. Raises `MalformedUpdateError`."""
         values = self._mask_values(update, version, gradient_norms, Route.HELPER)
-        header = self._encode_header(update, Route.HELPER, self.mask_keys[Route.HELPER])
+        header = self._encode_header(update, Route.HELPER, self._keys[Route.HELPER])
         return (
             b"".join([header, *_list_unmasked_codes(update)]),
             b"".join([self._encode_header(update, Route.HELPER, bytes(KEY_BYTES)), *values]),
@@ -76,7 +77,7 @@ class Masker:
     ) -> list[bytes | memoryview]:
         if version <= self._last_versions[route]:
             raise ValueError(f"this key has already masked an update of version {version}")
-        self._last_versions[route] = version
+        self._last_versions[route], self.mask_key = version, self._keys[route]
         codec, stream = UpdateCodec(update.gradients.shape[1], gradient_norms), self._streams[route]
         values = update.encode_gradients(codec, hash((self._member_index, version))).view(np.uint32)
         # On both routes, a value is the leader's share minus the helper's.
