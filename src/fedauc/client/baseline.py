@@ -6,6 +6,7 @@ from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from fedauc.algorithms.comparison import ClassScores
 from fedauc.algorithms.factory import list_used_columns
@@ -66,7 +67,8 @@ def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> 
     indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
     encode_rows = _create_row_encoder(model, holdout)
     blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
-    parts = [network.compute_scores(weights, encode_rows(block)) for block in blocks]
+    with threadpool_limits(1, "blas"):  # Idle BLAS threads would spin while rows are encoded.
+        parts = [network.compute_scores(weights, encode_rows(block)) for block in blocks]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")
