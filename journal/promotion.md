@@ -35,3 +35,57 @@ version only, so a series of small losses can add up. It judges AUC, also for a 
 
 `warm_start_version = "latest"` selects the promoted version, so a refused model or a rollback does not seed
 the next day.
+
+## Promotion needs evidence
+
+**Problem.** The rule above trusted one table, and promoted when it could not compare. Inverted held-out labels put a
+model of true AUC 0.10 into production. An `amount` in cents cut recall at the exported threshold from 0.25 to under
+0.06, and the members were blamed. Both models are measured on the same wrong rows, so their difference shows nothing.
+
+Two witnesses are independent of today's table: what the promoted model recorded, and the members.
+
+| Option | Result |
+|---|---|
+| A rule per kind of corruption | Covers the listed cases only |
+| Column statistics alone | Blind to labels. A calendar column shifts every month, so only gross shifts can count |
+| **The promoted model as an instrument**: its AUC and alert rates against its record | Chosen. It weighs a change by its effect, and needs no further scores |
+| **Members' findings, by majority and direction** | Chosen. It also works in a first job |
+| **Members' shared scores** | Chosen. The last version's pool entries give an AUC without the table's labels, at no cost. The worst-ranked tenth of each class's weight is dropped, so that 5% hostile members cannot lower it much |
+| Fail every suspect job before training | A change that all tables make would need a job key to get through. Instead the job trains, and `fedauc promote` is the one override. Only inverted labels stop it |
+| Promote only what is clearly better | In the first 16 warm starts of the month data, no interval lay above 0 |
+
+`python -m benchmarks.quality.promotion_faults` runs 44 jobs with 22 kinds of corruption. A model is *harmful* if, on
+correct rows, it loses 0.01 AUC or half of its recall at the exported 0.1% threshold, or triples that threshold's rate.
+The rules were designed on seed 0. Training changed between these runs, so cases near a limit moved both ways.
+
+| Rules, each added to the previous | Harmful and promoted | What passed |
+|---|---|---|
+| Recorded AUC, alert rates, size, gross shifts, majority; members' AUC has half the table's distance from 0.5 | 5 | Copies of rows and a column that leaks the label, twice each: AUC 1.000 on the table. A misaligned column |
+| Members' AUC on the probit scale, which tells 0.93 from 0.9999; a column that became unusable; after a fall of the promoted model's AUC by 0.01 and three standard errors, require a clear gain | 3 | The misaligned column again (0.928 to 0.896 is within that limit), swapped columns, unreported fraud |
+| Copies. In place of the clear gain: refuse if the AUC fell by 0.01 both on the table and at the members, unless the version is clearly better | 2 | Unreported fraud. With swapped columns, a cold start was clearly better on the table and 0.037 worse in truth |
+
+Only warm starts are now exempt from the last rule. They must be, because a new fraud pattern also lowers both AUCs.
+With the final rules, on seeds that tuned nothing:
+
+| Data | Failed or refused at submission | Harmful: refused, promoted | Harmless: refused, promoted |
+|---|---|---|---|
+| `mixed`, seed 2, with the rules of aceec95 | 1 | 5, 24 | 0, 14 |
+| `mixed`, seed 2 | 4 | 25, 1 | 7, 7 |
+| `regional`, seed 3 | 4 | 21, 0 | 16, 3 |
+| `mixed`, seed 2, as a cluster's first job (22 jobs) | 0 | 9, 5 | 1, 7 |
+
+The one in the second row is a cold start on a table filtered by a column: it lost 0.0106, of which the comparison showed
+0.0067 ± 0.0095. Unreported fraud passes until the promoted model's alert rate has tripled; by then recall at the new
+threshold has fallen from 0.17 to 0.07, at an equal AUC. With 25,000 legitimate report rows, no smaller factor is
+significant. A first job has no record to compare with, so a truncated, filtered or relabelled table can pass.
+
+Thirty clean days of the month data, with a joining bank, a new pattern and a day of three times the volume, gave 30
+promotions. That run preceded the last two rules.
+
+## An absent holder of fraud rows
+
+A warm start without the main holder of a new pattern lost most of that pattern's recall, and the held-out table, which
+lags by days, could not show it. The job is compared with the *promoted* job and not with the previous one, or else a
+second submission would pass. For the same reason, a member stops counting after three different held-out tables, and
+not after three jobs. The limit of 10% covers 5 of the month data's 20 members, among them that holder with 12.6%. It
+was chosen knowing that. A member that screening excludes is not absent, so lying cannot block a promotion.

@@ -1,0 +1,35 @@
+# From `job submit` to the first version
+
+**Problem.** The stages of a submission ran one after another: read, fit, encode, upload, score the promoted model,
+upload again, compute the initial snapshot. The last ran on the consensus loop. With 400 columns and a working set to
+select, it took 0.7 CPU-seconds, and a loaded machine went through 85 terms without starting the job.
+
+**Limit.** The held-out table of 210,000 rows encodes to 14 MB with 34 columns and to 168 MB with 400. The leader sends
+it to two followers, which at 1 Gbit/s takes 0.2 s and 2.7 s. Encoding the wide one takes 4 CPU-seconds.
+
+| Change | Its own gain, on the wide table |
+|---|---|
+| The snapshot in a thread, from the moment that the reference rows are stored | From the last chunk to the job's start: 0.8-9.0 s to 0.3-0.4 s |
+| Each chunk is uploaded once it is encoded, reference rows first | The upload's 1.4 s overlap the encoding. Not timed alone |
+| The promoted model gets only the 64 columns that it uses, on one thread | Scoring beside the encoding: 5.5 s to 2.6 s, where the encoding alone takes 2 |
+| One BLAS thread for that scoring | 17.3 to 5.1 CPU-seconds, and 3.1 s to 2.5 s. Idle threads spun between blocks |
+
+`python -m benchmarks.speed.job_start`, 1,000 members on one quiet machine of 32 cores, three alternating runs. The
+figures are seconds to the first commit, as median (range). 932d250 lacks the last change, and includes the release's
+other work: the working set, the members' cache and lazy encoding.
+
+| Job | aceec95 | 932d250 |
+|---|---|---|
+| 34 columns, cold | 2.1 (1.9-2.9) | 2.0 (1.8-2.1) |
+| 34 columns, warm | 2.6 (2.0-2.7) | 1.7 (1.6-1.8) |
+| 400 columns, cold | 15.9 (12.7-20.5) | 8.2 (7.6-8.4) |
+| 400 columns, warm | 17.9 (15.9-36.3) | 9.8 (9.1-10.1) |
+
+The narrow cold start gained nothing measurable. Of the wide one's 8.2 s, the client takes 6: 1.5 to read and fit, and
+4.5 to split and encode while 1,000 members read their files on the same machine. That work is bound by the GIL.
+
+| Not chosen | Why |
+|---|---|
+| Byte shuffling before compression | 2-8% larger |
+| 24-bit or 16-bit inputs | 21-26% or 46-48% smaller, but the recorded AUC and thresholds would no longer be those of `predict` |
+| Starting the job before the report rows are stored | A client that dies then leaves a job that cannot evaluate |
