@@ -5,7 +5,7 @@
 In 0.1.0 the leader saw every gradient. A fit of rows to payloads recovered about 95% of any batch of
 up to 64 rows from round 0: 22-40% of all fraud rows, and rows of 691 of 1,000 members. Rounds that
 stayed open for 2 s wrote those payloads to every replica's disk. The new network is no safer: 1,287 of
-1,380 rows from one round. docs/privacy.md has the protocol that replaced this.
+1,380 rows from one round. docs/masking.md has the protocol that replaced this.
 
 ## Options measured on prototypes
 
@@ -135,3 +135,32 @@ first added another 100, until the leader prepared the next round's vectors befo
 
 Secret noise ends bit-for-bit reproducibility on a cluster. The test that faults change no weight now
 runs on the state machines, with every draw but the keys fixed.
+
+## Roles without I/O
+
+The in-process runner had its own copy of the sum, without masks or the range check. It now runs the production roles,
+masks included. Under a profiler, masking is then a third of a mixed-1000 round in process. Zero masks would save about
+half of that, but would be a second path again. A term costs about 120 µs in a loop, of which the two float64 products
+take 46; no rearrangement that I timed was faster.
+
+Batching the leader's arrivals exposed a race. A round could close after an update had arrived, and before the helper had
+returned the products of its new key. A member that had read its files for longer than the slow-member timeout was then left
+out of the round that had waited for it. A closing round now waits for those checks.
+
+**Memory.** Each worker's reducer referred to its owner, and a leader's generators to the leader. Only a full collection freed
+them, and replicas rarely run one. The reducer now holds the shares, and a discarded leader closes its generators.
+
+| The leader's resident MiB on mixed-12, by quarter | Main process | Two workers |
+|---|---|---|
+| aceec95, 100 jobs | 528, 812, 1,218, 1,218 | 655, 1,663, 2,447, 2,448 |
+| Then 100 epochs | 1,312, 1,418, 1,507, 1,507 | 2,448 throughout |
+| 9aecd0e, 100 jobs | 215, 222, 220, 222 | 195, 194, 192, 192 |
+| Then 100 epochs | 226, 227, 228, 228 | 187 throughout |
+
+**Groups below their minimum.** Sixteen copies of 32 rows counted as 512, and a round with 20 fraud rows was screened as one
+group. Members now declare distinct rows up to 512, such a class has no group, and the screener checks. A class of 120 rows is
+still one group with two replicas: its products are those of the sum, which is opened anyway.
+
+**A sum of one member.** With 3 of 12 members late, a quorum's fraud sum had a correlation of 0.9999 with one member's gradient.
+I rejected a minimum of members per class. Two further members with one row each would meet it and change nothing, and a
+consortium whose fraud rows are in one investigation unit could not train. The documents now say that the rules count rows.
