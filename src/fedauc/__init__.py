@@ -1,3 +1,3 @@
 """Federated AUC training on a replicated coordinator."""
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
