@@ -6,9 +6,10 @@
   its message above `max_message_bytes`, is refused from its header.
 - A text frame carries the reason for closing, because a close frame holds only 123 bytes.
 - Liveness is measured in received bytes, not frames, so a slow transfer is never silence. The
-  client pings in every interval. Its pings queue behind an upload, so the server also acknowledges
-  any interval in which it received bytes. The server sends no heartbeat otherwise, so a loss in
-  either direction is silence at the client, whose pings then tell the server so.
+  client pings in every interval without an exchange of messages. Its pings queue behind an upload,
+  so the server also acknowledges any interval in which it received bytes. The server sends no
+  heartbeat otherwise, so a loss in either direction is silence at the client, whose pings then tell
+  the server so.
 - Silence is counted in timer ticks, not in seconds, so a process that was paused does not
   conclude that its peers are dead.
 """
@@ -99,9 +100,9 @@ class Connection(asyncio.Protocol):
         )
         self._transport: asyncio.Transport | None = None
         self._fragments = bytearray()
-        self._has_received = self._has_sent = False  # In the current interval.
+        self._has_received = self._has_sent = self._has_message = False  # In the current interval.
         self._silent_intervals = self._unanswered_ping_count = self._interval_count = 0
-        self._is_peer_stalled = False
+        self._is_peer_stalled = self._has_reported_stall = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
 
@@ -229,6 +230,7 @@ class Connection(asyncio.Protocol):
     def _handle_fragment(self, frame: Frame) -> None:
         is_whole_message = frame.fin and frame.opcode is Opcode.BINARY
         self._flow.handle_slice(len(frame.data), is_whole_message)
+        self._has_message |= frame.fin
         if is_whole_message:
             self.on_message(bytes(frame.data))
             return
@@ -317,7 +319,7 @@ class Connection(asyncio.Protocol):
         else:
             self._schedule_liveness_check()
             self._send_heartbeat()
-            self._has_received = self._has_sent = False
+            self._has_received = self._has_sent = self._has_message = False
             if self._silent_intervals == STALL_INTERVAL_COUNT:
                 self.on_stall_change()
 
@@ -330,8 +332,12 @@ class Connection(asyncio.Protocol):
         if isinstance(self._websocket, ClientProtocol):
             if (self._unanswered_ping_count > 0 or self._flow.queued_bytes) and self._has_received:
                 self.congestion_time = time.monotonic()
-            self._unanswered_ping_count += 1
-            self._websocket.send_ping(_STALLED_PING_PAYLOAD if self.is_stalled else _PING_PAYLOAD)
+            if not (self._has_message and self._has_sent) or self._has_reported_stall:
+                self._unanswered_ping_count += 1
+                self._has_reported_stall = self.is_stalled
+                self._websocket.send_ping(
+                    _STALLED_PING_PAYLOAD if self.is_stalled else _PING_PAYLOAD
+                )
         elif self._has_received and not self._has_sent:
             self._websocket.send_pong(b"")
         self._flush_frames()
