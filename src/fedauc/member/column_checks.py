@@ -161,20 +161,11 @@ class _ClassCheck:
         earlier = [item for item in self._baselines if self._get_values(item, column)[MISSING] >= 0]
         if not earlier:
             return _Verdict.FIRST
-        if kind == "distribution":
-            known = [item[key] for item in self._list_shifts(earlier) if key in item]
-            is_continuous = (
-                self._get_values(None, column)[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
-            )
-            min_count = 1 if is_continuous or shift.is_gross else MIN_STABLE_BASELINE_COUNT
-            stable_count = sum(
-                key not in shifts
-                and item.classes[self._class_index].row_count >= MIN_STABLE_ROW_COUNT
-                for item, shifts in zip(earlier, self._list_shifts(earlier), strict=True)
-            )
-            if stable_count < max(min_count, len(known) + 1):
-                is_new = shift.is_gross and not any(item.is_gross for item in known)
-                return _Verdict.NEW if is_new else _Verdict.STEADY
+        is_volatile = kind == "distribution" and not self._is_stable(key, shift, earlier)
+        if is_volatile:
+            known = (shifts[key] for shifts in self._list_shifts(earlier) if key in shifts)
+            if not shift.is_gross or any(item.is_gross for item in known):
+                return _Verdict.STEADY
         if (step := math.ceil(len(earlier) / MAX_COMPARED_COUNT)) > 1:
             pairs = zip(earlier, self._list_shifts(earlier), strict=True)
             gaps = {
@@ -185,9 +176,19 @@ class _ClassCheck:
             return _Verdict.STEADY
         changes = sorted(self._compare_pair(profile, item)[key] for item in earlier)
         changes, values = [shift, changes[len(changes) // 2]], self._get_values(profile, column)
-        return (
-            _Verdict.FAULT if _is_fault(kind, changes, self._class_index, values) else _Verdict.NEW
-        )
+        is_fault = not is_volatile and _is_fault(kind, changes, self._class_index, values)
+        return _Verdict.FAULT if is_fault else _Verdict.NEW
+
+    def _is_stable(self, key: _Key, shift: Shift, earlier: list[PartitionProfile]) -> bool:
+        is_continuous = self._get_values(None, key[1])[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
+        min_count = 1 if is_continuous or shift.is_gross else MIN_STABLE_BASELINE_COUNT
+        row_counts = [
+            item.classes[self._class_index].row_count
+            for item, shifts in zip(earlier, self._list_shifts(earlier), strict=True)
+            if key not in shifts
+        ]
+        stable_count = sum(count >= MIN_STABLE_ROW_COUNT for count in row_counts)
+        return stable_count >= min_count and stable_count > len(earlier) - len(row_counts)
 
     def _has_other_unit(
         self, profile: PartitionProfile, key: _Key, shift: Shift, verdict: _Verdict
