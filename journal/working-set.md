@@ -91,3 +91,42 @@ Wrong guesses and variants that were not taken, against the third row on wide-10
 - 24 candidates instead of 64: .9331, with 15% fewer coordinates. A column that the sweep missed would be retested
   every 45 rounds instead of every 17, which is longer than a job.
 - The true source columns as the initial set, as a bound: .9345.
+
+## Together with row hiding and the tail loss
+
+**Privacy noise.** The noise of a small sum is not proportional to the curvature, so rare and correlated terms
+passed the test by chance: a month job uploaded 1,130,000 coordinates. The test now carries a second sample of that
+noise through its forward selection, which gave 520,000. A first version estimated a term's noise only in the
+directions of high curvature. With one such direction that is a t-test with one degree of freedom, and a unit test
+found 27% false selections. All directions now count equally; month and wide-20 did not change.
+
+**Hard negatives** lower the sampling variance of the legitimate class, and the test's variance follows their
+inclusion probabilities. Alone, that changed nothing measurable on month (.9261 to .9254).
+
+**The prototype's month result did not hold on next-day rows.** Its 490 report fraud rows cannot show 0.002. On the
+4,000 of the next day, training every term was better. The table has blocks of eleven noisy copies of a hidden
+variable. Each further copy adds too little to pass a test, but together they help.
+
+| Day 40, means of 4-6 seeds | Next-day AUC | Recall at 0.1% | Thousand coordinates |
+|---|---|---|---|
+| Every term | .9286 | .369 | 4,046 |
+| Working set, retained norm 0.1 | .9254 | .357 | 643 |
+| The L1 width factor of the full table (first guess) | .9260 | .336 | 623 |
+| Block-diagonal Kronecker factors, as the full table has (second guess) | .9253 | .368 | 566 |
+| Additive threshold 1.41 | .9275 | .365 | 851 |
+| Retained norm 0.03 | .9274 | .364 | 702 |
+| **Retained norm 0.1 over the L1 penalty's row-count factor: 0.05 here** | .9279 | .368 | 713 |
+
+A norm of 0.03 everywhere gave wide-1000 25% more coordinates at the same AUC. The chosen rule leaves wide-1000
+unchanged, and costs the sparse wide-20 0.0016 (.7462 to .7446). The square root of the row count cost it 0.0035.
+
+**A column that the reference lacks.** The first run of `benchmarks.quality.new_column` learned one of eight
+cases. Selection was not the cause: screening excluded both holders, also on a narrow table, and validation
+then published version 3. Both have been changed since.
+
+**The initial selection stopped jobs from starting.** It adds 0.34 s to the initial snapshot, which the leader
+computed on its consensus loop. On a loaded machine, wide-1000 went through 85 terms without a job. The snapshot is
+now computed in a thread, while the report rows are uploaded.
+
+**A parent from aceec95** has 1,943 nonzero terms, of which 71-84 have a norm above 0.1. One warm start went from
+167,000 coordinates in round 1 to 15,000, and from AUC .9197 to .9329.

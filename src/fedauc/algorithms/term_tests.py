@@ -73,10 +73,9 @@ class TermTest:
         scales = np.sqrt(np.append(1, self._direction_shares) / total_variances)
         sampling_share = self._direction_shares @ (variances / total_variances)[1:]
         additive_sampling_share = variances[0] / total_variances[0]
-        additive_noise_ratio = (1 - additive_sampling_share) / max(1 - sampling_share, 1e-9)
-        columns = (
-            [statistics * scales, (noise * scales)[:, 1:]] if noise.any() else [statistics * scales]
-        )
+        columns = [statistics * scales]
+        if noise.any():  # A term's sum of squares in these columns is its relative noise variance.
+            columns.append(noise / np.sqrt(len(scales) * noise_variances))
         root_variance = 2 / 9 * float(self._direction_shares @ self._direction_shares)
 
         def convert_residuals(residuals: Matrix, moments: Matrix) -> Matrix:
@@ -86,12 +85,13 @@ class TermTest:
                 residuals[:, len(scales) :],
             )
             noise_squares = np.einsum("ij,ij->i", noise, noise)
-            additive_variances = (
-                additive_sampling_share * moments + additive_noise_ratio * noise_squares
+            additive_variances, other_variances = (
+                share * moments + (1 - share) * noise_squares
+                for share in (additive_sampling_share, sampling_share)
             )
             squares = np.einsum("ij,ij->i", others, others)
             # The cube root of a chi-squared variable is nearly normal (Wilson and Hilferty, 1931).
-            roots = np.cbrt(squares / (sampling_share * moments + noise_squares))
+            roots = np.cbrt(squares / other_variances)
             return np.asarray(
                 np.maximum(
                     MIN_Z_SCORE / MIN_ADDITIVE_Z_SCORE * abs(additive) / additive_variances**0.5,
