@@ -45,3 +45,11 @@ One matrix of ramps, [columns, rows, 28], would have needed 39 KB per row, so it
 - `median_income_zip` was taken for a code. Its values do not help: they are as irregular as a code's. More words in the
   name rule fix the known names, and any other such column now gets both encodings, at five more terms.
 - The missing value's spellings included `none`, and had priority over the category `None`.
+
+| One `simulate` run each, six members of 60,000 rows; recorded AUC | Before | After |
+|---|---|---|
+| Eight columns of 128 values; of 129 | 0.758; 0.864 | 0.875; 0.865 |
+| A quantity named `households_zip`; named `households` | 0.829; 0.887 | 0.881; 0.887 |
+| Files of that run with a name from its `descriptor` column | 10 | 0 |
+
+The second encoding's 3,000 useless lookup weights probably cost the remaining 0.006.
