@@ -86,3 +86,20 @@ def test_one_closed_connection_causes_no_election():
     cluster.scheduler.run_for(3)
     assert list(cluster.checker.leader_logs) == [1]
     assert cluster.find_leader().node.is_peer_responsive(follower_id)
+
+
+def test_leader_that_needs_a_blocked_disk_to_confirm_a_read_steps_down():
+    cluster = ScriptedCluster(5)
+    leader_id, blocked_id, restarted_id, cut_id, _ = cluster.list_leader_first()
+    leader = cluster.find_leader()
+    cluster.conditions.disk_block_times[blocked_id] = math.inf
+    for peer_id in (restarted_id, cut_id):
+        cluster.conditions.drop_times[leader_id, peer_id] = math.inf
+    cluster.stop_replica(restarted_id)
+    cluster.start_replica(restarted_id)  # The blocked disk cannot store the new crash vector.
+    cluster.scheduler.run_for(1)
+    leader.execute_action(leader.node.confirm_leadership, pytest.fail)
+    cluster.scheduler.run_for(3)
+    assert leader.node.leader
+    cluster.scheduler.run_for(2)
+    assert not leader.node.leader
