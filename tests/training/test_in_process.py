@@ -39,9 +39,8 @@ def test_permuting_report_labels_changes_no_snapshot(reference_fraction):
     assert permuted[-1].metrics.auc < 0.6 < original[-1].metrics.auc
 
 
-# Clipped rows move the model less per round, so the pattern needs more waiting rounds.
-@pytest.mark.parametrize(("sum_noise", "max_waiting_share"), [(0, 1 / 2), (1, 3 / 4)])
-def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise, max_waiting_share):
+@pytest.mark.parametrize("sum_noise", [0, 1])
+def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise):
     consortium = create_consortium([(400, 2000)] * 4 + [(400, 500)])
     pattern = np.random.default_rng(2).standard_normal((460, INPUT_WIDTH), np.float32)
     pattern[:, 4] += 3
@@ -50,7 +49,7 @@ def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise, max_waiting
     *_, prompt = run_rounds(consortium, settings)
     results = list(run_rounds(consortium, settings, slow_members=[4]))
     assert 4 in results[-1].member_indexes
-    assert sum(4 in result.member_indexes for result in results) < len(results) * max_waiting_share
+    assert sum(4 in result.member_indexes for result in results) < len(results) / 2
     assert results[-1].metrics.auc > prompt.metrics.auc - 0.005
 
 
