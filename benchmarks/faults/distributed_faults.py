@@ -1,6 +1,6 @@
-"""Injects faults into one machine's replica of a `distributed_job.py` deployment.
+"""Injects faults into one machine's replica or worker host of a `distributed_job.py` deployment.
 
-Run it on every replica machine. It needs no coordination: the wall clock selects each fault, and
+Run it on each such machine. It needs no coordination: the wall clock selects each fault, and
 every machine draws the same targets. Partitions and power loss are injected from outside, and may
 be recorded in any `.jsonl` file as `FaultInjected` and `MajorityLost` events.
 """
@@ -21,7 +21,7 @@ from fedauc.client.cluster import Cluster
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import ReplicaStatus
 from fedauc.simulation.checker import events
-from fedauc.simulation.local_cluster import find_leader
+from fedauc.simulation.local_cluster import find_leader, list_serving_hosts
 from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.replica_disk import ReplicaDisk
 
@@ -29,21 +29,28 @@ FAULT_CYCLE = [
     "kill:follower",
     "pause:helper",
     "kill:leader-worker",
+    "pause:helper-host",
     "wipe:leader",
+    "kill:leader-host",
     "pause:majority",
     "kill:screener",
     "pause:leader-worker",
     "rollback:leader",
+    "kill:helper-hosts",
     "pause:screener",
     "kill:majority",
     "kill:helper-worker",
     "wipe:helper",
     "pause:leader",
     "damage:majority",
+    "pause:leader-host",
     "pause:follower",
+    "rollback:helper",
+    "kill:helper-host",
     "kill:helper",
     "pause:helper-worker",
     "rollback:screener",
+    "pause:leader-hosts",
     "kill:leader",
     "damage:all",
 ]
@@ -88,28 +95,37 @@ def select_targets(
         "follower": [index for index in replica_ids if index != leader.replica_id][:1],
         "majority": replica_ids[: len(statuses) // 2 + 1],
         "all": [index for index in order if isinstance(statuses[index], ReplicaStatus)],
-    }[target.removesuffix("-worker")]
+    }[target.partition("-")[0]]
+
+
+def select_names(target: str, replicas: list[ReplicaStatus], generator: random.Random) -> list[str]:
+    """Return the names of the target `replicas`, or of one or all of their worker hosts."""
+    if "-host" not in target:
+        return [str(replica.replica_id) for replica in replicas]
+    names = [host.name for host in list_serving_hosts(*replicas)]
+    return names if target.endswith("-hosts") else generator.sample(names, min(1, len(names)))
 
 
 def inject_faults(
     deployment: Path,
-    replica_id: int,
+    name: Annotated[str, typer.Argument(help="A replica's ID, or a worker host's name.")],
     output_directory: OutputDirectory,
     kinds: Annotated[list[str] | None, typer.Option("--kind", help="As ACTION:TARGET.")] = None,
     fault_count: int = len(FAULT_CYCLE),
     period_seconds: float = 10.0,
     duration_seconds: float = 3.0,
 ) -> None:
-    """Apply each period's fault to this machine's replica, if it is a target."""
-    directory = deployment / "replicas" / str(replica_id)
-    disk = ReplicaDisk(directory, deployment / "backups" / str(replica_id))
+    """Apply each period's fault to this machine's replica or worker host, if it is a target."""
+    replica_id = int(name.partition(".")[0])
+    directory = deployment / ("replicas" if name.isdigit() else "workers") / name
+    disk = ReplicaDisk(directory, deployment / "backups" / name)
     disk.back_up()
     cycle = kinds or FAULT_CYCLE
     first_period = math.ceil((time.time() + SELECTION_SECONDS) / period_seconds)
     with (
         Cluster(deployment / "operator") as cluster,
         Cluster(deployment / "operator", SELECTION_SECONDS) as role_cluster,
-        open_recorder(output_directory / f"faults-{replica_id}-{first_period}.jsonl") as recorder,
+        open_recorder(output_directory / f"faults-{name}-{first_period}.jsonl") as recorder,
     ):
         for period in range(first_period, first_period + fault_count):
             action, target = cycle[period % len(cycle)].split(":")
@@ -119,10 +135,11 @@ def inject_faults(
             has_role = target.startswith(("helper", "screener"))
             role_ids = get_role_ids(role_cluster) if has_role else {}
             target_ids = select_targets(action, target, statuses, role_ids, generator)
-            print(f"{start_time:.0f} {action}:{target} {target_ids or 'skipped'}", flush=True)
-            if replica_id not in target_ids:
-                continue
             live = {item.replica_id: item for item in statuses if isinstance(item, ReplicaStatus)}
+            names = select_names(target, [live[index] for index in target_ids], generator)
+            print(f"{start_time:.0f} {action}:{target} {names or 'skipped'}", flush=True)
+            if name not in names:
+                continue
             time.sleep(max(0, start_time - time.time()))
             recorder.emit(events.FaultInjected(time.time(), f"{action} {target}", [replica_id]))
             signal_number = signal.SIGSTOP if action == "pause" else signal.SIGKILL
@@ -140,7 +157,8 @@ def inject_faults(
             elif action == "damage":
                 shared_index = min(status.log.commit_index for status in live.values())
                 damage_log(directory / "log", replica_id, len(statuses), shared_index, generator)
-            recorder.emit(events.MajorityLost(outage_time, time.time(), [replica_id]))
+            if name.isdigit():
+                recorder.emit(events.MajorityLost(outage_time, time.time(), [replica_id]))
             if action == "pause":
                 os.killpg(process_group, signal.SIGCONT)
             else:

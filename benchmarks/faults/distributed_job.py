@@ -1,14 +1,14 @@
 """Runs a job on separate machines, and records what its clients send and receive.
 
     provision          once; then copy DEPLOYMENT to every machine
-    replica            on each replica machine
+    replica            on the machine of each replica and each worker host
     members            on each member machine, until SIGTERM: simulated members that record
     member-processes   instead of `members`: one `fedauc member` process per member
     job                on the operator's machine
 
 Every process runs the `fedauc` that PYTHONPATH selects, so two releases can be compared.
-`distributed_faults.py` injects faults meanwhile. `distributed_check.py` and `disk_audit.py` judge
-the run.
+`distributed_faults.py` injects faults meanwhile, and `distributed_promotions.py` promotes versions.
+`distributed_check.py` and `disk_audit.py` judge the run.
 """
 
 import asyncio
@@ -61,9 +61,10 @@ def provision_deployment(
 
 @app.command("replica")
 def start_replica(directory: Path, output_directory: OutputDirectory) -> None:
-    """Start a replica in the background, in a process group of its own."""
+    """Start a replica or a worker host in the background, in a process group of its own."""
+    service = "worker" if (directory / "worker.toml").exists() else "coordinator"
     with (output_directory / "replica.log").open("ab") as log_file:
-        command = [sys.executable, "-m", "fedauc", "coordinator", str(directory)]
+        command = [sys.executable, "-m", "fedauc", service, str(directory)]
         process = subprocess.Popen(command, stdout=log_file, stderr=log_file, process_group=0)
     (output_directory / "replica.pid").write_text(str(process.pid))
 

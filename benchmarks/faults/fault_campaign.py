@@ -26,13 +26,13 @@ DURATION_SECONDS = (0.2, 4.0)
 MEMBER_FRACTIONS = {"kill": (0.05, 0.4), "partition": (0.4,), "retry": (0.2,), "equivocate": (0.2,)}
 
 
-def create_scenario(cycle_count: int, seed: int) -> dict[str, Any]:
+def create_scenario(cycle_count: int, seed: int, has_worker_hosts: bool = True) -> dict[str, Any]:
     generator = random.Random(seed)
     kinds: list[dict[str, Any]] = [
         {"action": action, "target": target}
         for target, actions in ACTIONS_BY_TARGET.items()
         for action in actions
-        if target != "members"
+        if target != "members" and (has_worker_hosts or target != "worker-host")
     ] + [
         {"action": action, "target": "members", "fraction": fraction}
         for action, fractions in MEMBER_FRACTIONS.items()
@@ -57,10 +57,11 @@ def run_campaign(
     data_directory: Path,
     output_directory: Annotated[Path, typer.Option("--output")],
     replica_count: Annotated[int, typer.Option("--replicas")] = 3,
+    worker_host_count: Annotated[int, typer.Option("--worker-hosts", help="Per replica.")] = 2,
     cycle_count: Annotated[int, typer.Option("--cycles", min=1)] = 2,
     seed: int = 0,
 ) -> None:
-    scenario = create_scenario(cycle_count, seed)
+    scenario = create_scenario(cycle_count, seed, worker_host_count > 0)
     job = {
         "rounds": VERSIONS_PER_FAULT * (len(scenario["fault"]) + 3),
     }
@@ -74,6 +75,7 @@ def run_campaign(
             output_directory,
             replica_count,
             seed=seed,
+            worker_host_count=worker_host_count,
             job_path=job_path,
             scenario_path=scenario_path,
         )
@@ -83,6 +85,7 @@ def run_campaign(
         "faults_by_kind": Counter(f"{fault.action} {fault.target}" for fault in report.faults),
         "member_count": report.member_count,
         "replica_count": replica_count,
+        "worker_host_count": worker_host_count,
         "seed": seed,
         "fault_count": len(report.faults),
         "election_count": report.election_count,
