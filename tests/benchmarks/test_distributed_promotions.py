@@ -38,7 +38,9 @@ def test_log_must_hold_exactly_the_confirmed_promotions(entries, is_valid):
 
 
 def test_job_must_not_override_an_operator():
-    *entries, last_entry = record_history().entries
+    *entries, last_entry = (
+        item for item in record_history().entries if b"VersionCommitted" in item
+    )
     job_end_times = {records.decode_record(last_entry).version: math.inf}
     assert not PromotionHistory([*entries, last_entry, FIRST], CALLS[:1], job_end_times).violations
     assert PromotionHistory([*entries, FIRST, last_entry], CALLS[:1], job_end_times).violations
