@@ -103,3 +103,15 @@ def test_leader_that_needs_a_blocked_disk_to_confirm_a_read_steps_down():
     assert leader.node.leader
     cluster.scheduler.run_for(2)
     assert not leader.node.leader
+
+
+def test_read_that_waits_behind_a_long_transfer_causes_no_election():
+    cluster = ScriptedCluster(3)
+    leader = cluster.find_leader()
+    hold_messages(cluster, leader.replica_id, 10)
+    leader.execute_action(leader.node.confirm_leadership, lambda: None)
+    for _ in range(90):
+        cluster.scheduler.run_for(0.1)
+        for process in cluster.processes.values():
+            process.execute_action(process.node.handle_partial_message, leader.replica_id)
+    assert leader.node.leader and list(cluster.checker.leader_logs) == [1]
