@@ -58,6 +58,15 @@ def test_new_and_ignored_columns_move_no_row(tmp_path, parent, role, has_split):
     assert list_report_rows(table, holdout) == list_report_rows(TABLE, parent)
 
 
+def test_optional_column_can_vanish_without_moving_a_row(tmp_path):
+    holdouts, feature_settings = [], FeatureSettings(optional=("x0",))
+    for table in (TABLE, TABLE.drop_columns("x0")):
+        path = write_parquet(tmp_path / "holdout.parquet", table)
+        parent_spec = holdouts[0].spec if holdouts else None
+        holdouts.append(read_holdout(path, "label", feature_settings, parent_spec=parent_spec))
+    np.testing.assert_array_equal(holdouts[0].row_hashes, holdouts[1].row_hashes)
+
+
 def change_column(random, table):
     name = random.choice([name for name in NUMBER_COLUMNS if name in table.column_names])
     values = table[name].to_numpy().astype(float)
