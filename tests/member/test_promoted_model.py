@@ -93,3 +93,11 @@ def test_rollback_is_written_once_the_disk_has_space(tmp_path, models, monkeypat
     monkeypatch.setattr(promoted_model, "CHECK_INTERVAL_SECONDS", 0.001)
     asyncio.run(wait_for_write())
     assert (errors, read_weights(tmp_path)) == ([], models[0].weights)
+
+
+def test_rollback_without_data_survives_a_delayed_promotion(tmp_path, models):
+    rollback = msgspec.structs.replace(create_message(30, models[0]), data=b"")
+    deliver_messages(
+        tmp_path, create_message(10, models[0]), create_message(20, models[1]), rollback
+    )
+    assert read_weights(tmp_path) == models[0].weights

@@ -6,6 +6,7 @@ at intervals, so that a failed write or a damaged file is repaired without the c
 
 import asyncio
 import logging
+from collections import deque
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 MODEL_FILE = "model.safetensors"
 CHECK_INTERVAL_SECONDS = 10.0
+MAX_RECENT_PROMOTIONS = 8
 
 
 class ModelStore(Protocol):
@@ -45,14 +47,17 @@ class PromotionFollower:
         data = store.read_model()
         self.promoted = PromotedModel(0, compute_model_digest(data), data)
         self._min_log_index = 0
+        # A leader omits the model that a `Subscribe` named, and a delayed message may replace it.
+        self._recent_promotions = deque([self.promoted], MAX_RECENT_PROMOTIONS)
 
     def handle_promotion(self, message: PromotedModel) -> None:
         if message.log_index < self._min_log_index:
             return
         self._min_log_index = message.log_index
-        data = self.promoted.data if message.digest == self.promoted.digest else message.data
-        if data:
+        models = {recent.digest: recent.data for recent in self._recent_promotions}
+        if data := message.data or models.get(message.digest):
             self.promoted = msgspec.structs.replace(message, data=data)
+            self._recent_promotions.append(self.promoted)
             self._has_changed.set()
 
     def update_store(self) -> PromotedModel | None:
