@@ -92,6 +92,8 @@ class LinkRate:
         state = self._state
         if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
             capacity = min(self.get_rate(), INITIAL_BYTES_PER_SECOND)
+            if self._opposite_state.has_congested:  # The initial rate may be far too high.
+                capacity = min(capacity, self._opposite_state.capacity)
             ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
             state.capacity, state.interval_start_time = capacity, now
         if now > state.free_time + DRAIN_SECONDS:
