@@ -1,24 +1,34 @@
+from dataclasses import replace
+
 from fedauc.data.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
-from tests.training.support import create_consortium
+from tests.training.support import Job, create_consortium
 
-UNSCREENED = ScreeningSettings(enabled=False)
+SETTINGS = TrainingSettings(rounds=14, screening=ScreeningSettings(enabled=False))
+CONSORTIUM = create_consortium([(300, 300)] * 4)
+REVERSED = replace(
+    CONSORTIUM, members=[MemberRows(rows[1], rows[0], rows[2]) for rows in CONSORTIUM.members]
+)
 
 
-def test_warm_start_on_reversed_labels_rejects_steps_and_ends_with_its_best_weights():
-    consortium = create_consortium([(300, 300)] * 4)
-    settings = TrainingSettings(rounds=14, learning_rate=0.5, screening=UNSCREENED, sum_noise=0)
-    *_, parent = run_rounds(consortium, settings)
-    consortium.members = [MemberRows(rows[1], rows[0], rows[2]) for rows in consortium.members]
-    results = list(run_rounds(consortium, settings, initial_weights=parent.snapshot.weights))
-    weights = [result.snapshot.weights for result in (parent, *results)]
-    rejected = [
-        result.version for result in results[:-1] if result.snapshot.validation.is_step_rejected
-    ]
+def test_rejected_step_on_reversed_labels_keeps_its_parents_weights():
+    job = Job(CONSORTIUM, SETTINGS)
+    for version in range(10):
+        if version == 5:
+            job.members = Job(REVERSED, SETTINGS).members
+        job.run_round()
+    snapshots = job.snapshots
+    rejected = [key for key in range(6, 11) if snapshots[key].validation.is_step_rejected]
     assert rejected
-    assert all(weights[version] == weights[version - 1] for version in rejected)
+    assert all(snapshots[key].weights == snapshots[key - 1].weights for key in rejected)
+
+
+def test_warm_start_on_reversed_labels_ends_with_its_best_weights():
+    *_, parent = run_rounds(CONSORTIUM, SETTINGS)
+    results = list(run_rounds(REVERSED, SETTINGS, initial_weights=parent.snapshot.weights))
+    weights = [result.snapshot.weights for result in (parent, *results)]
     selected_version = results[-1].snapshot.validation.selected_version
     assert selected_version < len(results) and weights[-1] == weights[selected_version]
     assert results[-1].metrics.auc > parent.metrics.auc - 0.002
