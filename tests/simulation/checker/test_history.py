@@ -7,6 +7,7 @@ import pytest
 
 from fedauc.rounds.records import JobStarted, encode_record
 from fedauc.simulation.checker.events import (
+    HelperUploadSent,
     HistoryError,
     LeadershipReceived,
     MajorityLost,
@@ -290,6 +291,15 @@ def test_leader_has_a_second_role(history, role):
 def test_payload_is_sent_to_a_second_replica(history):
     history.events.append(replace(history.find_event(UpdateSent), replica=1))
     assert history.find_violated_rules() == {"role-separation"}
+
+
+@pytest.mark.parametrize(("replica_offset", "expected"), [(1, set()), (0, {"role-separation"})])
+def test_upload_and_its_key_are_sent_to_one_replica(history, replica_offset, expected):
+    sent = history.find_event(UpdateSent)
+    replica_id = sent.replica + replica_offset
+    upload = HelperUploadSent(sent.time, sent.member, replica_id, sent.base_version)
+    history.events.insert(history.events.index(sent), upload)
+    assert history.find_violated_rules() == expected
 
 
 def test_damaged_payload_log_is_an_error_and_not_a_pass(history):

@@ -12,6 +12,7 @@ from fedauc.simulation.checker.events import (
     HISTORY_FORMAT_VERSION,
     Disconnected,
     Event,
+    HelperUploadSent,
     HistoryError,
     LeadershipReceived,
     MajorityLost,
@@ -62,6 +63,7 @@ class Subscription:
 class MemberHistory:
     updates: dict[UpdateKey, SentUpdate] = field(default_factory=dict)
     newest: Position = BEFORE_ALL_MODELS  # Of the models that it used, across restarts.
+    upload: HelperUploadSent | None = None  # Set until its key is sent.
     start_time: float | None = None  # Set from a start until the first model.
     subscriptions: dict[int, Subscription] = field(default_factory=dict)  # By replica.
 
@@ -90,6 +92,8 @@ class ClientHistory:
     def _add_event(self, event: Event) -> None:
         if isinstance(event, UpdateSent):
             self._add_update(event)
+        elif isinstance(event, HelperUploadSent):
+            self.members[event.member].upload = event
         elif isinstance(event, ReceiptReceived):
             self._add_receipt(event)
         elif isinstance(event, ModelReceived):
@@ -110,7 +114,13 @@ class ClientHistory:
             raise HistoryError(f"history format_version={event.format_version} is not supported")
 
     def _add_update(self, event: UpdateSent) -> None:
-        sent = self.members[event.member].updates.setdefault(
+        member = self.members[event.member]
+        if (upload := member.upload) and upload.base_version == event.base_version:
+            member.upload = None
+            if upload.replica == event.replica:
+                detail = f"{event} holds the key of {upload}"
+                self._violations.add_violation("role-separation", detail)
+        sent = member.updates.setdefault(
             (event.job_id, event.base_version, event.digest),
             SentUpdate(
                 event.time, event.replica, event.payload, event.mask_key, event.helper_payload

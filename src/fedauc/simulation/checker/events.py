@@ -60,6 +60,14 @@ class SubscribeSent(BaseEvent, frozen=True):
     newest: Position | None
 
 
+class HelperUploadSent(BaseEvent, frozen=True):
+    """Masked values. The member's next update on that base version holds their key."""
+
+    member: str
+    replica: int
+    base_version: int
+
+
 class UpdateSent(BaseEvent, frozen=True):
     member: str
     replica: int
@@ -151,6 +159,7 @@ Event = (
     | Disconnected
     | LeadershipReceived
     | SubscribeSent
+    | HelperUploadSent
     | UpdateSent
     | ReceiptReceived
     | ModelReceived
