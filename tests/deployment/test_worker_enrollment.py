@@ -1,3 +1,4 @@
+import asyncio
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -11,6 +12,7 @@ from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
 from fedauc.simulation.local_cluster import reserve_port
+from fedauc.transport.endpoints import Limits, TransportError, connect, serve
 from tests.support import wait_until
 from tests.upgrade import support
 from tests.upgrade.fixture_writing import MEMBER_NAMES
@@ -45,6 +47,26 @@ def test_host_cannot_sign_a_masking_key(deployment):
     credentials = Credentials(deployment / "workers/0.a")
     with pytest.raises(FedaucError, match="signed by worker"):
         credentials.verify_key(b"key", credentials.sign_key(b"key"))
+
+
+def test_member_accepts_only_the_announced_certificate_of_its_replicas_host(deployment):
+    enroll_identity(deployment, "bank")
+    enroll_identity(deployment, "0.a", role="worker", address="h.example")
+    member, host = Credentials(deployment / "members/bank"), Credentials(deployment / "workers/0.a")
+    limits, serial = Limits(1000, 1000), host.identity.serial
+
+    async def dial_host(replica_id, host_serial):
+        server = await serve("127.0.0.1", 0, host, limits, lambda _: None)
+        try:
+            arguments = "127.0.0.1", server.port, member, limits, replica_id, lambda _: None
+            (await connect(*arguments, host_serial=host_serial)).abort("the test has ended")
+        finally:
+            server.close()
+
+    asyncio.run(dial_host(0, serial))
+    for replica_id, host_serial in [(1, serial), (0, serial + 1), (0, None)]:
+        with pytest.raises(TransportError, match=r"the server is worker 0\.a"):
+            asyncio.run(dial_host(replica_id, host_serial))
 
 
 def test_deployment_of_the_previous_release_can_add_a_host(tmp_path):
