@@ -47,7 +47,7 @@ Weight decay alone has a narrow range: too little overfits and too much erases t
 noise and dropout, decay is small, and every term is capped below the optimizer's step. The best
 values followed the fraud count: 10,000 rows wanted about 1.5 times the strength of 40,000.
 
-Five public tables (`prepare_real_tables.py`; 230 to 3,700 positive training rows) then showed two
+Five public tables (`prepare_rdatasets.py`; 230 to 3,700 positive training rows) then showed two
 mistakes, measured in the in-process runner. These tables took part in tuning from here on.
 
 | | birds | stops | wages | movies | flights |

@@ -54,4 +54,5 @@ AUC minus 0.005 sooner than the cold start. With secret noise it failed now and 
 The first guess was noise in the report rows, and a larger table as the fix. A review refused that: the
 larger table also has ten times the reference rows, so it is easier. With the small one, the warm start can
 end 0.026 below its first version. The likely cause is that it forgets the revoked member's rows, and has too
-few validation rows to notice. That is not fixed. The test runs both sizes, the small one as an expected failure.
+few validation rows to notice. The test runs both sizes. [warm-start-anchor.md](warm-start-anchor.md) has the fix, and
+[waiting-schedule.md](waiting-schedule.md) the later rules for stopping and selection.

@@ -37,3 +37,54 @@ Five rounds are too few when three of twelve members are slow, so the count is n
 until the validation AUC is on a plateau again. That costs time where slow members matter, and nothing
 where nobody is slow. Its costs: the 0.002 target comes later than with early waiting rounds (round 24
 against 17 on regional-300), and a slow member is screened only in the last rounds.
+
+## Three phases
+
+Under that rule, a job with slow members had 4-19 waiting rounds of 5 s each. Traces with three seeds showed two things.
+
+- One undamped waiting round learns a slow member's rare pattern (.62-.82 to .93-.98). The next overshoots, and the validation AUC
+  falls by .001-.003. That dip made selection return a version from before the slow members.
+- Later waiting rounds mostly continue a descent that prompt rounds could do at a fifteenth of the time.
+
+So the descent ends on its own plateau, refinement follows ([tail-loss.md](tail-loss.md)), and at least two damped waiting rounds come last.
+
+| Tried | Result |
+|---|---|
+| Exactly two waiting rounds | Rare patterns of regional-300 reached .97, but a test pattern only .80 of .92. Continuing while the slow members' own AUC rises gave .89 |
+| Less damping, more momentum or a shorter average in the waiting rounds | At most +.0002 on mixed-1000 and +.0006 on regional-1000 after three rounds. Not adopted |
+| Selection within two standard errors | regional-1000 ended once with its first refinement round's weights |
+| Within .002 plus one standard error | A warm start on reversed labels lost .0021 |
+
+The first descent rule was too eager: mixed-1000 stalls for about four rounds before it finds its last patterns, and one cluster run ended
+at .9329. Replayed on six descents of 32 rounds, which end at .9364:
+
+| Window | Least gain per round | Rounds | AUC: mean | Worst |
+|---|---|---|---|---|
+| 3 | .0003 | 18.7 | .9342 | .9326 |
+| 3 | .00017 | 21.8 | .9351 | .9342 |
+| 4 | .0002 | 21.7 | .9350 | .9338 |
+| **5** | **.0002** | 24.3 | .9353 | .9343 |
+| 5 | .00015 | 28.2 | .9359 | .9345 |
+
+The cost: a job without slow members has more rounds than before, because refinement comes on top.
+
+## Fewer rounds to the target
+
+Two-level designs of 64 and 32 runs per table, with the members merged into 20. Cells are the change of round 12's AUC in units of .0001, with
+a standard error of 3-4. One round is worth about 8.
+
+| Change | mixed-1000 | regional-1000 |
+|---|---|---|
+| **Ramp of 7 steps for 9**; 4 for 7 | +14; -19 | +18; -36 |
+| Trust region 2 for 1.2; 0.75 | -9; -14 | -14; -17 |
+| Target curvature ratio 0.9 for 0.7 (**0.85** adopted) | +4 | +6 |
+| 8,192 curvature rows, which double the step's time | +8 | +20 |
+| 14 iterations for 10 | -2 | +8 |
+| 30,000 candidate rows for 10,240 | -2 | 0 |
+| Input L1 penalty 4.8e-4 for 3.6e-4 | -3 | -29 |
+
+Twice the candidates saved 0.6 ± 0.4 rounds with all 1,000 members, and were adopted. Reweighting the L1 penalty between two solves of seven iterations, from
+the pretraining prototype, saved under one round for 40% more products, and was not. With six seeds, the ramp of 7 needs 12.3 rounds, and that of 9 needs 13.3.
+
+The faster ramp cost ledger-40 .003 (six seeds): its penalty is stronger, and removed a weak pattern before it was found. The penalty now rises at the same
+rate for every row count, so a stronger one takes longer. With that and the longer descent, ledger-40 went from .9005 to .9051.
