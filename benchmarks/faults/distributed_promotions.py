@@ -88,7 +88,8 @@ def promote_versions(
     with Cluster(deployment / "operator", REQUEST_TIMEOUT_SECONDS) as cluster:
         while not is_stopped.wait(generator.expovariate(1 / mean_period_seconds)):
             job = next(reversed(cluster.list_jobs()), None)
-            if job and (job.state != "running" or job.job_id % UNPROMOTED_JOB_PERIOD != 1):
+            # Between jobs, a promotion would make the leader refuse the submission in progress.
+            if job and job.state == "running" and job.job_id % UNPROMOTED_JOB_PERIOD != 1:
                 version = generator.choice([versions[-2], generator.randint(1, job.last_version)])
                 versions.append(version)
                 start_time = time.time()
