@@ -101,3 +101,12 @@ def test_rollback_without_data_survives_a_delayed_promotion(tmp_path, models):
         tmp_path, create_message(10, models[0]), create_message(20, models[1]), rollback
     )
     assert read_weights(tmp_path) == models[0].weights
+
+
+def test_damage_directly_after_a_write_is_repaired_once(tmp_path, models, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(promoted_model, "save_model", lambda model, path: path.write_bytes(b"0"))
+        follower = deliver_messages(tmp_path, create_message(5, models[0]))
+    assert follower.update_store()
+    assert read_weights(tmp_path) == models[0].weights
+    assert follower.update_store() is None

@@ -103,7 +103,7 @@ class ModelFile:
         try:
             model = decode_stored_model(promoted.data)
             save_model(TrainedModel(**msgspec.structs.asdict(model)), self._path)
-            self._cached_digest, self._cached_data = self._compute_file_digest(), promoted.data
+            self._cached_digest = b""  # The file may be damaged before it is read again.
         except (OSError, FedaucError, msgspec.DecodeError) as error:
             # An `OSError` names the temporary file, which differs in each attempt.
             reason = getattr(error, "strerror", None) or describe_error(error)
