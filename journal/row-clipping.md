@@ -67,7 +67,8 @@ enters. The z-scores get no allowance. The same attack costs 0.004, as it did be
 - Without dividing the remainder by the noise too, its fluctuation removed up to 19% of the honest weight.
 - Noise on the output bias could make an honest mass negative, which names a member. That coordinate has none.
 - The score screen excluded an honest holder of a new pattern, whose clipped rows have less mass than its scores
-  imply. A clipped class is no longer audited; the pool's tails are still limited.
+  imply. Without any audit of a clipped class, pool poisoning cost up to 0.0058 in the tests. Such a class now counts
+  only if the other class's scores are false too, which gives 0.0035.
 - A pattern that one slow member holds needed 8 instead of 3 waiting rounds, with 2,000 fraud rows.
 
 ## Differential privacy, prototyped and not built
