@@ -81,6 +81,9 @@ With 16 bits, one job's uploads can reveal as much of a small member as the sum 
 per round. 18 bits gave a thirteenth of those figures. With 20, the worst small batch would reach 50 nats after 30 jobs on the
 same rows, shared among all of them, while the sums give a hundred times as much.
 
+The row fit agrees. On regional-1000 it recovered 1,059 of the 1,380 most exposed fraud rows from unmasked gradients, and none
+from the mean of 1,000 masked copies (lowest error 2.05, against a limit of 0.25). Legitimate rows were not fitted.
+
 **A wrong guess.** I expected 20-bit masks to reveal less than the noisy products already did, because four of the vectors are
 aimed at likely gradients. The masks reveal 50 to 700 times more.
 
@@ -105,6 +108,22 @@ No difference is significant. The finer step was chosen because 16 KB is already
 hostile large holders of fraud rows, three seeds gave .9672 / .9681 under `shared_noise@0.12`, and .9651 / .9655 under
 `input_injection@1`. The rounding to a power of 2 came after the table's runs, and before these. An observer knows the
 broadcast's weights exactly in both designs.
+
+## What it cost on one machine
+
+There no link limits a round, and it became slower: 302 ms at e2de0f2, against 240 ms at aceec95 (medians of five alternating
+jobs on 32 idle vCPUs). Preparation and collection rose from 135 to 187 ms, and the other phases stayed at about 110 ms. At
+8f09dcb, which had both routes, 20-bit masks and byte credits, the difference was 17 ms, on a busier machine. The rest came with
+later changes, probably the members' hard negatives; I did not separate them. The first commit comes 0.4 s earlier.
+
+The target of 3.5 s is missed: it takes 5.3 s, against 5.0 s. It would need a first commit after 1 s, and rounds of 200 ms.
+
+| Attempt | Result |
+|---|---|
+| No bfloat16 copy of an update; arrays in place of per-member objects; one AES call for all products' noise | Screening and opening fell from 27 to 22 ms. No gain in the collection was visible |
+| Other tile sizes, a transposed product, or the weighted sum in float64 | 344 to 557 µs per 16 terms, against 375. The float64 product alone takes 283 |
+| A profile of 20 rounds | No single cause. In a member, the gradient takes twice as long as masking and sending together |
+| Send members the helper's key only after the helper has confirmed its role | In an epoch's first round, about 90% of the uploads still go to the leader, which costs 0.3 s on 1 Gbit/s links. In a local test, the helper's workers still offered their route too late, probably because they were loading the job. Not kept |
 
 ## Prototypes that were not built
 
