@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
 
+from fedauc.masking.plan import FIRST_HOLDER_INDEX, TERM_DTYPE, Route
 from fedauc.masking.shares import SumShare
+from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.worker_messages import (
     Arrivals,
@@ -29,9 +31,17 @@ def relay(sent):
     return relay
 
 
-def create_arrivals(member_indexes, round_id=ROUND_ID):
+def create_arrivals(member_indexes, round_id=ROUND_ID, route=Route.LEADER):
     items = [bytes([index]) for index in member_indexes]
-    return Arrivals(round_id, member_indexes, items, b"".join(items), items, b"".join(items))
+    headers = np.zeros(len(items), HEADER_DTYPE)
+    headers["route"] = route
+    return Arrivals(round_id, member_indexes, items, headers.tobytes(), items, b"".join(items))
+
+
+def create_sum_request(member_indexes, route=Route.LEADER):
+    terms = np.zeros((len(member_indexes), 2), TERM_DTYPE)
+    terms["member_index"], terms["key_index"] = np.c_[member_indexes], route * FIRST_HOLDER_INDEX
+    return SumUpdates(set(member_indexes), terms.tobytes(), b"")
 
 
 def create_partial_sum(value):
@@ -43,7 +53,7 @@ def test_update_that_two_workers_hold_is_summed_once(relay, sent):
     relay.handle_worker_message(2, create_arrivals([4]))
     relay.handle_worker_message(0, create_arrivals([4, 5]))
     assert relay.pop_messages() == [create_arrivals([4, 4, 5])]
-    relay.handle_coordinator_message(SumUpdates({4, 5}, b"", b""))
+    relay.handle_coordinator_message(create_sum_request([4, 5]))
     assert sorted((indexes, item.member_indexes) for indexes, item in sent) == [
         ([0], {5}),
         ([2], {4}),
@@ -52,6 +62,14 @@ def test_update_that_two_workers_hold_is_summed_once(relay, sent):
     assert relay.pop_messages() == []
     relay.handle_worker_message(2, create_partial_sum(3))
     assert relay.pop_messages() == [create_partial_sum(2)]
+
+
+@pytest.mark.parametrize(("route", "expected_index"), [(Route.HELPER, 1), (Route.LEADER, 2)])
+def test_sum_uses_the_worker_of_the_route_that_counted(relay, sent, route, expected_index):
+    relay.handle_worker_message(1, create_arrivals([4], route=Route.HELPER))
+    relay.handle_worker_message(2, create_arrivals([4], route=Route.LEADER))
+    relay.handle_coordinator_message(create_sum_request([4], route))
+    assert [indexes for indexes, _ in sent] == [[expected_index]]
 
 
 def test_confirmation_covers_only_reads_that_preceded_its_request(relay, sent):

@@ -11,9 +11,12 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from fedauc.masking.plan import SumPlan
 from fedauc.masking.shares import add_partial_sums
+from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.role_messages import (
     AddKeys,
     EpochId,
@@ -40,8 +43,8 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 @dataclass
 class _LeaderRound:
     round_id: int
-    # By member index: the worker whose update the leader saw first, and therefore counts.
-    holder_indexes: dict[int, int] = field(default_factory=dict)
+    # By member index and route: the worker whose update the leader saw first, and therefore uses.
+    holder_indexes: dict[tuple[int, int], int] = field(default_factory=dict)
     arrivals: list[Arrivals] = field(default_factory=list)
     partial_sums: list[PartialSum] = field(default_factory=list)
     expected_sum_count: int = 0
@@ -124,9 +127,11 @@ class Relay:
                 self._send([worker_index], ConfirmRead(worker_read_id))
 
     def _request_partial_sums(self, message: SumUpdates) -> None:
+        plan, holder_indexes = SumPlan(message.plan), self._leader_round.holder_indexes
+        is_held = np.isin(plan.member_indexes, list(message.member_indexes))
         held_members = defaultdict(set)
-        for member_index in message.member_indexes:
-            held_members[self._leader_round.holder_indexes[member_index]].add(member_index)
+        for member_index, route in np.c_[plan.member_indexes, plan.routes][is_held].tolist():
+            held_members[holder_indexes[member_index, route]].add(member_index)
         self._leader_round.expected_sum_count = len(held_members)
         for worker_index, member_indexes in held_members.items():
             self._send([worker_index], replace(message, member_indexes=member_indexes))
@@ -144,8 +149,9 @@ class Relay:
         current = self._leader_round
         if isinstance(message, Arrivals):
             current.arrivals.append(message)
-            for member_index in message.member_indexes:
-                current.holder_indexes.setdefault(member_index, worker_index)
+            routes = np.frombuffer(message.headers, HEADER_DTYPE)["route"].tolist()
+            for key in zip(message.member_indexes, routes, strict=True):
+                current.holder_indexes.setdefault(key, worker_index)
             return
         current.partial_sums.append(message)
         if len(current.partial_sums) == current.expected_sum_count:
