@@ -85,6 +85,26 @@ constant 1.6 s would do too, but would add over a second to every silent failure
 The epoch's own backoff, which each commit reset, is gone: it asks the log's detector. So is the rule that skipped an
 interval with 16 uploads.
 
+Longer timeouts add up. In 5 of about 5,600 fault schedules, commits did not resume within the required 10 s:
+
+| Cause | Change |
+|---|---|
+| A follower with a blocked disk kept a leader in place that could confirm no read | It no longer counts once a read is overdue. My first fix ignored the disk, and would have deposed a leader whose read waited behind a transfer |
+| A helper's failure took two long timeouts to detect | One long and one short |
+| Campaigns used the long timeout too (two schedules) | Only the suspicion of a known leader does |
+| The simulator's second payload was malformed | Fixed in the simulator |
+
+## False credit reports: not fixed
+
+On a virtual 1 Gbit/s link, 50 of 1,000 members announce 4 MiB, send 100 bytes every 20 ms with old timestamps, and reconnect
+every second. The others' collection then takes 3.1 to 4.2 s instead of 0.43 s: between rounds only these members deliver, so
+their rate passes for the capacity. False demand alone gives up to 0.9 s.
+
+I let the capacity fall below half of the peak only if a tenth of the peers were delayed
+(`experiments/upload_pacing/delayed-share.patch`). That gave 2.1 to 2.9 s, with each reconnection counted as a new peer, and
+failed the utilization test for large models, so it was not adopted. The next attempt should charge unused credit to a
+member's name across connections.
+
 ## Closing a round
 
 At 50 Mbit/s the first round closed with 85 of 100 members, because it waited only 0.25 s after its quorum. Later rounds
@@ -96,6 +116,9 @@ of 19 deletions of a rule in `rounds/timing.py` fails a test.
 
 Single runs. On the reference deployment, credit alone took the median collection from 1.29-1.42 s (wide-area.md) to 1.00 s,
 against the bound of 0.92 s. Uploads to the helper and shorter masks then gave 0.46 s.
+
+On the final code a round takes 0.67 to 0.77 s against the bound of 0.56 s. Both inbound links run at 1 Gbit/s for most of the
+collection's 0.37 s. Shuffling the broadcast and skipping pings were not measured alone.
 
 | Fault | aceec95 | Now |
 |---|---|---|

@@ -115,3 +115,16 @@ def test_read_that_waits_behind_a_long_transfer_causes_no_election():
         for process in cluster.processes.values():
             process.execute_action(process.node.handle_partial_message, leader.replica_id)
     assert leader.node.leader and list(cluster.checker.leader_logs) == [1]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_backoff_does_not_delay_the_campaign_after_a_leader_steps_down(seed):
+    cluster = ScriptedCluster(3, seed)
+    leader = cluster.find_leader()
+    for replica_id, process in cluster.processes.items():
+        process.node.set_overload(True)
+        cluster.conditions.drop_times[replica_id, leader.replica_id] = math.inf
+    cluster.conditions.drop_times[leader.replica_id, cluster.list_leader_first()[1]] = math.inf
+    cluster.wait_until(lambda: not leader.node.leader)
+    cluster.scheduler.run_for(1.1)
+    assert cluster.find_leader()
