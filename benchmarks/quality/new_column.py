@@ -3,7 +3,8 @@
     python -m benchmarks.quality.new_column [--columns 400] [--seeds 11 12 13 14 15]
 
 Two of 20 members hold the pattern, which is 5% of the fraud, and the held-out table lacks it. A
-warm start's parent has never seen it. Each line has the pattern's AUC, as the median and the worst.
+warm start's parent has never seen it. Each line has the pattern's AUC, as the median and the worst,
+and the counts of seeds in which the column is in use after the first rounds and in the final model.
 """
 
 import argparse
@@ -67,23 +68,28 @@ class Population:
         return Consortium(members, holdout, labels, continuous_inputs=self.continuous_inputs)
 
 
-def measure_pattern_auc(column_count: int, pattern: str, is_warm_start: bool, seed: int) -> float:
+def measure_job(column_count: int, pattern: str, is_warm_start: bool, seed: int) -> list[float]:
     population, settings = Population(column_count, pattern, seed), TrainingSettings(seed=seed)
     weights = None
     for holder_count in [0] * is_warm_start + [HOLDER_COUNT]:
         consortium = population.create_consortium(holder_count)
-        *_, result = run_rounds(consortium, settings, initial_weights=weights)
-        weights = result.snapshot.weights
+        results = run_rounds(consortium, settings, initial_weights=weights)
+        versions = [np.frombuffer(result.snapshot.weights, np.float32) for result in results]
+        weights = versions[-1].tobytes()
     model = create_model(settings.model, column_count, population.continuous_inputs)
     classes = population.draw_pattern_rows(2000), population.draw_legitimate_rows(8000)
-    scores = (model.compute_scores(np.frombuffer(weights, np.float32), rows) for rows in classes)
-    return compute_metrics(*scores).auc
+    scores = (model.compute_scores(versions[-1], rows) for rows in classes)
+    is_used = [
+        column_count + PATTERNS[pattern][0] in model.term_inputs[model.find_used_terms(vector)]
+        for vector in (versions[term_selection.SWEEP_ROUND_COUNT - 1], versions[-1])
+    ]
+    return [compute_metrics(*scores).auc, *is_used]
 
 
-def measure_case(is_dense: bool, *arguments) -> float:
+def measure_case(is_dense: bool, *arguments) -> list[float]:
     limit = 2**31 if is_dense else term_selection.MAX_DENSE_TERM_COUNT
     with patch.object(term_selection, "MAX_DENSE_TERM_COUNT", limit):
-        return measure_pattern_auc(*arguments)
+        return measure_job(*arguments)
 
 
 def main() -> None:
@@ -99,10 +105,14 @@ def main() -> None:
         for case, seed in product(cases, arguments.seeds)
     ]
     with Pool(arguments.processes) as pool:
-        results = np.reshape(pool.starmap(measure_case, runs, 1), (len(cases), -1))
-    for (pattern, is_warm_start), aucs in zip(cases, results, strict=True):
+        results = np.reshape(pool.starmap(measure_case, runs, 1), (len(cases), -1, 3))
+    for (pattern, is_warm_start), rows in zip(cases, results, strict=True):
         start = "warm" if is_warm_start else "cold"
-        print(f"{pattern}, {start} start: {np.median(aucs):.3f}, {aucs.min():.3f}")
+        aucs, is_used_early, is_used_finally = rows.T
+        print(
+            f"{pattern}, {start} start: {np.median(aucs):.3f}, {aucs.min():.3f}; "
+            f"{is_used_early.sum():.0f}, {is_used_finally.sum():.0f}"
+        )
 
 
 if __name__ == "__main__":
