@@ -149,6 +149,8 @@ def test_evaluate_and_compare_leave_out_reference_rows(parent):
         assert actual.auc == expected.auc
         assert actual.excluded_row_count == pytest.approx(750, abs=60)
     assert evaluate_model(model, create_table(1)).excluded_row_count == 0
+    released = create_basis_model(replace(parent.spec, split=None))
+    assert evaluate_model(released, TABLE).auc == expected.auc
     assert evaluate_model(model, TABLE, all_rows=True).excluded_row_count == 0
 
 

@@ -114,9 +114,7 @@ def _score_classes(
     labels = results[0].labels
     is_kept = np.ones_like(labels)
     for model, result in zip(models, results, strict=True):
-        has_overlap = result.tracer.detect_overlap(result.split)
-        # Without sketches, only a comparison excludes rows: `evaluate` mostly reads a bank's own.
-        if has_overlap or (has_overlap is None and len(models) > 1):
+        if result.tracer.detect_overlap(result.split) is not False:
             try:
                 is_kept &= ~result.tracer.mark_trained_rows(result.split)
             except LineageError as error:

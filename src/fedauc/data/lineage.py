@@ -100,7 +100,7 @@ class RowTracer:
         if has_overlap:
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
-                "have changed or they were in its `reference` table"
+                "have changed or they were in its `reference` table; remove or restore them"
             )
         return is_trained
 
