@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pyarrow.parquet as pq
 import pytest
 
@@ -10,7 +11,7 @@ from fedauc.data.spec import NumericFeature
 from fedauc.deployment.config import load_member_config
 from fedauc.member.consent import ConsentError
 from fedauc.member.data_loader import DataLoader
-from tests.member.support import replace_column
+from tests.member.support import WindowBank, replace_column
 from tests.upgrade.support import extract_fixture
 
 
@@ -41,3 +42,18 @@ def test_consent_history_and_digest_key_stay_in_force(tmp_path):
     assert (old_history["format_version"], history["format_version"]) == (1, 2)
     assert history["digest_key"] == old_history["digest_key"]
     assert len(history["jobs"]) == len(old_history["profiles"]) + 1
+
+
+@pytest.mark.parametrize("factor, offset", [(-1, 0), (0, -999)])
+def test_history_without_quantiles_hides_no_distribution_fault(tmp_path, factor, offset):
+    bank = WindowBank(tmp_path)
+    statistics = msgspec.to_builtins(bank.spec.statistics)
+    for column in statistics["columns"].values():
+        del column["quantiles"]
+    profile = {"job_id": 0, "row_counts": [240, 4560], "checksum": "", "statistics": statistics}
+    history = {"format_version": 1, "digest_key": "", "profiles": [profile]}
+    (tmp_path / "data-history.json").write_text(json.dumps(history))
+    bank.restart()
+    assert bank.run_job() == {}
+    findings = bank.run_day(lambda columns: {"amount": factor * columns["amount"] + offset})
+    assert findings == {"distribution:amount": True}

@@ -159,6 +159,8 @@ class _ClassCheck:
             return _Verdict.STEADY
         kind, column = key
         earlier = [item for item in self._baselines if self._get_values(item, column)[MISSING] >= 0]
+        if kind == "distribution":
+            earlier = [item for item in earlier if item.has_quantiles]
         if not earlier:
             return _Verdict.FIRST
         is_volatile = kind == "distribution" and not self._is_stable(key, shift, earlier)

@@ -3,12 +3,13 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.column_statistics import UNKNOWN, Profile, Values
+from fedauc.data.column_statistics import QUANTILES, UNKNOWN, Profile, Values
 from fedauc.data.partition_summary import PartitionSummary
 from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
 from fedauc.data.profiling import measure_unknown_shares
@@ -35,6 +36,11 @@ class PartitionProfile:
     def main_class(self) -> int:
         """The index of the larger class: fraud at an investigation unit."""
         return int(self.row_counts[1] >= self.row_counts[0])
+
+    @cached_property
+    def has_quantiles(self) -> bool:
+        """False for a profile that fedauc 0.2 stored."""
+        return not all(np.isnan(item.values[:, QUANTILES]).all() for item in self.classes)
 
 
 class Window(NamedTuple):
