@@ -1,4 +1,4 @@
-"""Seeded mistakes in a held-out table, and the harm of the model that a job then ships."""
+"""Seeded mistakes in a held-out table, and the harm of the model that a job then promotes."""
 
 from collections.abc import Callable
 from pathlib import Path

@@ -1,6 +1,6 @@
 """Compares a job's held-out table with the one that the promoted model was measured on.
 
-A comparison of two models is only as good as its table. The promoted model is a fixed instrument:
+A comparison of two models is only as good as its table. The promoted model is a fixed baseline:
 if its AUC or its alert rate differs much from what it recorded, the table has changed, whichever
 column or label caused that. A fault prevents the promotion. See journal/promotion.md.
 """
@@ -77,7 +77,7 @@ def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFi
 
 
 def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
-    """Such a job does not even start, because its screening would accuse honest members."""
+    """Such a job does not even start, because its screening would exclude honest members."""
     for finding in findings:
         if finding.kind == INVERTED_LABELS:
             raise FedaucError(

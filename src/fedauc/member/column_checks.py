@@ -44,7 +44,7 @@ MAX_COMPARED_COUNT = 32  # Baselines per shift. Bounds the time for a source of 
 _Key = tuple[str, str]  # The kind and the column.
 
 
-class _Verdict(IntEnum):
+class _Severity(IntEnum):
     STEADY = 0
     FIRST = 1  # There is no baseline.
     NEW = 2
@@ -53,7 +53,7 @@ class _Verdict(IntEnum):
 
 class _Result(NamedTuple):
     key: _Key
-    verdict: _Verdict
+    severity: _Severity
     profile: PartitionProfile
     class_index: int
     shift: Shift  # From the held-out table.
@@ -91,29 +91,29 @@ def _summarize_results(
     results: list[_Result], present: list[PartitionProfile]
 ) -> Iterator[Finding]:
     """Yield the finding of one kind and column, unless it is steady and concerns few rows."""
-    (kind, column), verdict, profile, class_index, shift = max(
-        results, key=lambda item: item.verdict
+    (kind, column), severity, profile, class_index, shift = max(
+        results, key=lambda item: item.severity
     )
     alike = [item for item in results if item.shift.direction == shift.direction]
     shifted_count = sum(item.profile.row_counts[item.class_index] for item in alike)
     is_widespread = 2 * shifted_count > sum(sum(item.row_counts) for item in present)
     is_widespread &= any(item.profile is present[-1] for item in alike)
     # Each partition has its own distribution of a calendar column.
-    if is_widespread or verdict >= (_Verdict.NEW if kind == "distribution" else _Verdict.FIRST):
+    if is_widespread or severity >= (_Severity.NEW if kind == "distribution" else _Severity.FIRST):
         rows = "" if class_index == profile.main_class else f" in {CLASS_NAMES[class_index]} rows"
         text = f"column {column!r:.200}{rows}: {shift.description} the held-out table"
         message = DataFinding(
             kind=kind,
             column=column[:MAX_TEXT_LENGTH],
-            text=text + ", which is new" * (verdict is _Verdict.NEW),
-            is_fault=verdict is _Verdict.FAULT,
+            text=text + ", which is new" * (severity is _Severity.NEW),
+            is_fault=severity is _Severity.FAULT,
             direction=shift.direction if is_widespread else 0,
             is_gross=shift.is_gross or (kind == "missing_values" and shift.size >= GROSS_SHARE),
             # A bank that has missed a change of unit needs attention every day.
-            is_steady=verdict is _Verdict.STEADY
+            is_steady=severity is _Severity.STEADY
             and not (class_index and shift.size >= UNIT_FACTOR),
         )
-        profiles = dict.fromkeys(item.profile for item in results if item.verdict is verdict)
+        profiles = dict.fromkeys(item.profile for item in results if item.severity is severity)
         yield Finding(message, list(profiles))
 
 
@@ -140,34 +140,34 @@ class _ClassCheck:
         for profile, shifts in zip(self._checked, self._checked_shifts, strict=True):
             by_column: dict[str, list[_Result]] = defaultdict(list)
             for key, shift in shifts.items():
-                verdict = self._judge_shift(profile, key, shift)
-                if self._has_other_unit(profile, key, shift, verdict):
-                    verdict = _Verdict.FAULT
+                severity = self._classify_shift(profile, key, shift)
+                if self._has_other_unit(profile, key, shift, severity):
+                    severity = _Severity.FAULT
                 # Customer bases differ so much that only a disjoint distribution needs no baseline.
                 is_notable = key[0] != "distribution" or (shift.is_gross and shift.size == 1)
-                if verdict >= _Verdict.NEW or (
+                if severity >= _Severity.NEW or (
                     is_notable and profile.main_class == self._class_index
                 ):
                     by_column[key[1]].append(
-                        _Result(key, verdict, profile, self._class_index, shift)
+                        _Result(key, severity, profile, self._class_index, shift)
                     )
             for results in by_column.values():
-                yield max(results, key=lambda item: (item.verdict, item.shift.is_gross))
+                yield max(results, key=lambda item: (item.severity, item.shift.is_gross))
 
-    def _judge_shift(self, profile: PartitionProfile, key: _Key, shift: Shift) -> _Verdict:
+    def _classify_shift(self, profile: PartitionProfile, key: _Key, shift: Shift) -> _Severity:
         if profile not in self._changed:
-            return _Verdict.STEADY
+            return _Severity.STEADY
         kind, column = key
         earlier = [item for item in self._baselines if self._get_values(item, column)[MISSING] >= 0]
         if kind == "distribution":
             earlier = [item for item in earlier if item.has_quantiles]
         if not earlier:
-            return _Verdict.FIRST
+            return _Severity.FIRST
         is_volatile = kind == "distribution" and not self._is_stable(key, shift, earlier)
         if is_volatile:
             known = (shifts[key] for shifts in self._list_shifts(earlier) if key in shifts)
             if not shift.is_gross or any(item.is_gross for item in known):
-                return _Verdict.STEADY
+                return _Severity.STEADY
         if (step := math.ceil(len(earlier) / MAX_COMPARED_COUNT)) > 1:
             pairs = zip(earlier, self._list_shifts(earlier), strict=True)
             gaps = {
@@ -175,11 +175,11 @@ class _ClassCheck:
             }
             earlier = earlier[::step] + sorted(gaps, key=gaps.__getitem__)[:MAX_COMPARED_COUNT]
         if not all(key in self._compare_pair(profile, item) for item in reversed(earlier)):
-            return _Verdict.STEADY
+            return _Severity.STEADY
         changes = sorted(self._compare_pair(profile, item)[key] for item in earlier)
         changes, values = [shift, changes[len(changes) // 2]], self._get_values(profile, column)
         is_fault = not is_volatile and _is_fault(kind, changes, self._class_index, values)
-        return _Verdict.FAULT if is_fault else _Verdict.NEW
+        return _Severity.FAULT if is_fault else _Severity.NEW
 
     def _is_stable(self, key: _Key, shift: Shift, earlier: list[PartitionProfile]) -> bool:
         is_continuous = self._get_values(None, key[1])[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
@@ -193,7 +193,7 @@ class _ClassCheck:
         return stable_count >= min_count and stable_count > len(earlier) - len(row_counts)
 
     def _has_other_unit(
-        self, profile: PartitionProfile, key: _Key, shift: Shift, verdict: _Verdict
+        self, profile: PartitionProfile, key: _Key, shift: Shift, severity: _Severity
     ) -> bool:
         """Needs no earlier job, so it also finds the old unit after all tables have changed it."""
         if (key[0], self._class_index) != ("scale", 1) or shift.size < UNIT_FACTOR:
@@ -204,7 +204,7 @@ class _ClassCheck:
         is_segment = len(self._checked) > 1 and low <= values[MAGNITUDES][1] <= high
         if is_segment or values[DISTINCT] < MIN_TAIL_DISTINCT_COUNT:
             return False
-        return verdict is _Verdict.FIRST or any(
+        return severity is _Severity.FIRST or any(
             key not in shifts and key in self._compare_pair(profile, item)
             for item, shifts in zip(self._checked, self._checked_shifts, strict=True)
         )

@@ -1,6 +1,6 @@
 """Runs the data checks of one job, and selects the partitions that it uses.
 
-The checks judge the partitions that changed, against those that earlier jobs used. A fault leaves
+The checks compare the partitions that changed with those that earlier jobs used. A fault leaves
 out its partitions, not the member. Rows that are old but valid are a finding, and never a fault.
 Findings hold coarse shares, counts and powers of ten, but no cell value and no file name.
 """

@@ -45,7 +45,7 @@ def check_file_end(
     """The oldest known end is a baseline too, because the file may be sorted by a feature."""
     records = [job.end_profile for job in earlier_jobs if job.end_profile][:1]
     ends = [record.decode_profile(comparison.columns) for record in records]
-    for message, _ in check_columns(Window([end], [], window.remembered[:1], ends), comparison):
+    for message, _ in check_columns(Window([end], [], window.historical[:1], ends), comparison):
         if message.is_fault and message.kind != "distribution":  # The last rows have late hours.
             text = f"in the last rows of the file, {message.text}"
             yield msgspec.structs.replace(message, text=text, is_fault=False, direction=0)

@@ -89,7 +89,7 @@ def check_label_rates(
         if all(_has_other_rate(profile, baseline) for baseline in window.baselines)
     ]
     if profiles := faulty or unusual or _list_unlabelled_profiles(window):
-        counts, expected = _sum_counts(profiles), _sum_counts(window.accepted or window.remembered)
+        counts, expected = _sum_counts(profiles), _sum_counts(window.accepted or window.historical)
         text = (
             f"{counts[0]:,} of {sum(counts):,} rows are fraud, "
             f"against {expected[0]:,} of {sum(expected):,} in earlier files"
@@ -180,7 +180,7 @@ def _list_unlabelled_profiles(window: Window) -> list[PartitionProfile]:
     newest_first = sorted(window.present, key=lambda item: item.partitions[-1].path, reverse=True)
     profiles = list(takewhile(lambda item: not item.row_counts[0], newest_first))
     counts = _sum_counts(
-        list(dropwhile(lambda item: not item.row_counts[0], window.remembered[::-1]))
+        list(dropwhile(lambda item: not item.row_counts[0], window.historical[::-1]))
     )
     earlier_share = sum(counts) / max(sum(counts) + sum(_sum_counts(profiles)), 1)
     return profiles if earlier_share ** counts[0] < MIN_RUN_PROBABILITY else []

@@ -48,7 +48,7 @@ class Window(NamedTuple):
 
     changed: list[PartitionProfile]  # No earlier job has used these files.
     accepted: list[PartitionProfile]  # The other files of the source.
-    remembered: list[PartitionProfile]  # The last changed partition of each recent job.
+    historical: list[PartitionProfile]  # The last changed partition of each recent job.
     replaced: list[PartitionProfile]  # The kinds of partitions that the last job had, if gone.
 
     @property
@@ -57,7 +57,7 @@ class Window(NamedTuple):
 
     @property
     def baselines(self) -> list[PartitionProfile]:
-        return self.remembered + self.replaced + self.accepted
+        return self.historical + self.replaced + self.accepted
 
 
 class Finding(NamedTuple):

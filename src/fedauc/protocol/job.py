@@ -42,7 +42,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     warm_start_version: (
         Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | Literal["latest"] | None
     ) = None
-    promote: bool = True  # If False, the job is a trial: only `fedauc promote` ships its model.
+    promote: bool = True  # If False, the job is a trial: only `fedauc promote` can promote it.
     features: FeatureSettings = msgspec.field(default_factory=FeatureSettings)
 
     quorum_fraction: Fraction = 2 / 3
