@@ -89,3 +89,8 @@ lags by days, could not show it. The job is compared with the *promoted* job and
 second submission would pass. For the same reason, a member stops counting after three different held-out tables, and
 not after three jobs. The limit of 10% covers 5 of the month data's 20 members, among them that holder with 12.6%. It
 was chosen knowing that. A member that screening excludes is not absent, so lying cannot block a promotion.
+
+## Significant small losses
+The rule refused a loss only if its whole interval lay below -0.002. Repeated warm starts on unchanged `cards` files
+then lost 0.0035 (interval -0.0057 to -0.0013) and were promoted, twice in a row. A loss of over 0.002 is now refused
+once its interval lies below 0. Applied to the recorded intervals of 29 clean days, that refuses none.

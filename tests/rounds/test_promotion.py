@@ -3,12 +3,13 @@
 import numpy as np
 import pytest
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
-from fedauc.rounds.promotion import MAX_ABSENT_TABLE_COUNT
+from fedauc.rounds.promotion import MAX_ABSENT_TABLE_COUNT, is_difference_acceptable
 from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
@@ -151,3 +152,12 @@ def test_model_that_ranks_the_members_rows_wrongly_is_not_promoted(system):
     promotion = run_job(system, warm_start_version=4, learning_rate=1e-9)
     assert not promotion.is_promoted
     assert "on the members' rows" in promotion.reason
+
+
+@pytest.mark.parametrize(
+    ("value", "margin", "expected"),
+    [(-0.0035, 0.0022, False), (-0.0035, 0.004, True), (-0.0015, 0.001, True), (-0.02, 0.1, False)],
+)
+def test_significant_loss_beyond_the_tolerance_is_refused(value, margin, expected):
+    difference = Estimate(value, margin / 2, value - margin, value + margin)
+    assert is_difference_acceptable(difference) == expected

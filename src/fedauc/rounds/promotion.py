@@ -16,7 +16,7 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
-from fedauc.algorithms.comparison import compare_auc
+from fedauc.algorithms.comparison import Estimate, compare_auc
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
@@ -70,7 +70,7 @@ def decide_promotion(
     if has_same_scores and _has_same_interface(job, archive, baseline.version):
         reason = f"training did not improve on version {baseline.version} (AUC {auc:.4f})"
         return Promotion(False, reason, baseline.version, baseline_auc, difference, True)
-    is_promoted = difference.high >= -AUC_TOLERANCE and difference.value >= -MAX_AUC_LOSS
+    is_promoted = is_difference_acceptable(difference)
     relation = "against" if is_promoted else "is below"
     reason = (
         f"AUC {auc:.4f} {relation} {baseline_auc:.4f} of "
@@ -78,6 +78,10 @@ def decide_promotion(
         f"95% interval {difference.low:+.4f} to {difference.high:+.4f})"
     )
     return Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
+
+
+def is_difference_acceptable(difference: Estimate) -> bool:
+    return difference.value >= -(AUC_TOLERANCE if difference.high < 0 else MAX_AUC_LOSS)
 
 
 def _has_same_interface(job: JobStarted, archive: Archive, version: int) -> bool:
