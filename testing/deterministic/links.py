@@ -22,12 +22,25 @@ class Endpoint(NamedTuple):
 class Machine:
     def __init__(self, scheduler: Scheduler, bytes_per_second: float, worker_count: int) -> None:
         self.uplink, self.downlink = Bottleneck(bytes_per_second), Bottleneck(bytes_per_second)
-        self._create_link = partial(
-            Link, LinkState(), worker_count, lambda: scheduler.now, scheduler.call_later
-        )
+        self._scheduler, self._worker_count = scheduler, worker_count
+        self._state = LinkState()
+        self._links = [self._create_link(serves_members) for serves_members in (False, True)]
 
-    def create_process(self) -> Endpoint:
-        return Endpoint(self, self._create_link())
+    def create_process(self, serves_members: bool = False) -> Endpoint:
+        return Endpoint(self, self._create_link(serves_members))
+
+    def is_overloaded(self) -> bool:
+        return any(link.is_overloaded() for link in self._links)
+
+    def _create_link(self, serves_members: bool) -> Link:
+        scheduler = self._scheduler
+        return Link(
+            self._state,
+            serves_members,
+            self._worker_count,
+            lambda: scheduler.now,
+            scheduler.call_later,
+        )
 
 
 class FlowEnd:

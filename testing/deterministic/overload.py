@@ -70,8 +70,11 @@ class _LimitedCluster(Cluster):
         replica_ids = range(replica_count)
         machines = [Machine(scheduler, bytes_per_second, WORKER_COUNT) for _ in replica_ids]
         mains = [machine.create_process() for machine in machines]
-        self.workers = [[item.create_process() for _ in range(WORKER_COUNT)] for item in machines]
-        self._report_overloads(mains)
+        self.workers = [
+            [item.create_process(serves_members=True) for _ in range(WORKER_COUNT)]
+            for item in machines
+        ]
+        self._report_overloads(machines)
         self._streams: dict[tuple[int, int], FlowEnd] = {}
         self._heartbeat_streams: dict[tuple[int, int], FlowEnd] = {}
         for first, second in combinations(replica_ids, 2):
@@ -90,11 +93,10 @@ class _LimitedCluster(Cluster):
         if not isinstance(message.body, Heartbeat):
             _send_message(self._streams[sender_id, receiver_id], deliver, message)
 
-    def _report_overloads(self, mains: list[Endpoint]) -> None:
+    def _report_overloads(self, machines: list[Machine]) -> None:
         for replica_id, process in self.processes.items():
-            link = mains[replica_id].link
-            process.node.set_overload(link is not None and link.is_overloaded())
-        self.scheduler.call_later(TICK_SECONDS, self._report_overloads, mains)
+            process.node.set_overload(machines[replica_id].is_overloaded())
+        self.scheduler.call_later(TICK_SECONDS, self._report_overloads, machines)
 
     def _report_part(self, receiver_id: int, sender_id: int) -> None:
         if process := self.processes.get(receiver_id):

@@ -32,7 +32,10 @@ class RoundTraffic:
         self.scheduler = scheduler = Scheduler(seed)
         bytes_per_second = settings.megabits_per_second * BYTES_PER_MEGABIT
         self.machine = Machine(scheduler, bytes_per_second, settings.worker_count)
-        main, *workers = (self.machine.create_process() for _ in range(1 + settings.worker_count))
+        main, *workers = (
+            self.machine.create_process(serves_members=index > 0)
+            for index in range(1 + settings.worker_count)
+        )
         self._followers = [
             connect_endpoints(
                 scheduler, main, Machine(scheduler, bytes_per_second, 1).create_process(), 0.055

@@ -73,7 +73,7 @@ class Worker:
             MEMBER_LIMITS,
             self._accept_connection,
             reuse_port=True,
-            link=open_link(link_descriptor, config.get_worker_count()),
+            link=open_link(link_descriptor, config.get_worker_count(), serves_members=True),
         )
         while True:
             self._channel.send(encode_message(self._create_heartbeat()))

@@ -74,7 +74,10 @@ class RateState(ctypes.Structure):
 
 
 class LinkRate:
-    def __init__(self, state: RateState, opposite_state: RateState) -> None:
+    def __init__(
+        self, state: RateState, opposite_state: RateState, machine_states: list[RateState]
+    ) -> None:
+        self._machine_states = machine_states
         self._state, self._opposite_state = state, opposite_state
 
     def get_rate(self) -> float:
@@ -91,9 +94,9 @@ class LinkRate:
         """Return the time from which `byte_count` bytes may be sent."""
         state = self._state
         if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
-            capacity = min(self.get_rate(), INITIAL_BYTES_PER_SECOND)
-            if self._opposite_state.has_congested:  # The initial rate may be far too high.
-                capacity = min(capacity, self._opposite_state.capacity)
+            # On a slow link the initial rate is far too high, which other traffic may have shown.
+            capacities = [item.capacity for item in self._machine_states if item.capacity]
+            capacity = min([INITIAL_BYTES_PER_SECOND, *capacities])
             ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
             state.capacity, state.interval_start_time = capacity, now
         if now > state.free_time + DRAIN_SECONDS:
@@ -225,6 +228,8 @@ class LinkRate:
         if is_measured:
             # The highest mean, because retransmitted bytes arrive late on an idle link too.
             mean_rate = state.congestion_bytes / max(state.congestion_seconds, MIN_MEASURED_SECONDS)
+            if state.congestion_seconds < 4 * self._get_measured_seconds():
+                state.congestion_rate = 0  # The first means are too noisy to keep their maximum.
             state.congestion_rate = max(state.congestion_rate, mean_rate)
             state.capacity = state.congestion_rate
         if state.waited_seconds > MAX_DRAIN_SECONDS + 2 * delay:
