@@ -4,8 +4,10 @@ A packet that finds the queue full is lost. Its stream then stalls for a retrans
 which doubles with each further loss. A few streams share the link without loss, and many do not.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from fedauc.transport.link import CallLater
 
@@ -49,9 +51,9 @@ class Stream:
         call_later: CallLater,
     ) -> None:
         self._bottlenecks, self._get_time, self._call_later = bottlenecks, get_time, call_later
-        # Each write's length and callback, and each queued packet's range and callback.
-        self._writes: deque[tuple[int, Callable[[int, int], None]]] = deque()
-        self._packets: deque[tuple[int, int, Callable[[int, int], None]]] = deque()
+        # Each write's time and length, and each queued packet's departure time and range.
+        self._writes: deque[tuple[float, int, Callable[[int, int], None]]] = deque()
+        self._packets: deque[tuple[float, int, int, Callable[[int, int], None]]] = deque()
         self._offset = self._queued_bytes = 0
         self._retransmission_seconds = MIN_RETRANSMISSION_SECONDS
         self._is_stalled = False
@@ -61,10 +63,11 @@ class Stream:
         if not self._bottlenecks:
             deliver_range(0, byte_count)
             return
-        self._writes.append((byte_count, deliver_range))
+        self._writes.append((self._get_time(), byte_count, deliver_range))
         self._send_packets()
 
-    def _send_packets(self) -> None:
+    def _send_packets(self, due_time: float = math.inf) -> None:
+        """A late timer passes its `due_time`, so that a busy event loop costs no capacity."""
         packet_bytes = min(item.packet_bytes for item in self._bottlenecks)
         max_queued_bytes = (WINDOW_PACKETS - 1) * packet_bytes
         while self._writes and not self._is_stalled and self._queued_bytes <= max_queued_bytes:
@@ -76,22 +79,25 @@ class Stream:
                 self._call_later(seconds, self._retransmit_packet)
                 return
             self._retransmission_seconds = MIN_RETRANSMISSION_SECONDS
-            (byte_count, deliver_range), start = self._writes[0], self._offset
+            (write_time, byte_count, deliver_range), start = self._writes[0], self._offset
             self._offset = end = min(byte_count, start + packet_bytes)
             if end == byte_count:
                 self._writes.popleft()
                 self._offset = 0
-            self._packets.append((start, end, deliver_range))
             self._queued_bytes += end - start
-            time = max(item.enqueue_packet(end - start, now) for item in self._bottlenecks)
-            self._call_later(time - now, self._deliver_packet)
+            send_time = max(write_time, min(due_time, now))
+            time = max(item.enqueue_packet(end - start, send_time) for item in self._bottlenecks)
+            self._packets.append((time, start, end, deliver_range))
+            self._call_later(max(time - now, 0), partial(self._deliver_packets, time))
 
     def _retransmit_packet(self) -> None:
         self._is_stalled = False
         self._send_packets()
 
-    def _deliver_packet(self) -> None:
-        start, end, deliver_range = self._packets.popleft()
-        self._queued_bytes -= end - start
-        deliver_range(start, end)
-        self._send_packets()
+    def _deliver_packets(self, due_time: float) -> None:
+        end_time = max(due_time, self._get_time())
+        while self._packets and self._packets[0][0] <= end_time:
+            time, start, end, deliver_range = self._packets.popleft()
+            self._queued_bytes -= end - start
+            deliver_range(start, end)
+            self._send_packets(time)

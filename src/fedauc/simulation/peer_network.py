@@ -127,7 +127,10 @@ async def _relay_bytes(
 
     def delay_range(data: bytes, start: int, end: int) -> None:
         delayed_parts.append(data[start:end])
-        loop.call_later(route.delay_seconds, write_oldest_part)
+        if route.delay_seconds:
+            loop.call_later(route.delay_seconds, write_oldest_part)
+        else:
+            write_oldest_part()
 
     def write_oldest_part() -> None:
         nonlocal undelivered_bytes
