@@ -43,7 +43,7 @@ so it is 5.5 times the limit of its products, and a thousandth of such a round.
 A cheaper step loses: 18 ms less per round costs 2.7 rounds. The guess that most outputs are unused, so that their
 curvature has a low rank, was wrong. Twice the rows would save about 5% of the time to target with rounds of 0.6 s,
 and lose about as much on one machine (modelled, not timed). More candidates give half of that gain, and add work
-only to the preparation.
+only to the preparation, so that variant was taken.
 
 ## Wide tables
 

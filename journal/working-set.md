@@ -130,3 +130,29 @@ now computed in a thread, while the report rows are uploaded.
 
 **A parent from aceec95** has 1,943 nonzero terms, of which 71-84 have a norm above 0.1. One warm start went from
 167,000 coordinates in round 1 to 15,000, and from AUC .9197 to .9329.
+
+**The schedule cut the descent short.** With a plateau threshold of 0.0003 per round, the jobs whose descent ended
+by round 21 finished at .930-.933, and the others at .935: the slope is about that threshold for ten rounds. A
+threshold of 0.00017 gave .9342-.9359. Doubling the test's variance (.9318) or halving it (.9310) made it worse.
+
+**Row clipping made the test blind.** When clipping moved from the coefficient table to each row's norm, the test
+still used the whole table. With 20,000 legitimate rows under the tail loss, it assumed a deviation of 0.032 where
+the candidates' gradients had 0.005, and a new column was missed in one of five warm starts. The first guess, that
+privacy noise hid the column, was wrong. The test now clips the coefficients, and a test checks its calibration.
+Seeds 11-15 found this, so the new-column results below use 21-25.
+
+## Result
+
+Commit 18e8d8e against aceec95, seeds 11-15: the median and the worst AUC, and median coordinates. The new figures
+include the tail loss and row hiding. All five tables took part in tuning, on other seeds.
+
+| Data | aceec95 | Now | Thousand coordinates | Rounds |
+|---|---|---|---|---|
+| wide-1000 | .9212, .9197 | .9343, .9328 | 3,173 to 747 | 19 to 41 |
+| Month | .9303, .9281 | .9302, .9278 | 2,975 to 880 | 25 to 36 |
+| weak-100 | .8643, .8616 | .8683, .8674 | 2,352 to 839 | 21 to 31 |
+| parities-100 | .8080, .8068 | .8176, .8169 | 1,806 to 303 | 21 to 28 |
+| wide-20 | .7162, .7150 | .7439, .7432 | 3,762 to 261 | 22 to 23 |
+
+A new pattern's column was selected in all 30 cold and warm starts in which it has an effect of its own. A column
+that matters only as a product with another was not learned, but neither does the full model learn it (one seed).
