@@ -68,6 +68,13 @@ it overflows. Separate heartbeat connections alone are no cure either, since the
 The threshold once rose to twice any delay that lasted 2 s, to yield less to other programs. At 1 Mbit/s that exceeded
 the whole queue, and the rate grew to four times the capacity. It now rises only to the lowest delay seen.
 
+Two faults appeared only in `simulate` with 1,000 members, at 20 and 100 Mbit/s:
+
+- The operator uploaded the held-out table on an unlimited path, which raised the inbound estimate to 319 MB/s on a link of
+  2.5 MB/s. Epochs broke, members uploaded 5 times, and no version committed in 60 s. Members now have estimates of their own.
+  A new estimate starts no higher than the machine's lowest, or else jobs at 1 Mbit/s had 6 elections in 6 runs.
+- The simulated link itself carried only 8 of 100 Mbit/s when its timers were late. Collection fell from 10-16 s to 3.3 s.
+
 ## Failure detectors
 
 `benchmarks/faults/overload_simulation.py`: whole jobs of 60 members, from 1 Gbit/s to 1 Mbit/s.

@@ -17,6 +17,7 @@ from fedauc.errors import FedaucError
 from fedauc.simulation.attacks.coalition import validate_attack_names
 
 MAX_FAULT_COUNT = 10_000
+MAX_ROUND_MEGABITS = 8000  # On one replica's link, with a wide held-out table.
 
 Milliseconds = Annotated[float, Meta(ge=0, le=10_000)]
 Seconds = Annotated[float, Meta(ge=0, le=86_400)]
@@ -118,12 +119,12 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return max(versions, default=0) + 2  # A fault can land one version after its own.
 
     def compute_max_member_delay(self) -> float:
-        """Return the longest time, in seconds, for which one entry keeps a member silent."""
+        """Return the longest time, in seconds, for which a member may have to be silent."""
         delays = [fault.duration_seconds for fault in self.faults if fault.target == "members"]
         for group in self.slow:
             delay = group.delay_seconds
             delays += delay if isinstance(delay, list) else [delay]
-        return max(delays, default=0.0)
+        return max(delays, default=0.0) + MAX_ROUND_MEGABITS / self.replica_megabits_per_second
 
 
 class MemberBehavior(msgspec.Struct):
