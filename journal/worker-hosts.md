@@ -59,3 +59,52 @@ simulator runs such a process beside its own successor.
 
 At first a joining host started a new epoch, like a restarted worker, so a kill and a restart cost two rounds. Now it
 receives the epoch's key and the open round. A helper keeps the workers that it started the epoch with.
+
+Repeating a rule had its price. When half of the members began to upload to the helper, the leader took a member's
+first update *on each route*, and the relay still remembered only the first of all. A member that changed both route
+and worker in one round made the job fail. One of about 2,300 schedules found it; the suite's 80 did not.
+
+## Results
+
+Three sites 55 to 80 ms apart; replicas and hosts have 8 cores and 1 Gbit/s; members run on 20 machines of 4 cores.
+They are virtual machines whose network tunnels use their own cores, and whose speeds differ by up to a factor of 2.
+By then an upload was about 68 KB, and half of them went to the helper, so the link column above had fallen to a third.
+
+| Members | Hosts | To target, s | Whole job, s | Rounds | Median collection, s |
+|---|---|---|---|---|---|
+| 1,000, aceec95 | 0 | 23.0, 22.8, 24.6 | 64.7, 51.3, 41.6 | 39, 30, 25 | 1.24-1.27 |
+| 1,000, e2de0f2 | 0 | 11.6, 13.0, 12.5 | 28.8, 29.7, 29.8 | 38, 37, 38 | 0.37-0.38 |
+| 1,000, e2de0f2 | 4 | 12.0, 11.3, 10.6 | 24.4, 20.7, 25.7 | 34, 31, 40 | 0.22-0.26 |
+| 10,000, an earlier commit, one run | 0 | 35.8 | Cancelled at 90 | 27 | 2.62 |
+| 10,000, 2764b08, five rounds | 1 | | | | 2.69, 2.60, 2.70 |
+| 10,000, 2764b08 | 8 | 16.0, 15.5, 16.1 | 72.2, 61.8, 40.7 | 52, 42, 27 | 0.68, 0.67, 0.70 |
+
+All three speed targets were missed.
+
+- **1,000 members, 7 s and 15 s.** Four hosts save 0.12 s of a 0.7 s round. The first commit takes 3 s, and the
+  target about 13 more rounds, each with 0.35 s outside collection. Instant collection would still give 7.5 s.
+  A second attempt tripled the credit that members get in advance: collection took 0.218 s instead of 0.258 s, and the
+  target 10.6 s instead of 10.7 s, in one run each. It was not kept, because that burst exceeds a short queue.
+- **Collection 6 times shorter: it is 3.9 times.** The roofline left out the members. Each member machine computes 500
+  updates, and was at 95-100% CPU for 0.4 to 0.6 s of each round, while the hosts received 550-800 Mbit/s.
+  Between rounds, idle connections alone took 10-45% of those machines. With hosts, a member has twice as many.
+- **10,000 members, 15 s and 35 s.** The first commit takes 5.2 to 6.0 s, and a round 1.25 s. The held-out AUC keeps
+  rising, to 0.938-0.941, so the job runs 27 to 52 rounds; 35 s would allow 24. The first measurement was 17.4 s and
+  1.46 s per round, with the held-out table already stored. The weight grid and decoding the job's record once came
+  after it, and were not measured apart. `sum` is slower with hosts, 0.14-0.17 s against 0.11 s: the leader sends a
+  570 KB plan to each host, and receives a 690 KB sum. Compressing the plan would save about 25 ms, and was not built.
+
+## Faults on separate machines
+
+1,000 members and four hosts per replica; a round took 0.62-0.65 s. Each fault happened once, at all three replicas
+at the same time. The first two rows are from one job, and the others from a job of 125 versions at 11086b8, in
+which the history checker found no violation. It did not recompute the sums there.
+
+| Fault | Longest gap between commits, s |
+|---|---|
+| One host killed | 0.9 |
+| One host paused | 3.1 |
+| One host cut off from the replicas, in both directions; in one | 2.6; 2.7 |
+| One host cut off from the members | 0.8; eight versions had 682 to 909 members |
+| Every host paused for 9 s, then resumed | 4.1, because two hosts had doubled timeouts |
+| Every host loses power | 2.8 |
