@@ -1,5 +1,80 @@
 # Code review
 
+## Release 0.3.0
+
+A model that wrote none of the code upgraded a running deployment, used it as an operator would, and read
+about a third of the changed source at 695b7b8: promotion, the split, members' checks and cache, masking, worker hosts,
+credit, round timing and the learner. Screening, link rates, the working set, ONNX, the dashboard and `testing/`
+were only searched, for names without a second use, repeated lines and vocabulary.
+
+### The upgrade and the replay
+
+Three replicas and six members ran aceec95, were stopped during their second job, and were upgraded by the changelog
+alone. The old model's scores stayed equal byte for byte. The old manual's Python blocks, scenario, explicit spec,
+four attack hooks and both examples ran unchanged, on smaller data or for fewer rounds.
+
+| Tried on the upgraded cluster | Result |
+|---|---|
+| Held-out labels inverted; `amount` times 100 or 7.45; two columns swapped; 200 rows; three columns dropped | Refused, or not promoted |
+| Another label with consent, cold and warm; a trial; `promote` of the promoted version during a job | Not promoted. The next daily job ran |
+| The holder of 39% of the fraud rows is absent, also against a promoted job of 0.2.0 | Not promoted |
+| A rollback while a member cannot write; a zeroed, deleted or replaced model file; a restored backup that reuses a version number | Each member ended with the promoted weights |
+| A dangling link, unrelated files with people's names, a partition in cents, the label `F` | Reported and left out. No name was in the log |
+| Names in 15% of a descriptor column | In no file of the deployment, nor in ONNX |
+| Three worker hosts added to the running cluster; two killed during a job, one revoked | The job finished with all members |
+
+The wheel, a git URL and the lowest dependency versions each ran the demo. With the lowest versions, only `tests/data` was run.
+
+### Bugs
+
+| Bug | Cause | Fix |
+|---|---|---|
+| After the upgrade, a partition with a negated column or -999 was used | A migrated baseline has no quantiles, so no partition differed from it, and the shift counted as steady until it left the history | Such a baseline does not count for distributions. The test fails without that |
+| `evaluate` gave a 0.2.0 model 0.9362 on its own held-out table, against 0.9149 on the report rows | Without sketches, only `compare` left out reference rows | Both do. The cost: half of a bank's own rows are left out too, and a bank that lacks a constant held-out column needs `--all-rows` |
+| A request ID that finished under 0.2.0 was refused, with no upgrade step | The defaults changed | The changelog has the step |
+
+### Repeated warm starts lose AUC under the tail loss
+
+A second job on unchanged files was significantly worse than the first, and was promoted. The table has the promoted
+model after a cold start and after four further warm starts, measured on another day's 202,000 rows; one row per run, with one data seed.
+Both data sets are of the `cards` preset, with six members, 4,800 fraud rows, and a held-out table of 2,000 fraud and 30,000
+legitimate rows. The first has `--fraud-rate 0.03`. The second has 0.001, and its members' rows come from other days' held-out tables.
+
+| Data | Code and objective | AUC: cold | After four | Recall at 0.1%: cold | After four |
+|---|---|---|---|---|---|
+| 0.03 | aceec95 | .9191 | .9139 | .035 | .040 |
+| | | .9178 | .9170 | .038 | .046 |
+| | f796012, `pairwise-tail` | .9102 | .9019 | .047 | .045 |
+| | | .9095 | .9040 | .042 | .046 |
+| | f796012, `pairwise` | .9165 | .9162 | .045 | .044 |
+| 0.001 | aceec95 | .9760 | .9769 | .332 | .329 |
+| | f796012, `pairwise-tail` | .9744 | .9722 | .348 | .349 |
+| | f796012, `pairwise` | .9753 | .9759 | .324 | .333 |
+
+So the tail loss gains its recall once, and costs AUC in each job. A loss of .0005 per job passes the promotion's comparison.
+
+Wrong guess: selection, which now accepts a version .002 below the peak. With a limit of one standard error against the
+parent, one chain stayed level, but another still fell from .9133 to .9066 on the report rows.
+
+### Structure
+
+The aggregator roles, `UpdateCodec`, `RoundPlanner`, `Learner`, `Hyperparameters`, `WorkerDirectory` and `Timeouts` exist. The
+unmasked copy of the roles and the exception for loopback members are gone. Of 11 new pairs of repeated lines, those in the
+package are signatures, argument lists and field lists.
+
+### Left as it is
+
+| Finding | Why |
+|---|---|
+| `Coordinator` has 20 attributes, from 26. But `algorithms/`, `training/` and `screening/` have 144 lines that define one numeric constant, from 134, and the package has 81 such constants in seconds, from 58 | They belong to new mechanisms. `Timeouts` covers only the round |
+| Two classes each are named `Update`, `AnnounceJob`, `Comparison`, `Finding` and `Window`, without the checker's and the archived records | The first is released under both paths; the others are in different packages |
+| `rounds/ingest.py` (434 lines) serves subscriptions and forwards the helper's messages. `training/holdout.py` splits, encodes and scores | A split would have come after the final measurements |
+| `protocol/member_messages.py` exports seven moved names again, for nine importers | The same |
+| `select_probe_rows` serves only tests | Two lines |
+| A model of 0.2.0 gives `predict` no warning for a negated column or -999 | It has no quantiles. The next job's model does |
+| A held-out table with three copies of every row passes `job check`, although the manual says "most rows are copies" | The limit is a factor of four |
+| Labels offset by a row gave no finding in a file where 36 of 121 fraud rows followed another | Those rows keep part of the signal. Shuffled labels were a fault |
+
 ## Release 0.2.0
 
 A model that wrote none of the code read `src/` and `testing/`, except the synthetic generator, the
