@@ -20,7 +20,7 @@ hostile member could switch it off. Honest flights with a reference from the fir
 | No switch, and uncovered weights lose the same share as the others | 0.845 to 0.855 |
 | Three quarters of the groups decide, by their products with a 17th vector. Chosen | 0.891 |
 
-**The switch was not the only cause.** With it fixed, on regional-300 (absent: 0.972):
+The switch was not the only cause. On regional-300 (absent: 0.972):
 
 | Change | `constant_inputs@3` | With `shared_noise@0.12`, which alone gives 0.966 to 0.967 |
 |---|---|---|
@@ -31,7 +31,12 @@ hostile member could switch it off. Honest flights with a reference from the fir
 | The limit ignores them; all screens ignore them | | 0.961, 0.966; 0.957, 0.967 |
 | The damping's adaptation ignores them | | 0.961, 0.967 |
 
-So noise on a constant input still adds about 0.004 to `shared_noise`, for an unknown reason. The L1 change also raised
+**From the second row on, these runs chased a bug.** The majority was taken over distinct products. Without training
+noise, every honest group's is exactly 0, so they counted once and the attackers still flipped the switch. The unit test's
+gradients were noisy, and hid that. The final grid showed a loss of 0.032 on flights. Counting groups (359a4ef) lowered
+it to 0.002, and the worst of that attack to 0.007. The last three rows were not repeated.
+
+The L1 change also raised
 `input_injection@1` from about 0.966 to 0.969.
 
 ## The working set
@@ -42,4 +47,6 @@ So noise on a constant input still adds about 0.004 to `shared_noise`, for an un
 | `set_inflation`, 4 and 2.5 standard errors | 0.9293, 0.9303 | 0.06, 0.09 | 15,000 with 4 |
 | `column_suppression` of the strongest input | 0.9227 | 0.29 | 15,000 |
 
-A false effect on every term is a large, lasting discrepancy, so the reference screen removes it.
+A false effect on every term is a large, lasting discrepancy, so the reference screen removes it. On two fresh
+seeds, inflation added 3 to 5% to the uploads, and suppression cost 0.010 and 0.011. `shared_noise@0.12` did more than both:
+48 to 56% more coordinates, and 0.015 and 0.021.

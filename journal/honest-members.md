@@ -23,6 +23,9 @@ standard errors, and unchanged above. It needed two looser tests, and was bistab
 | The norm limit follows the bias, not the missed part | | `shared_noise` in the tests, worst seed: from 0.014 to under 0.010 |
 | A high loss doubles the z-score and the rate, and stops a recovery | | False patterns keep under half of their weight, instead of 0.76 or more |
 
+That last rule first applied above twice the reference's mass, and removed 3 to 9% of the honest weight. It now needs a third
+of the way to the largest possible mass. One pair of runs put the cost at 0.0014 AUC, but a third run differed as much.
+
 *Fitted* first meant a mass within 1.25 times the reference's. Clipping and the tail loss compress masses, so it is now
 relative to the largest possible mass. A decay of the bias by a factor kept it high for a whole job after one large
 round, so it now falls linearly from a cap. `PENALTY_GAIN` rose from 15 to 16, because a penalty of 14.49 instead of 14.56
@@ -52,6 +55,11 @@ A negative mass, false scores, or 16 sampling errors name a member in one round.
 | Subtracting the rounding variance | Overestimated up to twofold, which blinds the screens |
 | Keeping copies of a row in one reference shard | No gain on census |
 | One threshold of 0.7 for the noise screen and the limit on the sum | Honest members kept 88% of their weight |
+
+Removing three constants (the tail ratio, the limit on a noise penalty's decrease, and the allowance for a captured
+discrepancy) passed the tests, but one `shared_noise` run lost 0.003 more, so they stay.
+
+On fresh seeds, 0 of 100 all-honest jobs named a member, and 7 of 147 attacked ones named an honest member.
 
 **Not solved.** Under the tail loss, a new pattern that overlaps 1 to 2% of the legitimate rows, and that the reference
 lacks entirely, biases the sum by 12 to 36 standard errors, as `input_injection` does. Its holders fall to 1/16.

@@ -58,6 +58,11 @@ and the fourth root, that is 0.004.
 networks and PyTorch modules need no code of their own. The metric is sent as int8 Cholesky factors: flights'
 broadcast grows from 33 to 87 KB. A first prototype sent eigenvectors, 113 KB, and failed on lookup weights.
 
+## On a fresh table
+
+With 1,000 fraud rows and five fresh seeds, the AUC is 0.9105. It is 0.9163 with `sum_noise = 0`, and was 0.9131 at
+aceec95. The long fit recovers no row. **With 4,000 rows, 30 seeds give 38.** The damping of 0.7 there was chosen for the AUC, without a fit.
+
 ## Screening and the noise
 
 That prototype widened every screen by three times the noise's variance, and `targeted_false_fraud` then cost

@@ -11,7 +11,7 @@ class Margin(NamedTuple):
     large_set: float  # Against a job without them.
 
 
-MARGINS = Margin(4500, 0.009, 0.012), Margin(900, 0.010, 0.015), Margin(225, 0.028, 0.028)
+MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.010, 0.015), Margin(225, 0.028, 0.028)
 
 
 def get_margin(reference_fraud_row_count: int) -> Margin | None:
@@ -25,7 +25,7 @@ def describe_margin(reference_fraud_row_count: int, is_screening_enabled: bool) 
     if margin := get_margin(reference_fraud_row_count):
         return (
             f"{prefix} the margin against 5% hostile members is {margin.large_set} AUC, relative "
-            "to a job without those members."
+            "to a job without those members. A table with a working set has a wider one."
         )
     return (
         f"{prefix} no margin applies against hostile members; that requires "
