@@ -92,3 +92,49 @@ A two-level design of 32 runs per table. Units are .0001 AUC and .001 recall; st
 | Dropout 0.2 to 0.28 | -3 | -9 | -4 | +1 |
 
 The ratio stayed at 45, because mixed-1000 has no AUC to spare.
+
+## Missed targets
+
+None of these variants was adopted. They ran on commit 1eae45e, or for the drift shortly before it.
+
+**Warm starts on unchanged files drift.** `synth --preset cards` with 4,800 fraud rows at a rate of 3%, one seed. Cells are the report AUC.
+At a rate of 0.1%, a deployment lost .0005 per job.
+
+| Variant | Cold start | Third warm start |
+|---|---|---|
+| Default | .9097 | .8989 |
+| `objective = "pairwise"` | .9208 | .9199 |
+| No sum noise; no screening | .9169; .9079 | .9107; .8979 |
+| Class ratio 8; 1.2 | .9180; .9192 | .9111; .9174 |
+| The pair loss at full weight | .9201 | .9054 |
+| Half; twice the L1 penalty | .9090; .9238 | .9051; .9207 |
+
+That points to overfitting: the same rows recur, and the validation AUC fell by only .002. Twice the L1 penalty is no default, as the next table shows.
+
+**The month's AUC, and bank-03.** Ten daily jobs average .9095 against LightGBM's .9123. The whole gap is on days 32-35, when the new pattern has few
+labels or none. Cold starts on day 34 of data seed 7, means of two seeds:
+
+| Variant | AUC | On old patterns | On the new one | Recall at bank-03 |
+|---|---|---|---|---|
+| Pooled LightGBM; bank-03's own | .9141 | | | .306 (own) |
+| The daily warm start (one run) | .9010 | | | .162 |
+| Cold start | .9176 | .9276 | .887 | .250 |
+| No sum noise | .9285 | .9295 | .926 | .249 |
+| No screening | .9116 | .9238 | .875 | .188 |
+| 60 rounds | .9117 | .9269 | .865 | .258 |
+| Half; twice the L1 penalty | .9037; .8979 | .9189; .9246 | .857; .816 | .173; .174 |
+| Unscreened, then eight rounds on bank-03's rows alone | .9273 | .9196 | .951 | .312 |
+
+So the warm start and row hiding each slow a new pattern. bank-03 also has far more of the pattern than the consortium does. Only a
+model of its own matched training alone, and the product has no such step.
+
+**Small tables and flights.** Medians of five seeds:
+
+| | Before | Default | `pairwise` | No sum noise | No screening |
+|---|---|---|---|---|---|
+| flights | .9054 | .9027 | .9040 | .9032 | .9039 |
+| birds | .8747 | .8721 | .8734 | .8731 | .8764 |
+| searches | .7197 | .7173 | .7171 | .7201 | .7198 |
+| hotels; admissions; pharmacies | .9501; .8014; .8842 | .9472; .7990; .8818 | | .9536; .8008; .8838 | |
+
+Row hiding explains searches and the last row, and screening explains birds. On flights no single part does: the tail loss and screening each account for about half.

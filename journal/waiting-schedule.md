@@ -88,3 +88,12 @@ the pretraining prototype, saved under one round for 40% more products, and was 
 
 The faster ramp cost ledger-40 .003 (six seeds): its penalty is stronger, and removed a weak pattern before it was found. The penalty now rises at the same
 rate for every row count, so a stronger one takes longer. With that and the longer descent, ledger-40 went from .9005 to .9051.
+
+## Real conditions
+
+With the leader killed at version 5, the whole job fell from 64 to 33 s on mixed-1000, and from 58 to 37 s on regional-1000. The goal was half.
+regional-1000 reached its target in rounds 27-39 instead of 20-24 (three runs).
+
+The descent is not slower. In process, with slow and hostile members, round 20 has a mean AUC of .9634 over three seeds, and .9630 on aceec95. With the
+hostile members absent it has .9631, with a ramp of 9 steps .9634, and with three quarters of the L1 penalty .9642. The target, .9632, is near the
+best that the prompt members reach alone, so small differences probably move its round a lot. That was not confirmed on a cluster.
