@@ -131,3 +131,18 @@ collection's 0.37 s. Shuffling the broadcast and skipping pings were not measure
 |---|---|---|
 | Links between replicas at 1.6 Mbit/s | 1 version in 45 s | 9, with no election and no new epoch |
 | The leader's bytes reach no member | It leads for 33 s | Commits resume after 5.4 and 5.9 s. A member's pings say that it hears nothing |
+
+## The initial rate
+`simulate` with 100 members at 1 Mbit/s had an election in its first seconds in both of two runs, because the
+operator's upload started at 10 Mbit/s. With 1,000 members at 5 Mbit/s, a third of round 1 took 90 s, and then the
+leader handed over. The rate now starts at 1 Mbit/s.
+
+| Members, Mbit/s | Runs | Elections | Round 2, s |
+|---|---|---|---|
+| 100, 1 | 2, and 3 that were ended after 55 s | 0 | 79 |
+| 1,000, 5 | 1 | 0 | 73 |
+| 1,000, 10 | 1 | **2**, both before version 1 | 36 |
+
+The last row ran beside the others on a machine with a load of 40. Its cause was not traced: heartbeats may have waited
+for TCP's retransmission, or the simulated link for a core. A higher limit on the timeout under overload is untried.
+A fast link now needs three more doublings. That cost was not measured on separate machines.

@@ -19,7 +19,7 @@ state holds only statistics, in which a lost update is noise. See journal/flow-c
 import ctypes
 import math
 
-INITIAL_BYTES_PER_SECOND = 1.25e6
+INITIAL_BYTES_PER_SECOND = 1.25e5  # On a slower link, the first burst can cause an election.
 MIN_BYTES_PER_SECOND = 4e3
 INTERVAL_SECONDS = 0.01
 TARGET_DELAY_SECONDS = 0.012
