@@ -60,6 +60,9 @@ Removing three constants (the tail ratio, the limit on a noise penalty's decreas
 discrepancy) passed the tests, but one `shared_noise` run lost 0.003 more, so they stay.
 
 On fresh seeds, 0 of 100 all-honest jobs named a member, and 7 of 147 attacked ones named an honest member.
+Repeating those seven named 13 members, each for an ungrouped class. Eight had 8 to 230 times the typical norm in their
+legitimate class, one lost its weight to the reference screen under `mimic`, and four failed the score screen once. All but the
+`mimic` case came after round 13, probably through the tail loss. So one round of false scores is not quite proof.
 
 **Not solved.** Under the tail loss, a new pattern that overlaps 1 to 2% of the legitimate rows, and that the reference
 lacks entirely, biases the sum by 12 to 36 standard errors, as `input_injection` does. Its holders fall to 1/16.

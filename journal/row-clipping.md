@@ -61,7 +61,11 @@ broadcast grows from 33 to 87 KB. A first prototype sent eigenvectors, 113 KB, a
 ## On a fresh table
 
 With 1,000 fraud rows and five fresh seeds, the AUC is 0.9105. It is 0.9163 with `sum_noise = 0`, and was 0.9131 at
-aceec95. The long fit recovers no row. **With 4,000 rows, 30 seeds give 38.** The damping of 0.7 there was chosen for the AUC, without a fit.
+aceec95. The long fit recovers no row. **With 4,000 rows, 30 seeds gave 38,** and 30 daily warm starts none.
+The damping of 0.7 there had been chosen for the AUC, without a fit. With 1.3 they give 18, and with 2.5 they give 15.
+`MIN_DAMPING` now keeps 2.5, unless a sum samples its class. Over three seeds, that changed the AUC of six tables with 4,000
+to 18,000 fraud rows by -0.001 to +0.002. Eleven of the 15 are among the hardest 5%, so a lower norm limit is the next
+thing to try. Sums between 4,000 and 24,000 rows were not fitted with the noise.
 
 ## Screening and the noise
 
