@@ -239,3 +239,43 @@ versions. `member_guards`, `full_disk` and `storage_faults` passed too. docs/res
   release, and two empty replicas had copied it.
 - Not covered: clock jumps, power loss on a member's machine, other attacks than `ipm` and `score_shift`, and deleted
   files, swap and other encodings in the disk audit.
+
+## After flow control, worker hosts, helper uploads and promotion order
+
+A model that had written none of the code listed the promises, read the new paths against them, and ran the
+campaigns. It fixed no product code.
+
+| Promise | Checked by |
+|---|---|
+| Durable, gapless versions; at most once; receipts; pool tags; both quorums; monotonic reads | The history checker, which recomputes each version from the payloads |
+| The recorded AUC | A second scoring of the version after each fault |
+| No replica gets masked values and their key | `role-separation`. It could not see uploads to the helper, half of all updates, until `HelperUploadSent` was added |
+| No replica stores an update or a key; the logs are equal | `disk_audit.py` |
+| A confirmed promotion takes effect once and in order, and no job overrides it | `distributed_promotions.py`, which is new |
+| A model file is whole, never goes back, and converges | Its watcher, which reads the files and uses no log index from a replica |
+| A worker host writes no file | Its directory after the run |
+| The member cache changes no result | Each member's data digest across jobs and a power loss |
+
+### Found
+
+| Problem | Found by | Outcome |
+|---|---|---|
+| A member named model A in its subscription, and then received B late from the previous leader. The new leader's rollback to A omitted the data, so the file stayed at B | Reading. The 1,000 schedules run before the fix missed it | The member keeps its recent models |
+| Commits resumed after 10.1 and 11.0 s, against a bound of 10 s, when a leader lost its majority through one-way faults. Each election step used the timeout that load had lengthened | Seeds 801627 and 803327, of 4,000 | Campaigns use the base timeout. The first seed takes 7.3 s. The second now draws other faults, so the evidence is 0 of 8,000 |
+| 50 of 1,000 members that announce 4 MiB, send 5 kB/s with old timestamps and reconnect each second lengthen a collection from 0.43 s to 3.1-4.2 s | A virtual 1 Gbit/s link. Three patterns were tried, so this is no bound | Not fixed; docs/flow-control.md states it |
+| `fault_campaign.py` scheduled faults of worker hosts, but started none | Reading | It has `--worker-hosts` |
+
+Of the tests that this release replaced, eight changes were less strict. Running the old forms on the new code
+showed that two needed no loosening, and that one hid a regression: dropping an optional column prevented every
+automatic promotion.
+
+### The run at commit c417d47
+
+It ran once, and had **no violation**. docs/results.md has the figures.
+
+- Each deployment skipped 2 of its 39 faults, which came 8 s after sector damage and found no target.
+- Limiting every host to 50 Mbit/s with 1% loss for 14 s cost gaps of 8.8 and 18.1 s.
+- Mistake: a rehearsal also promoted between jobs. The leader then refused the submission in progress, as it
+  should, and 12 of 27 faults fell between jobs.
+- Not covered: clock jumps and full disks on real machines, the replicas' memory, a working set on separate
+  machines, and other attacks than `ipm` and `score_shift`. `full_disk` and `member_guards` were not repeated.
