@@ -141,8 +141,9 @@ leader handed over. The rate now starts at 1 Mbit/s.
 |---|---|---|---|
 | 100, 1 | 2, and 3 that were ended after 55 s | 0 | 79 |
 | 1,000, 5 | 1 | 0 | 73 |
-| 1,000, 10 | 1 | **2**, both before version 1 | 36 |
+| 1,000, 10 | 3 | **2, 1** and 0, all before version 1 | 33-36 |
 
-The last row ran beside the others on a machine with a load of 40. Its cause was not traced: heartbeats may have waited
+The last row's runs shared the machine with other simulations. Its cause was not traced: heartbeats may have waited
 for TCP's retransmission, or the simulated link for a core. A higher limit on the timeout under overload is untried.
-A fast link now needs three more doublings. That cost was not measured on separate machines.
+A fast link now needs three more doublings. On one machine, mixed-1000's first commit took 2.56, 2.71 and 2.60 s,
+against 2.16, 2.52 and 2.44 s, alternating. The cost was not measured on separate machines.
