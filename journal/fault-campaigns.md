@@ -254,7 +254,7 @@ campaigns. It fixed no product code.
 | A confirmed promotion takes effect once and in order, and no job overrides it | `distributed_promotions.py`, which is new |
 | A model file is whole, never goes back, and converges | Its watcher, which reads the files and uses no log index from a replica |
 | A worker host writes no file | Its directory after the run |
-| The member cache changes no result | Each member's data digest across jobs and a power loss |
+| A member's cache and history survive a power loss | Each member's row counts and data digest, before and after one |
 
 ### Found
 
@@ -271,11 +271,15 @@ automatic promotion.
 
 ### The run at commit c417d47
 
-It ran once, and had **no violation**. docs/results.md has the figures.
+It ran once. The history, disk and promotion checks found **no violation**; docs/results.md has the figures.
+
+A sixth job then lost power on every member machine. Model files and row counts were intact, but all 2,000 data
+digests changed. `data-history.json` was replaced without fsync, so it came back truncated, without the checks'
+baselines and the digest's key.
 
 - Each deployment skipped 2 of its 39 faults, which came 8 s after sector damage and found no target.
 - Limiting every host to 50 Mbit/s with 1% loss for 14 s cost gaps of 8.8 and 18.1 s.
 - Mistake: a rehearsal also promoted between jobs. The leader then refused the submission in progress, as it
-  should, and 12 of 27 faults fell between jobs.
+  should, and 12 of its 27 faults fell between jobs.
 - Not covered: clock jumps and full disks on real machines, the replicas' memory, a working set on separate
   machines, and other attacks than `ipm` and `score_shift`. `full_disk` and `member_guards` were not repeated.
