@@ -283,3 +283,5 @@ baselines and the digest's key.
   should, and 12 of its 27 faults fell between jobs.
 - Not covered: clock jumps and full disks on real machines, the replicas' memory, a working set on separate
   machines, and other attacks than `ipm` and `score_shift`. `full_disk` and `member_guards` were not repeated.
+
+`save_history` now syncs the file and its directory. A unit test covers that; the power loss was not repeated.

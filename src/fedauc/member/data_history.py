@@ -158,4 +158,4 @@ def load_history(directory: Path) -> DataHistory:
 
 
 def save_history(directory: Path, history: DataHistory) -> None:
-    write_private_file(directory / HISTORY_FILE, msgspec.json.encode(history))
+    write_private_file(directory / HISTORY_FILE, msgspec.json.encode(history), is_durable=True)
