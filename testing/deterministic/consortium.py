@@ -13,7 +13,8 @@ from fedauc.protocol.member_messages import Assignment, RoundModel
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
 from fedauc.rounds.records import compute_digest
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from fedauc.training.holdout import select_probe_rows
+from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.interface import Engine
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import Update
@@ -44,7 +45,7 @@ class Consortium:
         self._rows = [self._draw_member_rows(counts) for counts in row_counts]
         features = np.concatenate(self._draw_member_rows((4, 12))[:2])
         self.chunks = encode_holdout_chunks(features, np.arange(len(features)) < 4)
-        self._probe_rows = select_probe_rows(features)
+        self._probe_rows = select_probe_rows(features.__getitem__, len(features))
 
     def create_engine(self) -> Engine:
         return TrainingEngine() if self.uses_real_engine else TracingEngine()

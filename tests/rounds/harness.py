@@ -31,7 +31,8 @@ from fedauc.rounds.records import (
 from fedauc.rounds.roles import ReplicaRoles
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.engine import TrainingEngine
-from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from fedauc.training.holdout import select_probe_rows
+from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.local import create_local_trainer
 from fedauc.training.masked_payload import Masker
 
@@ -283,7 +284,13 @@ class System:
         self.run_until_idle()
         spec = JobSpec(model=ModelSettings(hidden_sizes=(4,)), **settings)
         digests = [compute_digest(chunk) for chunk in chunks]
-        request = SubmitJob("request", spec, FEATURE_SPEC, select_probe_rows(features), digests)
+        request = SubmitJob(
+            "request",
+            spec,
+            FEATURE_SPEC,
+            select_probe_rows(features.__getitem__, len(features)),
+            digests,
+        )
         coordinator = self.coordinator
         coordinator.propose_record(
             create_job_record(request, coordinator.state, coordinator.archive, self.engine, 0.0)

@@ -12,7 +12,8 @@ from fedauc.protocol.operator_messages import Baseline, SubmitJob
 from fedauc.rounds.promotion import MAX_ABSENT_TABLE_COUNT, is_difference_acceptable
 from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
 from fedauc.rounds.submission import create_job_record
-from fedauc.training.holdout import encode_holdout_chunks, select_probe_rows
+from fedauc.training.holdout import select_probe_rows
+from fedauc.training.holdout_chunks import encode_holdout_chunks
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_job_outcomes import finish_job, get_outcomes, report_data, set_row_counts
 from tests.rounds.test_promotion_order import promote_version
@@ -34,7 +35,7 @@ def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings
         "request",
         JobSpec(model=ModelSettings(hidden_sizes=(4,)), **{"rounds": 4} | settings),
         FEATURE_SPEC,
-        select_probe_rows(features),
+        select_probe_rows(features.__getitem__, len(features)),
         digests,
         table_digests={"holdout": table_digest},
         baseline=Baseline(state.promoted_version, [score_digest])

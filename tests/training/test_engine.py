@@ -11,7 +11,8 @@ from fedauc.training.engine import (
     UNENROLLED_ROW_LIMIT,
     TrainingEngine,
 )
-from fedauc.training.holdout import collect_report_scores, encode_holdout_chunks
+from fedauc.training.evaluator import collect_report_scores
+from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.interface import TrainingError, TrainingPlan
 from fedauc.training.settings import TrainingSettings
 

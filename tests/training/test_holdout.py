@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from fedauc.training.holdout import LabelledRows, Part, decode_part, encode_holdout, split_holdout
+from fedauc.training.holdout import LabelledRows, encode_holdout, split_holdout
+from fedauc.training.holdout_chunks import Part, decode_part
 from fedauc.training.interface import TrainingError
 
 HASHES = np.random.PCG64(0).random_raw(4000)

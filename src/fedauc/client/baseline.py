@@ -21,7 +21,8 @@ from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline
 from fedauc.rounds.records import compute_digest
-from fedauc.training.holdout import MAX_CHUNK_BYTES, Indexes, compute_report_mask
+from fedauc.training.holdout import compute_report_mask
+from fedauc.training.holdout_chunks import MAX_CHUNK_BYTES, Indexes
 
 BLOCK_ROW_COUNT = 1 << 14
 

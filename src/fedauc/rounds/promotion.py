@@ -35,7 +35,7 @@ from fedauc.rounds.records import (
     VersionCommitted,
 )
 from fedauc.rounds.state import ReplicatedState
-from fedauc.training.holdout import collect_report_scores
+from fedauc.training.evaluator import collect_report_scores
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/promotion.md).

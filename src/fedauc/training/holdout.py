@@ -1,45 +1,31 @@
-"""The held-out table: its split into parts, their stored chunks, and the report's evaluation.
+"""Splits the held-out table into its parts, and encodes each part as chunks.
 
-A row's hash alone selects its part, so a copy of the row is in the same part in every job. Only
-the evaluator decodes `Part.REPORT`, and the trainer never sees its result.
+A row's hash alone selects its part, so a copy of the row is in the same part in every job.
 """
 
-import enum
-import struct
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
-from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray
 from fedauc.data.rows import Holdout
 from fedauc.data.split import mark_reference_rows, resolve_reference_fraction
 from fedauc.data.threads import create_array_executor
+from fedauc.training.evaluator import HoldoutEvaluator as HoldoutEvaluator
+from fedauc.training.holdout_chunks import ClassRows as ClassRows
+from fedauc.training.holdout_chunks import (
+    Indexes,
+    Part,
+    compute_chunk_row_count,
+    encode_holdout_chunks,
+)
 from fedauc.training.interface import TrainingError
 
-FORMAT_VERSION = 2
-CHUNK_ROW_COUNT = 4096
-MAX_CHUNK_BYTES = 4_000_000
 PROBE_ROW_COUNT = 512
 VALIDATION_MODULUS = 4  # One in this many reference rows is a validation row.
 _BLOCK_CHUNK_COUNT = 16  # Chunks per encoding task.
-# Format version, part, index within the part, positive row count, input width.
-_CHUNK_HEADER = struct.Struct("<HHIII")
-
-ClassRows = tuple[FloatArray, FloatArray]
-Indexes = NDArray[np.intp]
-
-
-class Part(enum.IntEnum):
-    REPORT = 0
-    STEP = 1  # Reference rows for screening, the gradient and the curvature.
-    VALIDATION = 2  # Reference rows that validate steps, stop the job and select its weights.
-    UNLABELLED = 3  # Rows for the curvature of a job that has no reference rows.
-
 
 # The most positive and negative rows that are stored. More would only cost the leader time.
 _ROW_LIMITS = {
@@ -189,9 +175,7 @@ def _encode_parts(
             for chunks in executor.map(encode_block, blocks):
                 yield from chunks
 
-    used, order = np.unique(_select_probe_indexes(len(labels)), return_inverse=True)
-    probe_rows = get_reference_rows(used)[order].astype(np.float32).tobytes()
-    return ChunkStream(iterate_chunks(), probe_rows)
+    return ChunkStream(iterate_chunks(), select_probe_rows(get_reference_rows, len(labels)))
 
 
 def count_max_chunks(report_row_count: int, input_width: int) -> int:
@@ -199,104 +183,9 @@ def count_max_chunks(report_row_count: int, input_width: int) -> int:
     return sum(-(-count // compute_chunk_row_count(input_width)) for count in row_counts)
 
 
-def compute_chunk_row_count(input_width: int) -> int:
-    return max(1, min(CHUNK_ROW_COUNT, MAX_CHUNK_BYTES // (4 * input_width)))
-
-
-def encode_holdout_chunks(
-    features: FloatArray,
-    labels: NDArray[np.generic],
-    part: Part = Part.REPORT,
-    row_indexes: Indexes | None = None,
-    first_index: int = 0,
-) -> list[bytes]:
-    """Return chunks that decode independently. A chunk stores its positive rows first."""
-    input_width, chunks = features.shape[1], []
-    chunk_row_count = compute_chunk_row_count(input_width)
-    indexes = np.arange(len(features)) if row_indexes is None else row_indexes
-    for index, start in enumerate(range(0, len(indexes), chunk_row_count), first_index):
-        rows = indexes[start : start + chunk_row_count]
-        is_positive = labels[rows].astype(bool)
-        rows = np.r_[rows[is_positive], rows[~is_positive]]
-        header = _CHUNK_HEADER.pack(FORMAT_VERSION, part, index, is_positive.sum(), input_width)
-        columns = features.T.take(rows, axis=1) if features.flags.f_contiguous else features[rows].T
-        data = np.ascontiguousarray(columns, np.float32).data
-        chunks.append(header + zstandard.compress(data, level=1))
-    return chunks
-
-
-def get_chunk_part(chunk: bytes) -> int:
-    return int(_CHUNK_HEADER.unpack_from(chunk)[1])
-
-
-def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassRows:
-    """Return the positive and the negative rows of those `chunks` that belong to `part`."""
-    positive, negative = ([np.empty((0, input_width), np.float32)] for _ in range(2))
-    for chunk in chunks:
-        format_version, chunk_part, _, positive_count, chunk_width = _CHUNK_HEADER.unpack_from(
-            chunk
-        )
-        if (format_version, chunk_width) != (FORMAT_VERSION, input_width):
-            raise TrainingError(
-                f"a held-out chunk has format {format_version} and {chunk_width} columns; "
-                f"expected format {FORMAT_VERSION} and {input_width} columns"
-            )
-        if chunk_part == part:
-            data = zstandard.decompress(chunk[_CHUNK_HEADER.size :])
-            rows = np.frombuffer(data, np.float32).reshape(input_width, -1).T.copy()
-            positive.append(rows[:positive_count])
-            negative.append(rows[positive_count:])
-    return np.concatenate(positive), np.concatenate(negative)
-
-
-def select_probe_rows(features: FloatArray) -> bytes:
+def select_probe_rows(get_rows: Callable[[Indexes], FloatArray], row_count: int) -> bytes:
     """Return a fixed sample of rows, on which the coordinator measures score drift."""
-    return features[_select_probe_indexes(len(features))].astype(np.float32).tobytes()
-
-
-def _select_probe_indexes(row_count: int) -> Indexes:
-    return np.random.default_rng(0).choice(
-        row_count, min(PROBE_ROW_COUNT, row_count), replace=False
-    )
-
-
-class HoldoutEvaluator:
-    def __init__(self, model: Model, input_width: int, chunks: Sequence[bytes]) -> None:
-        self._model = model
-        self._chunks = {  # Column-major, as the default model reads them.
-            _CHUNK_HEADER.unpack_from(chunk)[2]: [
-                np.asfortranarray(rows) for rows in decode_part([chunk], Part.REPORT, input_width)
-            ]
-            for chunk in chunks
-            if get_chunk_part(chunk) == Part.REPORT
-        }
-
-    def score_holdout(self, weights: bytes) -> bytes:
-        vector = np.frombuffer(weights, np.float32)
-
-        def score_chunk(index: int) -> list[object]:
-            scores = (self._model.compute_scores(vector, rows) for rows in self._chunks[index])
-            return [index, *(values.tobytes() for values in scores)]
-
-        return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
-
-
-def collect_report_scores(shard_scores: Sequence[bytes]) -> tuple[FloatArray, FloatArray]:
-    """Return the scores of the positive and of the negative report rows, in table order."""
-    chunks = sorted(chunk for shard in shard_scores for chunk in msgspec.msgpack.decode(shard))
-    positive, negative = (
-        np.frombuffer(b"".join([chunk[field] for chunk in chunks]), np.float32) for field in (1, 2)
-    )
-    return positive, negative
-
-
-def compute_holdout_metrics(shard_scores: Sequence[bytes]) -> Metrics:
-    positive, negative = collect_report_scores(shard_scores)
-    if not (np.isfinite(positive).all() and np.isfinite(negative).all()):
-        raise TrainingError("the model gives a held-out row a score that is not finite")
-    if not len(positive) or not len(negative):
-        raise TrainingError(
-            f"the held-out table has {len(positive)} rows with label 1 and {len(negative)} with "
-            "label 0; AUC requires both"
-        )
-    return compute_metrics(positive, negative)
+    sample_size = min(PROBE_ROW_COUNT, row_count)
+    indexes = np.random.default_rng(0).choice(row_count, sample_size, replace=False)
+    used, order = np.unique(indexes, return_inverse=True)
+    return get_rows(used)[order].astype(np.float32).tobytes()
