@@ -166,7 +166,7 @@ def test_separate_reference_table_is_not_evaluated_unasked(tmp_path):
 def test_streamed_chunks_equal_those_of_the_whole_matrix(
     tmp_path, monkeypatch, fraction, is_separate
 ):
-    monkeypatch.setattr(parts, "CHUNK_ROW_COUNT", 20)
+    monkeypatch.setattr("fedauc.training.holdout_chunks.CHUNK_ROW_COUNT", 20)
     monkeypatch.setattr("fedauc.data.holdout._TASK_ROW_COUNT", 100)
     path = write_parquet(tmp_path / "reference.parquet", create_table(1)) if is_separate else None
     holdout = read_table(tmp_path, TABLE, reference=path, reference_fraction=fraction)
