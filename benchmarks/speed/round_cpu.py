@@ -15,7 +15,7 @@ from unittest.mock import patch
 import numpy as np
 
 from fedauc.training import trainer
-from fedauc.training.holdout import HoldoutEvaluator
+from fedauc.training.evaluator import HoldoutEvaluator
 from fedauc.training.local import MemberTrainer
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
