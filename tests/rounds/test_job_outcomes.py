@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.rows import MemberRows
 from fedauc.pki.identity import Enrollment
-from fedauc.protocol.member_messages import DataFinding, DataReport
+from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobStarted, MembersEnrolled, MembersReported
 from fedauc.rounds.records_archived import Validation

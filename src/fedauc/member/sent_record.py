@@ -7,7 +7,8 @@ from pathlib import Path
 import msgspec
 
 from fedauc.errors import describe_error
-from fedauc.protocol.member_messages import Assignment, DataReport, Receipt, compute_payload_digest
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.member_messages import Assignment, Receipt, compute_payload_digest
 
 logger = logging.getLogger(__name__)
 

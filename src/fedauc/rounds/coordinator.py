@@ -12,7 +12,8 @@ from collections.abc import Callable
 from typing import Literal
 
 from fedauc.errors import FedaucError, describe_error
-from fedauc.protocol.member_messages import DataReport, Decline, WorkerHost
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.member_messages import Decline, WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive

@@ -8,7 +8,8 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from fedauc.protocol.member_messages import DataReport, Decline
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.member_messages import Decline
 from fedauc.rounds.records import MembersReported
 
 MAX_DELAY_SECONDS = 5.0  # Until a change is proposed in a round that stays open.

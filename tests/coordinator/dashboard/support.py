@@ -10,8 +10,8 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.coordinator.dashboard.server import Dashboard
 from fedauc.deployment.config import ReplicaAddress, ReplicaConfig
 from fedauc.pki.authority import Authority
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job_report import JobReport, MemberOutcome, ScreeningFinding
-from fedauc.protocol.member_messages import DataFinding
 from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
