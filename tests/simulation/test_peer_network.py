@@ -1,9 +1,11 @@
 import asyncio
+import socket
 import time
 from contextlib import closing
 
 import pytest
 
+from fedauc.simulation.network_process import NetworkProcess
 from fedauc.simulation.peer_network import HOST, PeerNetwork
 from tests.transport.support import run_in_loop
 
@@ -32,3 +34,19 @@ async def test_proxy_delays_bytes_and_withholds_them_during_a_partition():
             network.heal([replica_id])
             assert await reader.readline() == b"withheld\n"
         writer.close()
+
+
+def test_links_carry_bytes_while_the_simulator_runs_no_event_loop():
+    with (
+        socket.create_server((HOST, 0)) as server,
+        closing(NetworkProcess([server.getsockname()[1]] * 2, 0, 10)) as network,
+        socket.create_connection((HOST, network.open_proxy(0, 1)), 0.2) as client,
+        server.accept()[0] as accepted,
+    ):
+        network.isolate([1])
+        accepted.sendall(b"x")
+        with pytest.raises(TimeoutError):
+            client.recv(1)
+        network.heal([1])
+        client.settimeout(60)
+        assert client.recv(1) == b"x"

@@ -25,7 +25,8 @@ from fedauc.deployment.provisioning import create_deployment
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import GetStatus, ReplicaStatus, WorkerHostStatus
 from fedauc.simulation.local_hosts import LocalHosts
-from fedauc.simulation.peer_network import HOST, PeerNetwork
+from fedauc.simulation.network_process import NetworkProcess
+from fedauc.simulation.peer_network import HOST
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.scenario import Scenario
 
@@ -63,7 +64,7 @@ class LocalCluster:
         self._stack = stack
         self._worker_count = 0
         self.hosts = LocalHosts(directory, self.deployment_directory, start_group, stack)
-        self.network: PeerNetwork | None = None
+        self.network: NetworkProcess | None = None
 
     def get_replica_directory(self, replica_id: int) -> Path:
         return self.deployment_directory / "replicas" / str(replica_id)
@@ -79,7 +80,7 @@ class LocalCluster:
         megabits_per_second = scenario.replica_megabits_per_second
         if has_partition or scenario.replica_round_trip_ms or megabits_per_second < math.inf:
             ports = [address.control_port for address in self._connection.config.replicas]
-            self.network = PeerNetwork(
+            self.network = NetworkProcess(
                 ports, scenario.replica_round_trip_ms / 1000, megabits_per_second
             )
             self._stack.callback(self.network.close)
@@ -88,11 +89,11 @@ class LocalCluster:
             config.worker_count, config.allowed_modules = worker_count, modules
             for peer_id, address in enumerate(config.replicas):
                 if self.network and peer_id != replica_id:
-                    port = await self.network.open_proxy(replica_id, peer_id)
+                    port = self.network.open_proxy(replica_id, peer_id)
                     config.replicas[peer_id] = msgspec.structs.replace(address, control_port=port)
                 elif self.network and self.network.is_limited:
                     port = reserve_port(self._stack)
-                    await self.network.open_link_proxy(None, replica_id, port, address.member_port)
+                    self.network.open_link_proxy(None, replica_id, port, address.member_port)
                     config.replicas[peer_id] = msgspec.structs.replace(address, member_port=port)
             save_config(config)
             self.start_replica(replica_id)

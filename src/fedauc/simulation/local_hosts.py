@@ -10,6 +10,7 @@ import msgspec
 
 from fedauc.deployment.config import load_worker_host_config, save_config
 from fedauc.deployment.provisioning import Applicant, enroll_applicants, get_output_directory
+from fedauc.simulation.network_process import NetworkProcess
 from fedauc.simulation.peer_network import HOST, PROXIED_HOST, PeerNetwork
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.scenario import Action, Scenario
@@ -25,7 +26,12 @@ class LocalHosts:
         self._networks: dict[str, PeerNetwork] = {}  # Between a host and its replica.
 
     async def add_host(
-        self, name: str, port: int, worker_count: int, scenario: Scenario, links: PeerNetwork | None
+        self,
+        name: str,
+        port: int,
+        worker_count: int,
+        scenario: Scenario,
+        links: NetworkProcess | None,
     ) -> None:
         enroll_applicants(
             self._deployment_directory, [Applicant("worker", name, address=(HOST, port))]
@@ -34,10 +40,8 @@ class LocalHosts:
         config.worker_count = worker_count
         if links and links.is_limited:
             address, config.listen_host = config.replicas[config.replica_id], PROXIED_HOST
-            await links.open_link_proxy(None, name, port, port, PROXIED_HOST)
-            control_port = await links.open_link_proxy(
-                name, config.replica_id, address.control_port
-            )
+            links.open_link_proxy(None, name, port, port, PROXIED_HOST)
+            control_port = links.open_link_proxy(name, config.replica_id, address.control_port)
             config.replicas[config.replica_id] = msgspec.structs.replace(
                 address, control_port=control_port
             )

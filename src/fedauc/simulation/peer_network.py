@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -20,13 +20,13 @@ PROXIED_HOST = "127.0.0.2"  # For a server whose port on `HOST` belongs to its p
 READ_SIZE_BYTES = 1 << 20
 MAX_UNDELIVERED_BYTES = 16 << 20  # Per direction of a connection.
 
+Machine = int | str | None  # A replica's id, a worker host's name, or None for an unlimited link.
+
 
 @dataclass(frozen=True)
 class _Route:
-    """A machine is a replica's id, another name, or None if its link is unlimited."""
-
-    source: Hashable
-    destination: Hashable
+    source: Machine
+    destination: Machine
     port: int
     delay_seconds: float = 0.0
     is_reachable: Sequence[asyncio.Event] = ()
@@ -44,8 +44,8 @@ class PeerNetwork:
         self._control_ports = control_ports
         self._delay_seconds = round_trip_seconds / 2
         create_bottleneck = partial(Bottleneck, megabits_per_second * 1e6 / 8)
-        self._uplinks: dict[Hashable, Bottleneck] = defaultdict(create_bottleneck)
-        self._downlinks: dict[Hashable, Bottleneck] = defaultdict(create_bottleneck)
+        self._uplinks: dict[Machine, Bottleneck] = defaultdict(create_bottleneck)
+        self._downlinks: dict[Machine, Bottleneck] = defaultdict(create_bottleneck)
         self._is_reachable = [asyncio.Event() for _ in control_ports]
         self._servers: list[asyncio.Server] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -60,13 +60,13 @@ class PeerNetwork:
 
     async def open_link_proxy(
         self,
-        source: Hashable,
-        destination: Hashable,
+        source: Machine,
+        destination: Machine,
         port: int,
         listen_port: int = 0,
         host: str = HOST,
     ) -> int:
-        """Return a port that leads to `port` through the links of two machines (see `_Route`)."""
+        """Return a port that leads to `port` through the links of two machines."""
         return await self._listen(_Route(source, destination, port, host=host), listen_port)
 
     def isolate(self, replica_ids: Iterable[int]) -> None:
@@ -112,7 +112,7 @@ class PeerNetwork:
             _relay_bytes(peer_reader, writer, route, backward),
         )
 
-    def _create_stream(self, source: Hashable, destination: Hashable) -> Stream:
+    def _create_stream(self, source: Machine, destination: Machine) -> Stream:
         ends = [(self._uplinks, source), (self._downlinks, destination)] * self.is_limited
         bottlenecks = [links[machine] for links, machine in ends if machine is not None]
         return Stream(bottlenecks, time.monotonic, asyncio.get_running_loop().call_later)
