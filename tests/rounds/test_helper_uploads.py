@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from fedauc.masking.plan import SumPlan
+from fedauc.masking.plan import MIN_GROUP_ROWS, SumPlan
+from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
 from fedauc.rounds.ingest import MESSAGES_PER_MODEL, MemberLink
 from fedauc.rounds.role_messages import ScreenGroups
 from fedauc.rounds.worker_messages import SetRoster
+from fedauc.training.payload import HEADER
 from tests.rounds.harness import System
 from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, restart_member, run_checked_round
 
@@ -97,5 +99,25 @@ def test_damaged_upload_fails_the_range_check(system):
     member.upload_to_helper = lambda message: upload(
         replace(message, payload=message.payload[:-1] + bytes([message.payload[-1] ^ 1]))
     )
+    system.send_updates()
+    assert member.receipts[-1].status == "malformed" and len(system.list_records()) == 1
+
+
+def test_upload_without_the_histogram_that_the_leader_expects_is_refused(system):
+    """Under a mask whose counts sum to 0 modulo 256, the absent histogram changes no product."""
+    member = system.members[1]
+    key, upload = system.draw_secret(KEY_BYTES), member.upload_to_helper
+    while MaskStream(key).expand_histogram_mask(member.session.model.version, 0).sum() % 256:
+        key = system.draw_secret(KEY_BYTES)
+    member.session._masker, member.session._draw_secret = None, lambda size: key
+
+    def upload_as_large_batch(message):
+        fields = list(HEADER.unpack_from(message.payload))
+        assert fields[3] < MIN_GROUP_ROWS
+        fields[1] = fields[3] = MIN_GROUP_ROWS  # The fraud class's row count and batch size.
+        payload = HEADER.pack(*fields) + message.payload[HEADER.size : -HISTOGRAM_BYTES]
+        upload(replace(message, payload=payload))
+
+    member.upload_to_helper = upload_as_large_batch
     system.send_updates()
     assert member.receipts[-1].status == "malformed" and len(system.list_records()) == 1
