@@ -28,6 +28,7 @@ def print_timeline(run_directory: Path) -> None:
         f"{first.phase_seconds['collect']:.2f} s; gap {np.median(gaps):.1f}, "
         f"p99 {np.percentile(gaps, 99):.1f}"
     )
+    print("gaps:", *(f"{gap:.0f}" for gap in gaps))
     phases = {
         name: 1000 * np.median([version.phase_seconds[name] for version in versions[1:]])
         for name in first.phase_seconds
