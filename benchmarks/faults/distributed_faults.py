@@ -42,6 +42,7 @@ FAULT_CYCLE = [
     "kill:helper-worker",
     "wipe:helper",
     "pause:leader",
+    "rollback:helper-host",
     "damage:majority",
     "pause:leader-host",
     "pause:follower",
@@ -52,6 +53,7 @@ FAULT_CYCLE = [
     "rollback:screener",
     "pause:leader-hosts",
     "kill:leader",
+    "rollback:leader-hosts",
     "damage:all",
 ]
 DISK_ACTIONS = ("wipe", "rollback", "damage")
