@@ -168,6 +168,13 @@ def test_number_that_contradicts_the_decimal_mark_is_rejected(mark, text):
         batch.read_numbers("x")
 
 
+@pytest.mark.parametrize(("mark", "expected"), [(",", "5012"), (".", "5.012")])
+def test_code_with_digit_groups_follows_the_decimal_mark(mark, expected):
+    others = ["1.10", "192.168.100.200", "A.100"]
+    batch = Batch("bank.csv", pa.table({"x": ["5.012", *others]}), np.arange(4), mark, {"x"})
+    assert batch.read_categories("x")[0] == [expected, *others]
+
+
 @settings(derandomize=True, max_examples=150, deadline=None)
 @given(st.text('label x,;"\n\r01.-\ufeff\0', max_size=40), st.sampled_from(["", "x,label\n"]))
 def test_any_text_is_read_or_rejected_with_a_data_error(tmp_path_factory, text, header):

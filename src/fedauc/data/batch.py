@@ -24,6 +24,7 @@ ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 UNPARSED_COLUMN = "\0line"
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
+_POINT_GROUPED_CODE = r"^-?[1-9]\d{0,2}(\.\d{3}){1,2}$"  # An IPv4 address has three points.
 _SMALL_DICTIONARY_SIZE = 64
 _BOOLEAN_CELLS = ("false", "true", "False", "True", "FALSE", "TRUE")
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
@@ -84,6 +85,10 @@ class Batch:
         spellings, indexes = self._encode_dictionary(column)
         if column in self.untyped_columns:
             spellings = pc.utf8_trim_whitespace(spellings)
+            if self.decimal_mark == ",":  # A spreadsheet writes the code 5012 as `5.012`.
+                is_grouped = pc.match_substring_regex(spellings, _POINT_GROUPED_CODE)
+                digits = pc.replace_substring(spellings, ".", "")
+                spellings = pc.if_else(is_grouped, digits, spellings)
         return spellings.to_pylist(), indexes
 
     def parse_numbers(self, column: str) -> ParsedNumbers:
