@@ -23,10 +23,11 @@ LABELS = np.arange(250) < 50
 RANDOM_SCORES = np.zeros(len(LABELS))  # Their AUC is 0.5.
 
 
-def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings):
+def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", table=None, **settings):
     coordinator, state = system.coordinator, system.coordinator.state
     features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
-    chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
+    features, labels = table or (features, LABELS)
+    chunks = [*encode_holdout_chunks(features, labels), np.float32(baseline_scores).tobytes()]
     for chunk in chunks:
         coordinator.propose_record(ChunkStored(chunk))
     system.run_until_idle()
@@ -132,8 +133,24 @@ def test_table_is_at_fault_if_most_members_differ_from_it_in_the_same_way(
     directions, is_gross, is_promoted, named_count
 ):
     system = System(ROW_COUNTS)
+    assert run_job_with_findings(system, []).is_promoted
     assert run_job_with_findings(system, directions, is_gross).is_promoted == is_promoted
     assert sum(bool(outcome.data_findings) for outcome in get_outcomes(system)) == named_count
+
+
+@pytest.mark.parametrize("is_gross", [False, True])
+@pytest.mark.parametrize(("finding_count", "is_promoted"), [(5, True), (6, False)])
+def test_first_table_must_cover_most_members_values(is_gross, finding_count, is_promoted):
+    promotion = run_job_with_findings(System(ROW_COUNTS), [1] * finding_count, is_gross)
+    assert promotion.is_promoted == is_promoted
+
+
+def test_first_table_must_not_rank_far_worse_than_the_members_rows():
+    mislabelled = [generate_rows(7, 400, 1), generate_rows(9, 1600, 0), generate_rows(8, 2000, 0)]
+    table = np.concatenate(mislabelled), np.arange(4000) < 2000
+    promotion = run_job(System(ROW_COUNTS), table=table, rounds=8)
+    assert not promotion.is_promoted
+    assert promotion.reason.startswith("held-out table: version 7 has AUC 0.5")
 
 
 def test_operators_promotion_accepts_a_difference_while_it_lasts(system):

@@ -44,6 +44,8 @@ MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
+# The reverse, if no promoted model checks the labels. It is lower, as the members' rows trained.
+MIN_HOLDOUT_SEPARATION_SHARE = 0.3
 # A member has left for good once it has prevented the promotion on this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_LISTED_OBJECTIONS = 3
@@ -109,7 +111,9 @@ def review_promotion(
         for name, report in item.reports.items()
     }
     findings = job.table_findings + list_majority_findings(reports.values())
-    faults = [finding for finding in findings if finding.is_fault]
+    # Only a promoted model can show that members' values beyond the table's range are harmless.
+    is_first = not state.promoted_version
+    faults = [item for item in findings if item.is_fault or (is_first and item.kind == "scale")]
     absent_shares = _find_absent_holders(record, job, state, archive)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
@@ -150,9 +154,15 @@ def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archiv
     if record.version - 1 == job.plan.start_version:
         return
     metrics = archive.read_version(record.version - 1)[0].metrics
-    holdout_separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
-    estimate = holdout_separation > 0 and estimate_member_auc(record.snapshot.pool_entries)
-    if estimate and _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * holdout_separation:
+    if (estimate := estimate_member_auc(record.snapshot.pool_entries)) is None:
+        return
+    (holdout_low, holdout_high), (member_low, member_high) = (
+        (_bound_separation(*item, -1), _bound_separation(*item, 1))
+        for item in ((metrics.auc, sum(metrics.positive_histogram)), estimate)
+    )
+    is_table_easier = holdout_low > 0 and member_high < MIN_SEPARATION_SHARE * holdout_low
+    is_table_harder = holdout_high < MIN_HOLDOUT_SEPARATION_SHARE * member_low
+    if is_table_easier or (is_table_harder and job.baseline is None):
         yield (
             f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
             f"{estimate[0]:.3f} on the members' rows"
