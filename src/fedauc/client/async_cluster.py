@@ -1,6 +1,7 @@
 """The operator's operations, for asyncio. `Cluster` is the blocking form."""
 
 import asyncio
+import importlib
 import sys
 import uuid
 from collections.abc import AsyncIterator
@@ -59,13 +60,20 @@ class AsyncCluster:
 
         The leader refuses a `request_id` whose job has other settings or tables.
         """
-        # Imported here because PyArrow would slow the start of every other command.
-        from fedauc.client.job_upload import JobUpload
-
         spec = validate_job_spec(spec)
-        models, _ = await asyncio.gather(self._get_job_models(spec), self.publish_roster())
-        upload = JobUpload(self._call_leader, spec, *models)
-        return await upload.submit_job(request_id or uuid.uuid4().hex)
+        enrollment = asyncio.create_task(self.publish_roster())
+        try:
+            # PyArrow would slow the start of every other command. Here it loads while the client
+            # connects to the leader.
+            loading = asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
+            models, _ = await asyncio.gather(self._get_job_models(spec), loading)
+            from fedauc.client.job_upload import JobUpload
+
+            upload = JobUpload(self._call_leader, spec, *models, enrollment)
+            return await upload.submit_job(request_id or uuid.uuid4().hex)
+        finally:
+            enrollment.cancel()
+            await asyncio.gather(enrollment, return_exceptions=True)
 
     async def check_job(self, spec: JobSpec) -> "JobCheck":
         """Prepare the job locally. It only reads the promoted model and the warm start's parent."""

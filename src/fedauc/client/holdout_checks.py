@@ -11,9 +11,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedauc.algorithms.comparison import ClassScores, estimate_auc
-from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.thresholds import MIN_FALSE_POSITIVE_COUNT
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.column_statistics import (
@@ -21,6 +19,8 @@ from fedauc.data.column_statistics import (
     MIN_STANDARD_ERRORS,
     find_shifts,
 )
+from fedauc.data.row_hashes import hash_cells
+from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
@@ -31,7 +31,7 @@ RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
 ALERT_RATE = 0.001  # The false-positive rate that banks work at.
 MAX_SIZE_FACTOR = 4.0
 COPY_SAMPLE_SIZE = 10_000
-UNIQUE_SHARE = 0.98  # Of 512 profiled rows. Such a column has over `COPY_SAMPLE_SIZE` values.
+UNIQUE_SHARE = 0.98  # Of the distinct rows: a column with that many values tells them apart.
 MAX_ALERT_RATE_FACTOR = 3.0
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
@@ -70,10 +70,30 @@ def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFi
     assert model.metrics is not None
     arguments = scores, model.metrics, model.version
     results = [*_check_auc(*arguments), *_check_size(*arguments), *_check_alert_rates(*arguments)]
-    return [
-        DataFinding(kind=kind, text=text, is_fault=True)
-        for kind, text in [*results, *_check_copies(scores[1][:COPY_SAMPLE_SIZE], model)]
-    ]
+    return [DataFinding(kind=kind, text=text, is_fault=True) for kind, text in results]
+
+
+def list_copy_findings(holdout: Holdout) -> list[DataFinding]:
+    """Detect repeated rows, as after a faulty join. This check needs no promoted model.
+
+    Rows of a few coarse columns are equal by chance. But if two columns each tell many distinct
+    rows apart, and the rows still repeat, they are copies.
+    """
+    indexes = np.flatnonzero(~holdout.labels)[:COPY_SAMPLE_SIZE]
+    batches, distinct_counts = list(holdout.take_rows(indexes)), {}
+    row_hashes = np.zeros(len(indexes), np.uint64)
+    for name in holdout.spec.column_names:
+        cell_hashes = np.concatenate([hash_cells(batch, name) for batch in batches])
+        row_hashes += cell_hashes
+        if MAX_SIZE_FACTOR * (row_count := len(np.unique(row_hashes))) >= len(indexes):
+            return []
+        distinct_counts[normalize_column_name(name)] = len(np.unique(cell_hashes))
+    min_count = max(UNIQUE_SHARE * row_count, MIN_CONTINUOUS_DISTINCT_COUNT)
+    columns = [name for name, count in distinct_counts.items() if count >= min_count]
+    if len(columns) < 2:
+        return []
+    text = f"only {row_count:,} of {len(indexes):,} legitimate rows are distinct"
+    return [DataFinding(kind="copies", column=columns[0], text=text, is_fault=True)]
 
 
 def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
@@ -108,19 +128,6 @@ def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterato
             yield "size", f"{text}, so it gives no threshold for {ALERT_RATE:.1%} false positives"
         elif count < min(earlier_count / MAX_SIZE_FACTOR, RECOMMENDED_REPORT_ROW_COUNTS[index]):
             yield "size", text
-
-
-def _check_copies(scores: FloatArray, model: TrainedModel) -> Iterator[tuple[str, str]]:
-    """If the model uses a column whose values hardly repeat, only copies have equal scores."""
-    distinct_count, statistics = len(np.unique(scores)), model.feature_spec.statistics
-    if statistics and MAX_SIZE_FACTOR * distinct_count < len(scores):
-        names = list_used_columns(model.model_settings, model.feature_spec, model.weights)
-        columns = [statistics.columns[normalize_column_name(name)] for name in names]
-        if any(column.distinct_count >= UNIQUE_SHARE * statistics.row_count for column in columns):
-            yield (
-                "copies",
-                f"only {distinct_count:,} of {len(scores):,} legitimate rows are distinct",
-            )
 
 
 def _check_alert_rates(

@@ -4,6 +4,7 @@ import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.baseline import score_baseline
+from fedauc.client.holdout_checks import list_copy_findings
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.submission import check_chunk_count, read_job_holdout, resolve_warm_start
 from fedauc.data.spec import FeatureSpec
@@ -16,8 +17,8 @@ class JobCheck(msgspec.Struct, frozen=True, kw_only=True):
     row_counts: tuple[int, int]  # Of the held-out table: fraud, legitimate.
     parent_version: int | None
     promoted_version: int | None
-    findings: list[DataFinding]  # Of the held-out table, against the promoted version.
-    comparison_error: str  # Why the job could not be compared with that version.
+    findings: list[DataFinding]  # Of the held-out table.
+    comparison_error: str  # Why the job could not be compared with the promoted version.
     has_fault: bool  # Whether the previous two already rule out a promotion.
 
 
@@ -34,6 +35,7 @@ def check_job(
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
+    findings += list_copy_findings(holdout)
     return JobCheck(
         feature_spec=holdout.spec,
         row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),
