@@ -28,6 +28,13 @@ other work: the working set, the members' cache and lazy encoding.
 The narrow cold start gained nothing measurable. Of the wide one's 8.2 s, the client takes 6: 1.5 to read and fit, and
 4.5 to split and encode while 1,000 members read their files on the same machine. That work is bound by the GIL.
 
+## Round trips before the upload
+
+A trace on the reference deployment (ea3aaf0, the leader 55 ms from the operator) had the roster committed after 0.62 s,
+and only then began to read the table. The roster is now published beside that read, PyArrow loads while the client
+connects, and the three requests that only prepare a submission no longer wait for a linearizable read, which cost each
+one round trip between replicas. By that trace, these save 0.27, up to 0.35 and 0.12 s. They were not timed alone.
+
 | Not chosen | Why |
 |---|---|
 | Byte shuffling before compression | 2-8% larger |

@@ -82,6 +82,18 @@ significant. A first job has no record to compare with, so a truncated, filtered
 Thirty clean days of the month data, with a joining bank, a new pattern and a day of three times the volume, gave 30
 promotions. That run preceded the last two rules.
 
+## A cluster's first job
+
+On ea3aaf0, 7 of the 22 corrupted first tables gave a harmful model that was promoted.
+
+| Corruption | Harm | Attempt | Result |
+|---|---|---|---|
+| Repeated rows | 18 times the stated alert rate | The copy check used the promoted model's scores. It now compares the rows' hashes, and needs no model | Refused |
+| Filtered by a column | AUC 0.892 for 0.930 | Most members had reported values beyond the table's range, which was not gross. Without a promoted model, that is now a fault | Refused |
+| Labels from a column | AUC 0.904; recall 0.03 for 0.18 | Refuse a table that separates the classes under 0.3 times as well as the members' rows | Removed again. It fired only where the AUC was below 0.55 anyway, and a higher share would refuse small tables that overfit |
+| Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Not built: those scores are of noisy inputs, and 5% hostile members outweigh a 0.1% tail |
+| An empty or constant column; a truncated table | AUC 0.909-0.924 | None | The model is weaker, but its recorded metrics are true, and `job submit` prints each unused column |
+
 ## An absent holder of fraud rows
 
 A warm start without the main holder of a new pattern lost most of that pattern's recall, and the held-out table, which

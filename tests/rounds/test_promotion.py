@@ -23,11 +23,10 @@ LABELS = np.arange(250) < 50
 RANDOM_SCORES = np.zeros(len(LABELS))  # Their AUC is 0.5.
 
 
-def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", table=None, **settings):
+def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings):
     coordinator, state = system.coordinator, system.coordinator.state
     features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
-    features, labels = table or (features, LABELS)
-    chunks = [*encode_holdout_chunks(features, labels), np.float32(baseline_scores).tobytes()]
+    chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
     for chunk in chunks:
         coordinator.propose_record(ChunkStored(chunk))
     system.run_until_idle()
@@ -143,14 +142,6 @@ def test_table_is_at_fault_if_most_members_differ_from_it_in_the_same_way(
 def test_first_table_must_cover_most_members_values(is_gross, finding_count, is_promoted):
     promotion = run_job_with_findings(System(ROW_COUNTS), [1] * finding_count, is_gross)
     assert promotion.is_promoted == is_promoted
-
-
-def test_first_table_must_not_rank_far_worse_than_the_members_rows():
-    mislabelled = [generate_rows(7, 400, 1), generate_rows(9, 1600, 0), generate_rows(8, 2000, 0)]
-    table = np.concatenate(mislabelled), np.arange(4000) < 2000
-    promotion = run_job(System(ROW_COUNTS), table=table, rounds=8)
-    assert not promotion.is_promoted
-    assert promotion.reason.startswith("held-out table: version 7 has AUC 0.5")
 
 
 def test_operators_promotion_accepts_a_difference_while_it_lasts(system):

@@ -44,8 +44,6 @@ MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
-# The reverse, if no promoted model checks the labels. It is lower, as the members' rows trained.
-MIN_HOLDOUT_SEPARATION_SHARE = 0.3
 # A member has left for good once it has prevented the promotion on this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_LISTED_OBJECTIONS = 3
@@ -154,15 +152,9 @@ def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archiv
     if record.version - 1 == job.plan.start_version:
         return
     metrics = archive.read_version(record.version - 1)[0].metrics
-    if (estimate := estimate_member_auc(record.snapshot.pool_entries)) is None:
-        return
-    (holdout_low, holdout_high), (member_low, member_high) = (
-        (_bound_separation(*item, -1), _bound_separation(*item, 1))
-        for item in ((metrics.auc, sum(metrics.positive_histogram)), estimate)
-    )
-    is_table_easier = holdout_low > 0 and member_high < MIN_SEPARATION_SHARE * holdout_low
-    is_table_harder = holdout_high < MIN_HOLDOUT_SEPARATION_SHARE * member_low
-    if is_table_easier or (is_table_harder and job.baseline is None):
+    holdout_separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
+    estimate = holdout_separation > 0 and estimate_member_auc(record.snapshot.pool_entries)
+    if estimate and _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * holdout_separation:
         yield (
             f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
             f"{estimate[0]:.3f} on the members' rows"
