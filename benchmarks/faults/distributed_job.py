@@ -94,7 +94,7 @@ def run_members(
     host_members(
         [deployment / "members" / name for name in shares[machine_index]],
         data_directory,
-        output_directory / f"members-{machine_index}.jsonl",
+        output_directory / f"members-{machine_index}-{time.time():.0f}.jsonl",
         scenario_path,
         log_payloads=log_payloads,
         operator_directory=deployment / "operator",
