@@ -2,13 +2,21 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.rows import MemberRows
 from fedauc.pki.identity import Enrollment
-from fedauc.protocol.data_report import DataFinding, DataReport
+from fedauc.protocol.data_report import (
+    MAX_FINDING_COUNT,
+    MAX_FINDING_LENGTH,
+    DataFinding,
+    DataReport,
+)
+from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
+from fedauc.replication.node import MAX_ENTRY_BYTES
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobStarted, MembersEnrolled, MembersReported
 from fedauc.rounds.records_archived import Validation
@@ -140,6 +148,28 @@ def test_member_cannot_fill_the_log_with_reports():
         report_data(system.members[0], data_digest=str(round_index))
         system.send_updates()
     assert len(system.list_records(MembersReported)) == MAX_RECORDED_MESSAGES
+
+
+def test_reports_of_many_members_fit_the_log_entries_and_the_operator_connection():
+    system = System([(5, 20)] * 600)
+    system.start_job(rounds=1)
+    findings = [
+        DataFinding(kind="scale", text="\U0001f4b3" * MAX_FINDING_LENGTH)
+    ] * MAX_FINDING_COUNT
+    for member in system.members:
+        report_data(member, findings=findings)
+    system.run_until_idle()
+    system.coordinator.abort_job(1, "cancelled", "by the test")
+    system.run_until_idle()
+    assert max(map(len, system.log.entries)) <= MAX_ENTRY_BYTES
+    assert sum(map(len, system.log.entries)) > MAX_CONTROL_MESSAGE_BYTES
+    records = system.list_records(MembersReported)
+    assert [item.findings for record in records for item in record.reports.values()] == [
+        findings
+    ] * 600
+    outcomes = get_outcomes(system)
+    assert len(msgspec.msgpack.encode(outcomes)) < MAX_CONTROL_MESSAGE_BYTES
+    assert all(outcome.needs_attention and outcome.data_findings for outcome in outcomes)
 
 
 def test_job_that_fails_in_its_first_round_blames_only_the_members_that_did_not_answer():

@@ -3,8 +3,12 @@
 import asyncio
 from functools import lru_cache
 
+import msgspec
+
 from fedauc.algorithms.factory import list_used_columns
-from fedauc.protocol.job_report import JobReport
+from fedauc.protocol.data_report import MAX_FINDING_COUNT
+from fedauc.protocol.job_report import JobReport, MemberOutcome
+from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobAborted, MembersReported, VersionRecord
@@ -12,6 +16,7 @@ from fedauc.rounds.state import ReplicatedState
 from fedauc.screening.margin import describe_margin
 
 CACHED_JOB_COUNT = 4
+MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
 
 
 class _JobReader:
@@ -72,5 +77,17 @@ class JobReports:
                 for promotion in state.manual_promotions
                 if job.start_version < promotion.version <= job.last_version
             ],
-            members=reader.outcomes.list_outcomes(job.is_new_data_expected),
+            members=_limit_data_findings(reader.outcomes.list_outcomes(job.is_new_data_expected)),
         )
+
+
+def _limit_data_findings(outcomes: list[MemberOutcome]) -> list[MemberOutcome]:
+    """Keep each member's first findings, the most severe, so that the report fits a message."""
+    count = MAX_FINDING_COUNT
+    while count and len(msgspec.msgpack.encode(outcomes)) > MAX_OUTCOME_BYTES:
+        count //= 2
+        outcomes = [
+            msgspec.structs.replace(item, data_findings=item.data_findings[:count])
+            for item in outcomes
+        ]
+    return outcomes

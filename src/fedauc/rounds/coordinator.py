@@ -358,7 +358,7 @@ class Coordinator:
 
     def _propose_reports(self) -> None:
         names = (name for name, _ in self._workers.list_subscribers())
-        if record := self._get_reports().create_record(names):
+        while record := self._get_reports().create_record(names):
             self.propose_record(record)
 
     def _set_presence(self, worker_index: int, message: Presence) -> None:

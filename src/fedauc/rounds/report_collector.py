@@ -8,12 +8,15 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
+import msgspec
+
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
 from fedauc.rounds.records import MembersReported
 
 MAX_DELAY_SECONDS = 5.0  # Until a change is proposed in a round that stays open.
 MAX_RECORDED_MESSAGES = 8  # Per member, message type and leader. Bounds a member's use of the log.
+MAX_RECORD_BYTES = 4 << 20  # A record ends with the message that reaches this size.
 
 _Key = tuple[str, type]  # The member's name and the message type.
 
@@ -38,12 +41,17 @@ class ReportCollector:
             self.deadline = min(self.deadline, now + MAX_DELAY_SECONDS)
 
     def create_record(self, subscribers: Iterable[str]) -> MembersReported | None:
-        """Return the changes since the previous call, if there are any."""
+        """Return the next part of the changes. Call this until it returns None."""
         connected_members = set(subscribers) - self._connected_members
         self._connected_members |= connected_members
-        self._recorded_counts.update(self._unrecorded.keys())
-        messages = [(name, message) for (name, _), message in self._unrecorded.items()]
-        self._unrecorded, self.deadline = {}, math.inf
+        messages, byte_count = [], 0
+        for key in list(self._unrecorded):
+            if byte_count >= MAX_RECORD_BYTES:
+                break
+            messages.append((key[0], self._unrecorded.pop(key)))
+            byte_count += len(msgspec.msgpack.encode(messages[-1]))
+            self._recorded_counts[key] += 1
+        self.deadline = math.inf
         if not (connected_members or messages):
             return None
         return MembersReported(
