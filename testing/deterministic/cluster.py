@@ -10,11 +10,12 @@ from typing import Protocol
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import MissingFileError
-from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT, MAX_BUSY_SECONDS
+from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT
 from fedauc.replication.messages import Message
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.scrub import verify_record
 from fedauc.replication.store import LogStore, Operation, StoreLimits
+from fedauc.timeouts import TIMEOUTS
 from testing.deterministic.disk import SimulatedDisk
 from testing.deterministic.log_checker import LogChecker
 from testing.deterministic.scheduler import Process, Scheduler
@@ -86,7 +87,7 @@ class ReplicaProcess(Process):
     def block_event_loop(self, seconds: float) -> None:
         """Pause everything but the heartbeat thread, as a long computation does."""
         self.pause()
-        self._heartbeat_expiry_time = self.scheduler.now + min(seconds, MAX_BUSY_SECONDS)
+        self._heartbeat_expiry_time = self.scheduler.now + min(seconds, TIMEOUTS.max_busy_seconds)
         self.scheduler.call_later(seconds, self.resume)
 
     def scrub_log(self) -> bool:

@@ -7,13 +7,12 @@ import msgspec
 import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
-from fedauc.client import connection as client_module
 from fedauc.client.connection import LIMITS, ClusterConnection, UnavailableError
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol import operator_messages as api
 from fedauc.replication.interface import LogStatus
-from fedauc.transport import connection as connection_module
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import serve
 from tests.transport.support import close_after_test, run_in_loop
 
@@ -57,7 +56,7 @@ class StubCluster:
 
 @pytest.fixture
 def cluster(monkeypatch):
-    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(TIMEOUTS, "ping_interval_seconds", 0.1)
     return StubCluster()
 
 
@@ -82,7 +81,7 @@ async def test_leader_that_answers_only_pings_times_out(cluster, tmp_path):
 async def test_request_is_repeated_when_connections_drop_bytes(
     cluster, tmp_path, monkeypatch, next_leader_id
 ):
-    monkeypatch.setattr(client_module, "SILENCE_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(TIMEOUTS, "short_silence_seconds", 0.5)
     client = await cluster.connect(tmp_path, timeout_seconds=20)
     assert await client.call_leader(CHUNK, int) == 1
     cluster.leader_id = next_leader_id

@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, FaultyLink
-from fedauc.transport import connection as connection_module
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
 from fedauc.transport.connection import FRAME_BYTES
 from tests.support import wait_until_async
@@ -18,7 +18,7 @@ from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
 
 @pytest.fixture(autouse=True)
 def shorten_ping_interval(monkeypatch):
-    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(TIMEOUTS, "ping_interval_seconds", 0.1)
 
 
 @asynccontextmanager

@@ -9,8 +9,8 @@ from datetime import timedelta
 import pytest
 
 from fedauc.pki.authority import Authority
-from fedauc.transport import connection as connection_module
-from fedauc.transport import endpoints, listener
+from fedauc.timeouts import TIMEOUTS
+from fedauc.transport import endpoints
 from fedauc.transport.connection import FRAME_BYTES
 from fedauc.transport.endpoints import (
     CredentialsRejectedError,
@@ -245,7 +245,7 @@ async def test_exception_in_on_message_closes_only_that_connection(network):
 
 @run_in_loop
 async def test_idle_peer_stays_and_silent_peer_is_dropped(network, monkeypatch):
-    monkeypatch.setattr(connection_module, "PING_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(TIMEOUTS, "ping_interval_seconds", 0.1)
     await network.serve()
     idle = await network.connect()
     silent = await network.open_websocket()
@@ -280,7 +280,7 @@ async def test_member_that_reconnects_too_often_is_refused(network, monkeypatch)
 @run_in_loop
 async def test_stalled_handshakes_do_not_lock_out_members(network, monkeypatch):
     monkeypatch.setattr(endpoints, "MAX_PENDING_HANDSHAKES", 4)
-    monkeypatch.setattr(listener, "EVICTION_AGE_SECONDS", 0.2)
+    monkeypatch.setattr(TIMEOUTS, "eviction_age_seconds", 0.2)
     await network.serve()
     stalled = [await network.open_socket() for _ in range(8)]
     assert (await network.connect()).is_open
@@ -290,7 +290,7 @@ async def test_stalled_handshakes_do_not_lock_out_members(network, monkeypatch):
 
 @run_in_loop
 async def test_stalled_handshake_times_out(network, monkeypatch):
-    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(TIMEOUTS, "handshake_seconds", 0.1)
     await network.serve()
     client = await network.open_socket()
     assert await client.reader.read() == b""

@@ -19,12 +19,12 @@ from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.stored_model import StoredModel
+from fedauc.timeouts import TIMEOUTS
 
 if TYPE_CHECKING:
     from fedauc.client.job_check import JobCheck
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
-STATUS_TIMEOUT_SECONDS = 2.0
 
 
 class AsyncCluster:
@@ -43,9 +43,9 @@ class AsyncCluster:
         async def get_status(replica_id: int) -> api.ReplicaStatus | str:
             call = self._connection.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
             try:
-                return await asyncio.wait_for(call, STATUS_TIMEOUT_SECONDS)
+                return await asyncio.wait_for(call, TIMEOUTS.status_seconds)
             except (FedaucError, TimeoutError) as error:
-                return str(error) or f"no response within {STATUS_TIMEOUT_SECONDS:g} s"
+                return str(error) or f"no response within {TIMEOUTS.status_seconds:g} s"
 
         return await asyncio.gather(*map(get_status, range(len(self._connection.config.replicas))))
 

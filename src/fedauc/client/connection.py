@@ -15,6 +15,7 @@ from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import PROTOCOL_VERSION, require_same_protocol
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import (
     Connection,
     CredentialsRejectedError,
@@ -31,10 +32,6 @@ LIMITS = Limits(
     max_messages_per_second=None,
 )
 RETRY_SECONDS = 0.05
-# After this long without a response, the other replicas are probed for a new leader.
-HEDGE_SECONDS = 0.6
-# A replica's event loop never blocks this long, so the connection is at fault.
-SILENCE_TIMEOUT_SECONDS = 4.5
 
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
 
@@ -65,7 +62,7 @@ class ClusterConnection:
             connection.abort("the client is done")
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
-        """Return the leader's answer. A paused leader delays it by `HEDGE_SECONDS` at most.
+        """Return the leader's answer. A paused leader adds `TIMEOUTS.hedge_seconds` at most.
 
         The timeout restarts while the leader's connection is congested by a transfer in progress.
         """
@@ -75,7 +72,7 @@ class ClusterConnection:
 
         async def call_until_answered(replica_id: int) -> Result:
             if leader_id not in (None, replica_id):
-                await asyncio.wait([hedge], timeout=HEDGE_SECONDS)
+                await asyncio.wait([hedge], timeout=TIMEOUTS.hedge_seconds)
             start_time = time.monotonic()
             is_leader = replica_id == leader_id
             while True:
@@ -152,7 +149,7 @@ class ClusterConnection:
         def accept_connection(connection: Connection) -> None:
             connection.on_message = self._handle_response
             connection.on_close = lambda reason: self._fail_calls(connection, reason)
-            connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+            connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds
             self._connections[replica_id] = connection
 
         async with self._connect_locks[replica_id]:

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-INTERVAL_SECONDS = 0.25
 # Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
 REPORT_LIFETIME_INTERVALS = 6
 UNREACHABLE_INTERVALS = 8  # Above the lifetime, so that one report never suffices.

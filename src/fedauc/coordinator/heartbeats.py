@@ -10,7 +10,8 @@ from functools import partial
 
 from fedauc.coordinator.loop_thread import run_in_loop_thread
 from fedauc.deployment.config import ReplicaConfig
-from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT, MAX_BUSY_SECONDS
+from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.credit import UNMETERED_BYTES
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
 
@@ -28,7 +29,7 @@ class HeartbeatThread:
         self._loop: asyncio.AbstractEventLoop | None = None
 
     def set_heartbeats(self, heartbeats: list[tuple[int, bytes]]) -> None:
-        self._heartbeats = time.monotonic() + MAX_BUSY_SECONDS, heartbeats
+        self._heartbeats = time.monotonic() + TIMEOUTS.max_busy_seconds, heartbeats
 
     def send_vote(self, peer_id: int, data: bytes) -> None:
         if self._loop:

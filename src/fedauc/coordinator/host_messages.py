@@ -10,8 +10,6 @@ import msgspec
 from fedauc.deployment.config import Host, Port
 from fedauc.rounds.worker_messages import WorkerMessage
 
-REPORT_INTERVAL_SECONDS = 0.25
-
 
 class HostHello(msgspec.Struct, frozen=True):
     """Sent once every worker of the host listens."""

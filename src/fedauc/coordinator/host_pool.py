@@ -16,17 +16,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from fedauc import __version__
-from fedauc.coordinator.host_messages import (
-    REPORT_INTERVAL_SECONDS,
-    decode_host_hello,
-    decode_host_report,
-)
+from fedauc.coordinator.host_messages import decode_host_hello, decode_host_report
 from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.pki.identity import parse_replica_id
 from fedauc.protocol.member_messages import WorkerHost, encode_message
 from fedauc.protocol.operator_messages import WorkerHostStatus
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, RefusedError, format_address
 
 logger = logging.getLogger(__name__)
@@ -112,7 +109,7 @@ class HostPool:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+            await asyncio.sleep(TIMEOUTS.health_interval_seconds)
             for record in self._records.values():
                 if record.connection and record.worker_index is not None:
                     self._check_silence(record, record.connection)
@@ -122,7 +119,7 @@ class HostPool:
             record.receive_time, record.silent_intervals = connection.receive_time, 0
         record.silent_intervals += 1
         if record.silent_intervals > record.timeout_intervals:
-            seconds = record.timeout_intervals * REPORT_INTERVAL_SECONDS
+            seconds = record.timeout_intervals * TIMEOUTS.health_interval_seconds
             connection.abort(f"it was silent for {seconds:g} s")
             record.timeout_intervals = min(2 * record.timeout_intervals, MAX_TIMEOUT_INTERVALS)
         elif record.silent_intervals > MIN_TIMEOUT_INTERVALS:

@@ -12,13 +12,11 @@ from functools import partial
 
 from fedauc.coordinator.heartbeats import HEARTBEAT_PATH
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Accept, Connection, Limits, maintain_connection
 from fedauc.transport.link import Link
 
 logger = logging.getLogger(__name__)
-
-# A replica's event loop never blocks this long, so the connection is at fault.
-SILENCE_TIMEOUT_SECONDS = 4.5
 
 
 class Topic(enum.IntEnum):
@@ -59,7 +57,7 @@ class Peers:
         )
 
     def add_connection(self, peer_id: int, connection: Connection) -> None:
-        connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+        connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds
         if connection.path == HEARTBEAT_PATH:
             connection.on_message = partial(self.handlers[Topic.LOG], peer_id)
             return

@@ -24,14 +24,13 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
 from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, SetRoster
+from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 from fedauc.transport.link import open_link
 
 logger = logging.getLogger(__name__)
 
-HEARTBEAT_SECONDS = 0.25
-MIN_TIMER_SECONDS = 0.002
 FLUSH_DELAY_SECONDS = 0.012
 # `Ingest` limits messages per model. The rate here bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
@@ -77,7 +76,7 @@ class Worker:
         )
         while True:
             self._channel.send(encode_message(self._create_heartbeat()))
-            await asyncio.sleep(HEARTBEAT_SECONDS)
+            await asyncio.sleep(TIMEOUTS.health_interval_seconds)
 
     def _create_heartbeat(self) -> Heartbeat:
         names = {item.identity.name for item in self._connections if not item.is_stalled}

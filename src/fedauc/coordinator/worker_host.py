@@ -13,14 +13,14 @@ import msgspec
 
 from fedauc import __version__
 from fedauc.coordinator.fork_server import ForkServer
-from fedauc.coordinator.host_messages import REPORT_INTERVAL_SECONDS, HostHello, HostReport
-from fedauc.coordinator.peers import SILENCE_TIMEOUT_SECONDS
+from fedauc.coordinator.host_messages import HostHello, HostReport
 from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
 from fedauc.transport.link import open_link
 
@@ -76,7 +76,7 @@ class _HostSession:
         )
         self._relay = Relay(self._worker_count, self._workers.send)
         self._started_indexes: set[int] = set()
-        connection.silence_timeout_seconds = SILENCE_TIMEOUT_SECONDS
+        connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds
         connection.on_message = lambda data: self._relay.handle_coordinator_message(
             _decode_coordinator_message(data)
         )
@@ -101,7 +101,7 @@ class _HostSession:
                 reason = "its certificate was renewed"
                 break
             self._send_report([])
-            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
+            await asyncio.sleep(TIMEOUTS.health_interval_seconds)
         self._connection.close(reason)
 
     def _handle_worker_start(self, worker_index: int) -> None:

@@ -22,12 +22,13 @@ import psutil
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.message_batcher import MessageBatcher
-from fedauc.coordinator.worker import HEARTBEAT_SECONDS, Heartbeat
+from fedauc.coordinator.worker import Heartbeat
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.worker_messages import (
     CoordinatorMessage,
     WorkerMessage,
 )
+from fedauc.timeouts import TIMEOUTS
 
 logger = logging.getLogger(__name__)
 
@@ -61,8 +62,8 @@ class _Silence:
         seconds = 0.0 if previous is None else self.cpu_seconds - previous
         status = process.status()
         if status == psutil.STATUS_DISK_SLEEP:
-            seconds = HEARTBEAT_SECONDS
-        self.busy_seconds += min(seconds, HEARTBEAT_SECONDS)
+            seconds = TIMEOUTS.health_interval_seconds
+        self.busy_seconds += min(seconds, TIMEOUTS.health_interval_seconds)
         is_idle = not seconds and status != psutil.STATUS_RUNNING
         self.idle_interval_count = self.idle_interval_count + 1 if is_idle else 0
 
@@ -205,7 +206,7 @@ class WorkerPool:
         # Intervals are counted, not timed, so that a paused replica does not blame its workers.
         with suppress(psutil.NoSuchProcess):
             while not future.done() and slot.silence.idle_interval_count < MAX_IDLE_INTERVALS:
-                await asyncio.wait([future], timeout=HEARTBEAT_SECONDS)
+                await asyncio.wait([future], timeout=TIMEOUTS.health_interval_seconds)
                 slot.silence.add_interval(process)
                 limit_seconds = BUSY_TIMEOUTS_UNTIL_REPLACEMENT * self._busy_timeout_seconds
                 if slot.silence.busy_seconds > limit_seconds:

@@ -16,6 +16,7 @@ from fedauc.protocol.member_messages import (
     decode_replica_message,
     encode_message,
 )
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
 
 logger = logging.getLogger(__name__)
@@ -23,8 +24,6 @@ logger = logging.getLogger(__name__)
 REPLICA_LIMITS = Limits(
     max_message_bytes=32 << 20, max_buffered_bytes=32 << 20, max_messages_per_second=None
 )
-# For a worker host or the helper, whose connection's work another connection takes over.
-FALLBACK_SILENCE_SECONDS = 4.5
 
 
 class ReplicaConnections:
@@ -78,10 +77,11 @@ class ReplicaConnections:
                 routes.handle_message(replica_id, connection, message)
 
             def set_silence_timeout(has_fallback: bool) -> None:
-                seconds = FALLBACK_SILENCE_SECONDS if has_fallback else default_seconds
+                seconds = (
+                    TIMEOUTS.short_silence_seconds if has_fallback else TIMEOUTS.silence_seconds
+                )
                 connection.silence_timeout_seconds = seconds
 
-            default_seconds = connection.silence_timeout_seconds
             connection.on_message, connection.on_close = handle_data, handle_close
             set_silence_timeout(host is not None)
             routes.add_connection(replica_id, connection, is_direct=host is None)

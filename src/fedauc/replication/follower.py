@@ -7,7 +7,8 @@ only what is durable, and another response follows when the sync completes.
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import AppendRejection, AppendRequest, AppendResponse
 from fedauc.replication.quorum import Trust
-from fedauc.replication.state import STALL_SECONDS, ReplicaState
+from fedauc.replication.state import ReplicaState
+from fedauc.timeouts import TIMEOUTS
 
 
 class Follower:
@@ -25,7 +26,7 @@ class Follower:
     @property
     def is_leader_stalled(self) -> bool:
         """Whether the leader has long neither committed what is stored here nor sent the rest."""
-        return self._state.now - self._progress_time >= STALL_SECONDS
+        return self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
 
     def handle_request(self, request: AppendRequest) -> int | None:
         """Return the index of a conflicting entry if the gaps before it may conflict too."""

@@ -8,7 +8,6 @@ import msgspec
 from fedauc.errors import FedaucError
 
 HEARTBEATS_PER_TIMEOUT = 4
-MAX_BUSY_SECONDS = 2.0  # A replica whose event loop blocks for longer sends no more heartbeats.
 
 
 class EntryUnavailableError(FedaucError):
@@ -29,7 +28,7 @@ class HeartbeatSender(Protocol):
     """A second path to the peers, which waits neither for the first nor for the caller."""
 
     def set_heartbeats(self, heartbeats: list[tuple[int, bytes]]) -> None:
-        """Repeat each (peer id, message) until the next call, or for `MAX_BUSY_SECONDS`."""
+        """Repeat each (peer id, message) until the next call or for `TIMEOUTS.max_busy_seconds`."""
 
     def send_vote(self, peer_id: int, data: bytes) -> None: ...
 

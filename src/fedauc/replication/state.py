@@ -11,8 +11,7 @@ from fedauc.replication.failure_detector import FailureDetector
 from fedauc.replication.messages import Body, Message
 from fedauc.replication.quorum import Trust
 from fedauc.replication.store import LogStore
-
-STALL_SECONDS = 4.0  # A disk write or a commit that takes longer counts as blocked.
+from fedauc.timeouts import TIMEOUTS
 
 
 class Contact(NamedTuple):
@@ -48,8 +47,8 @@ class ReplicaState:
     @property
     def impairment(self) -> str:
         """Why this replica should not lead, or an empty string."""
-        if self.current_write_seconds >= STALL_SECONDS:
-            return f"a write to its log has been blocked for over {STALL_SECONDS:g} s"
+        if self.current_write_seconds >= TIMEOUTS.stall_seconds:
+            return f"a write to its log has been blocked for over {TIMEOUTS.stall_seconds:g} s"
         return self.host_impairment
 
     @property

@@ -35,7 +35,7 @@ TAIL_TIME_FACTOR = 1.25
 
 
 @dataclass(frozen=True)
-class Timeouts:
+class RoundTimeouts:
     straggler_seconds: float
     slow_member_seconds: float
     connect_deadline: float
@@ -46,8 +46,8 @@ class Timeouts:
         assert 0 <= self.straggler_seconds <= self.slow_member_seconds
 
 
-def create_timeouts(spec: JobSpec, job_start_time: float) -> Timeouts:
-    return Timeouts(
+def create_timeouts(spec: JobSpec, job_start_time: float) -> RoundTimeouts:
+    return RoundTimeouts(
         spec.straggler_timeout_seconds,
         max(spec.slow_member_timeout_seconds, spec.straggler_timeout_seconds),
         job_start_time + spec.connect_timeout_seconds,
@@ -107,7 +107,7 @@ class RoundProgress:
     expected_gap_seconds: float = 0.0
 
 
-def compute_straggler_deadline(timeouts: Timeouts, progress: RoundProgress) -> float:
+def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress) -> float:
     quorum_time = progress.open_time + progress.quorum_seconds
     gap_seconds = max(progress.expected_gap_seconds, timeouts.straggler_seconds)
     return min(
@@ -116,7 +116,9 @@ def compute_straggler_deadline(timeouts: Timeouts, progress: RoundProgress) -> f
     )
 
 
-def compute_waiting_deadlines(timeouts: Timeouts, open_time: float, times: MemberTimes) -> Seconds:
+def compute_waiting_deadlines(
+    timeouts: RoundTimeouts, open_time: float, times: MemberTimes
+) -> Seconds:
     """Return until when a waiting round waits for each connected member."""
     seconds, load_deadline = timeouts.slow_member_seconds, timeouts.load_deadline
     # A member may first have to finish an older model. Reconnecting gains no more than that.
@@ -129,7 +131,7 @@ def compute_waiting_deadlines(timeouts: Timeouts, open_time: float, times: Membe
 
 
 def compute_round_deadline(
-    timeouts: Timeouts,
+    timeouts: RoundTimeouts,
     progress: RoundProgress,
     times: MemberTimes,
     is_awaited: Mask,

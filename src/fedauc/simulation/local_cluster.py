@@ -29,8 +29,8 @@ from fedauc.simulation.network_process import NetworkProcess
 from fedauc.simulation.peer_network import HOST
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.scenario import Scenario
+from fedauc.timeouts import TIMEOUTS
 
-STATUS_TIMEOUT_SECONDS = 2.0
 POLL_SECONDS = 0.02
 
 
@@ -58,7 +58,7 @@ class LocalCluster:
         ]
         create_deployment(self.deployment_directory, addresses)
         self._connection = ClusterConnection(
-            load_operator_config(self.operator_directory), STATUS_TIMEOUT_SECONDS
+            load_operator_config(self.operator_directory), TIMEOUTS.status_seconds
         )
         stack.callback(self._connection.close)
         self._stack = stack
@@ -119,7 +119,7 @@ class LocalCluster:
         async def get_status(replica_id: int) -> ReplicaStatus | None:
             call = self._connection.call_replica(replica_id, GetStatus(), ReplicaStatus)
             try:
-                return await asyncio.wait_for(call, STATUS_TIMEOUT_SECONDS)
+                return await asyncio.wait_for(call, TIMEOUTS.status_seconds)
             except (FedaucError, TimeoutError):
                 return None
 

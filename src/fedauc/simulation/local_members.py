@@ -14,12 +14,11 @@ from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation import member_host
 from fedauc.simulation.ceilings import compute_row_ceilings
+from fedauc.simulation.local_cluster import POLL_SECONDS
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup
 from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.simulated_member import HostSummary
 from fedauc.simulation.watchdog import SimulationError
-
-POLL_SECONDS = 0.02
 
 
 def enroll_consortium(

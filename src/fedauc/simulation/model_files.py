@@ -7,9 +7,8 @@ from pathlib import Path
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.member.promoted_model import MODEL_FILE, ModelFile
 from fedauc.simulation.checker.events import ModelFileInspected, PromotionObserved
+from fedauc.simulation.local_cluster import POLL_SECONDS
 from fedauc.simulation.recording import Recorder, summarize_model
-
-POLL_SECONDS = 0.02
 
 
 class ModelFileInspector:

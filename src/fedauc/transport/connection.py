@@ -35,12 +35,12 @@ from websockets.uri import parse_uri
 from fedauc.errors import FedaucError
 from fedauc.pki.authority import read_identity
 from fedauc.pki.identity import Identity
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
 from fedauc.transport.link import Link
 
 FRAME_BYTES = 256 * 1024
 MAX_REASON_LENGTH = 1000
-PING_INTERVAL_SECONDS = 1.5
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 REPORT_INTERVAL_COUNT = 8
 
@@ -80,7 +80,7 @@ class Connection(asyncio.Protocol):
         self.on_stall_change: Callable[[], None] = lambda: None
         self.on_partial_message: Callable[[], None] = lambda: None
         self.receive_time = time.monotonic()  # Of the last received byte.
-        self.silence_timeout_seconds = 30.0
+        self.silence_timeout_seconds = TIMEOUTS.silence_seconds
         # The monotonic time at which a transfer last delayed a ping or waited for credit.
         self.congestion_time = 0.0
         self._loop = asyncio.get_running_loop()
@@ -306,14 +306,16 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading()
 
     def _schedule_liveness_check(self) -> None:
-        delay = min(PING_INTERVAL_SECONDS, self.identity.expires_at - time.time())
+        delay = min(TIMEOUTS.ping_interval_seconds, self.identity.expires_at - time.time())
         self._timer = self._loop.call_later(max(delay, 0.1), self._check_liveness)
 
     def _check_liveness(self) -> None:
         self._silent_intervals += not self._has_received
         if time.time() >= self.identity.expires_at:
             self.close(f"the certificate of {self.identity.role} {self.identity.name} has expired")
-        elif self._silent_intervals * PING_INTERVAL_SECONDS >= self.silence_timeout_seconds:
+        elif (
+            self._silent_intervals * TIMEOUTS.ping_interval_seconds >= self.silence_timeout_seconds
+        ):
             # The reason still arrives if only the peer's direction is lost.
             self.close(f"peer was silent for {self.silence_timeout_seconds:g} s")
         else:

@@ -24,6 +24,7 @@ from functools import partial
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import parse_replica_id
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.link import Link
@@ -43,7 +44,6 @@ __all__ = [
     "serve",
 ]
 
-HANDSHAKE_TIMEOUT_SECONDS = 20.0
 MAX_PENDING_HANDSHAKES = 1024
 # Each connection can hold an unfinished message. A member needs one, and one for `member --check`.
 MAX_CONNECTIONS_PER_IDENTITY = {"member": 2, "replica": 64, "operator": 64, "worker": 2}
@@ -102,7 +102,7 @@ class Server:
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
         connection = Connection(self._limits, self._admit_connection, self._link)
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(TIMEOUTS.handshake_seconds):
                 await self._loop.connect_accepted_socket(
                     lambda: connection,
                     client_socket,
@@ -192,7 +192,7 @@ async def connect(
         f"wss://{address}{path}",
     )
     try:
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+        async with asyncio.timeout(TIMEOUTS.handshake_seconds):
             await open_tls_stream(connection, host, port, credentials.get_client_context(), proxy)
             failure = await connection.established
     except BaseException as error:
@@ -297,5 +297,5 @@ def _describe_failure(error: Exception) -> str:
             return "has a certificate that is not yet valid; check this machine's clock"
         return f"has a certificate from an unknown authority ({error.verify_message})"
     if isinstance(error, TimeoutError):
-        return f"is unreachable: no handshake within {HANDSHAKE_TIMEOUT_SECONDS:g} s"
+        return f"is unreachable: no handshake within {TIMEOUTS.handshake_seconds:g} s"
     return f"is unreachable: {str(error) or type(error).__name__}"

@@ -1,8 +1,8 @@
 """Accepts TCP connections while bounding the resources that unauthenticated peers can hold.
 
 Each accepted socket gets a task, and the tasks are bounded in number. At the bound, the oldest task
-is cancelled if it is at least `EVICTION_AGE_SECONDS` old. Otherwise new sockets wait in the
-kernel's backlog, so that a reconnection storm of real peers loses no handshake.
+is cancelled if it is at least `TIMEOUTS.eviction_age_seconds` old. Otherwise new sockets wait in
+the kernel's backlog, so that a reconnection storm of real peers loses no handshake.
 """
 
 import asyncio
@@ -12,8 +12,8 @@ import time
 from collections.abc import Callable, Coroutine
 
 from fedauc.errors import FedaucError
+from fedauc.timeouts import TIMEOUTS
 
-EVICTION_AGE_SECONDS = 3.0
 MAX_ACCEPTS_PER_ITERATION = 16  # So that a storm does not stall the open connections.
 PAUSE_SECONDS = 0.05
 
@@ -73,7 +73,7 @@ class Listener:
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
             if len(self._start_times) >= self._max_task_count:
                 oldest, start_time = next(iter(self._start_times.items()))
-                if time.monotonic() - start_time < EVICTION_AGE_SECONDS:
+                if time.monotonic() - start_time < TIMEOUTS.eviction_age_seconds:
                     self._pause_accepting()
                 else:
                     oldest.cancel()

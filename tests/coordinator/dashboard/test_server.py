@@ -9,10 +9,10 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedauc.algorithms.comparison import Estimate
-from fedauc.coordinator.dashboard import collector, server
+from fedauc.coordinator.dashboard import server
 from fedauc.coordinator.dashboard.view import MAX_POINT_COUNT, View, select_versions
 from fedauc.protocol.operator_messages import Promotion
-from fedauc.transport import listener
+from fedauc.timeouts import TIMEOUTS
 from tests.coordinator.dashboard.support import PASSWORD, Dashboards, create_job, create_summary
 from tests.support import wait_until_async
 from tests.transport.support import close_after_test, issue_credentials, run_in_loop
@@ -84,9 +84,9 @@ async def test_peer_with_another_password_is_shown_as_healthy(tmp_path):
 async def test_view_reads_within_its_budget_and_each_version_once(tmp_path, monkeypatch):
     dashboards = Dashboards(tmp_path)
     dashboards.jobs.append(create_job(20))
-    monkeypatch.setattr(collector, "READ_BUDGET_SECONDS", 0)
+    monkeypatch.setattr(TIMEOUTS, "read_budget_seconds", 0)
     assert [point.version for point in (await fetch_view(dashboards)).points] == [20]
-    monkeypatch.setattr(collector, "READ_BUDGET_SECONDS", 60)
+    monkeypatch.setattr(TIMEOUTS, "read_budget_seconds", 60)
     for _ in range(2):
         assert len((await fetch_view(dashboards)).points) == dashboards.sources[1].read_count == 20
 
@@ -137,8 +137,8 @@ async def test_renewed_certificate_is_served_without_a_restart(tmp_path):
 @run_in_loop
 async def test_idle_connections_are_evicted_and_finished_ones_released(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 2)
-    monkeypatch.setattr(server, "CONNECTION_TIMEOUT_SECONDS", 600)
-    monkeypatch.setattr(listener, "EVICTION_AGE_SECONDS", 0.5)
+    monkeypatch.setattr(TIMEOUTS, "dashboard_connection_seconds", 600)
+    monkeypatch.setattr(TIMEOUTS, "eviction_age_seconds", 0.5)
     dashboards = Dashboards(tmp_path)
     context = create_context(dashboards)
     idle = [await asyncio.open_connection("127.0.0.1", dashboards.port, ssl=context) for _ in "01"]

@@ -26,8 +26,8 @@ from fedauc.deployment.config import ReplicaConfig
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import Job, JobStatus, ReplicaStatus, VersionSummary
 from fedauc.replication.interface import EntryUnavailableError
+from fedauc.timeouts import TIMEOUTS
 
-READ_BUDGET_SECONDS = 1.0
 MAX_CACHED_SUMMARY_COUNT = 3 * MAX_POINT_COUNT
 
 
@@ -72,7 +72,9 @@ class Collector:
     async def read_report(self, job_id: int) -> JobReport | None:
         """Return None if the read budget does not suffice, or an entry is being repaired."""
         try:
-            return await asyncio.wait_for(self._source.get_report(job_id), READ_BUDGET_SECONDS)
+            return await asyncio.wait_for(
+                self._source.get_report(job_id), TIMEOUTS.read_budget_seconds
+            )
         except (TimeoutError, EntryUnavailableError):
             return None
 
@@ -111,7 +113,7 @@ class Collector:
         return await self._peer_status.fetch_status(replica_id)
 
     async def _read_summaries(self, versions: list[int]) -> list[VersionSummary]:
-        deadline = time.monotonic() + READ_BUDGET_SECONDS
+        deadline = time.monotonic() + TIMEOUTS.read_budget_seconds
         summaries: list[VersionSummary] = []
         async with self._read_lock:
             for version in reversed(versions):

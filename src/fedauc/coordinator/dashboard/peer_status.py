@@ -7,8 +7,8 @@ import msgspec
 
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.protocol.operator_messages import JobStatus, ReplicaStatus
+from fedauc.timeouts import TIMEOUTS
 
-TIMEOUT_SECONDS = 1.5
 _REQUEST = b""
 
 
@@ -30,7 +30,7 @@ class PeerStatus:
         self._waiters[waiter] = peer_id
         try:
             self._peers.send(peer_id, _REQUEST, Topic.STATUS)
-            return await asyncio.wait_for(waiter, TIMEOUT_SECONDS)
+            return await asyncio.wait_for(waiter, TIMEOUTS.peer_status_seconds)
         except TimeoutError:
             return None
         finally:

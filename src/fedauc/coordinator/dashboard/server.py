@@ -27,10 +27,10 @@ from fedauc.coordinator.loop_thread import run_in_loop_thread
 from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.errors import FedaucError
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.listener import Listener, bind_socket
 
 MAX_CONNECTION_COUNT = 64
-CONNECTION_TIMEOUT_SECONDS = 15.0
 CLOSE_CHECK_SECONDS = 1.0  # A connection counts at least this long, which bounds the rate.
 MAX_JOB_TEXT_LENGTH = 20
 
@@ -79,7 +79,7 @@ class Dashboard:
         context = self._config.credentials.get_dashboard_context()
         transport = None
         try:
-            async with asyncio.timeout(CONNECTION_TIMEOUT_SECONDS):
+            async with asyncio.timeout(TIMEOUTS.dashboard_connection_seconds):
                 with contextlib.suppress(OSError):
                     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                         self._server, client_socket, ssl=context
