@@ -16,7 +16,7 @@ import numpy as np
 from fedauc.screening.norm import MAX_NORM_RATIOS
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_COUNT, RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 # The package's __init__ imports its image benchmarks and torchvision; the attacks need neither.
 sys.modules.setdefault("byzfl", importlib.util.module_from_spec(importlib.util.find_spec("byzfl")))
@@ -32,7 +32,7 @@ class OptimalIpm(Attack):
     attack_class = byzfl_attacks.Optimal_InnerProductManipulation
     _newest: ClassVar[tuple[RoundView | None, np.ndarray]] = None, np.empty(0)
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         if self._newest[0] is not view:  # One search serves the whole coalition.
             attack = self.attack_class(
                 average_within_norm_limit, pre_agg_list=[], f=round(0.05 * BATCH_COUNT), delta=1.0

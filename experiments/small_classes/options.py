@@ -6,9 +6,9 @@ Each function returns a trainer factory for `run_rounds`. See journal/small-clas
 import numpy as np
 
 from fedauc.data.rows import MemberRows
+from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import decode_update, encode_update
 
 
 def find_small_classes(rows, min_class_rows):

@@ -20,8 +20,8 @@ from benchmarks.target import HONEST_MARGIN, find_target_index, read_reference_a
 from fedauc.algorithms import gauss_newton
 from fedauc.algorithms.model import ModelSettings
 from fedauc.screening.settings import ScreeningSettings
+from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
 from fedauc.training.local import MemberTrainer
-from fedauc.training.payload import decode_update, encode_update
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 

@@ -17,7 +17,7 @@ from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.interface import Engine
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 from testing.deterministic.tracing_engine import TracingEngine, create_update
 
 _INPUT_WIDTH = 3
@@ -69,7 +69,7 @@ class Consortium:
             f"request {job_id}", spec, _FEATURE_SPEC, self._probe_rows, digests, baseline=baseline
         )
 
-    def compute_update(self, assignment: Assignment, model: RoundModel) -> Update:
+    def compute_update(self, assignment: Assignment, model: RoundModel) -> LocalUpdate:
         member_index = assignment.plan.member_index
         rows = self._rows[member_index]
         if not self.uses_real_engine:

@@ -80,7 +80,7 @@ class MemberHost:
         recorder: Recorder,
         replica_count: int,
         find_worker: Callable[[int, WorkerHost | None], WorkerProcess | None],
-        compute_update: Callable[[Assignment, RoundModel], payload.Update],
+        compute_update: Callable[[Assignment, RoundModel], payload.LocalUpdate],
         privacy_checker: PrivacyChecker,
         counts: Counter[str],
     ) -> None:

@@ -18,7 +18,7 @@ from fedauc.masking.quantization import quantize_vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.rounds.records import VersionCommitted
 from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 from testing.deterministic.scheduler import ViolationError
 
 _PARAMETER_COUNT = 16
@@ -27,11 +27,11 @@ _POOL_VERSION_COUNT = 3
 _METRICS = compute_metrics(np.array([1, 3], np.float32), np.array([0, 2], np.float32))
 
 
-def create_update(member_index: int, base_version: int, row_counts: tuple[int, int]) -> Update:
+def create_update(member_index: int, base_version: int, row_counts: tuple[int, int]) -> LocalUpdate:
     gradients = np.zeros((2, _PARAMETER_COUNT), np.float32)
     gradients[:, 1 + member_index] = _compute_gradient_value(base_version)
     positive, negative = (np.zeros(min(count, 1), np.int16) for count in row_counts)
-    return Update(row_counts, row_counts, gradients, (positive, negative))
+    return LocalUpdate(row_counts, row_counts, gradients, (positive, negative))
 
 
 def check_aggregate(record: VersionCommitted) -> None:

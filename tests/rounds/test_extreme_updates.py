@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
-from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, Update
+from fedauc.training.payload import MAX_BATCH_ROWS, MAX_GRADIENT_VALUE, LocalUpdate
 from tests.rounds.harness import System
 
 ROUND_COUNT = 25
@@ -22,7 +22,7 @@ def draw_payload(generator, parameter_count):
         .astype(np.int16)
         for size in batch_sizes
     ]
-    return Update(tuple(row_counts), tuple(batch_sizes), gradients, tuple(codes))
+    return LocalUpdate(tuple(row_counts), tuple(batch_sizes), gradients, tuple(codes))
 
 
 @pytest.mark.parametrize("member_count", [3, 24])

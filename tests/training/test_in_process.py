@@ -7,7 +7,7 @@ from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.masking.quantization import MAX_NORM
 from fedauc.training.interface import TrainingError
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
@@ -88,7 +88,7 @@ def test_scores_stay_on_the_grid_after_a_start_near_its_edge():
 
 @pytest.mark.parametrize(("value", "refused_members"), [(2 * int(MAX_NORM), []), (2**30, [3])])
 def test_integers_beyond_the_honest_norm_meet_the_range_check(value, refused_members):
-    class OffsetUpdate(Update):
+    class OffsetUpdate(LocalUpdate):
         def encode_gradients(self, codec, rounding_seed):
             values = super().encode_gradients(codec, rounding_seed)
             values[0, 0] = value

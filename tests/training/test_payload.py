@@ -5,26 +5,23 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.training.payload import (
-    MAX_GRADIENT_VALUE,
-    MalformedUpdateError,
-    Update,
-    decode_update,
-    encode_update,
-)
+from fedauc.simulation.attacks.unmasked_payload import decode_update, encode_update
+from fedauc.training.payload import MAX_GRADIENT_VALUE, LocalUpdate, MalformedUpdateError
 
 CODES = np.array([-5, 0, 0, 700], np.int16)
 NO_CODES = CODES[:0]
-UPDATE = Update((9, 70), (9, 32), np.array([[1, -2, 3], [0.5, 0, 8]], np.float32), (CODES, CODES))
+UPDATE = LocalUpdate(
+    (9, 70), (9, 32), np.array([[1, -2, 3], [0.5, 0, 8]], np.float32), (CODES, CODES)
+)
 
 
 @pytest.mark.parametrize(
     "update",
     [
         UPDATE,
-        Update((0, 70), (0, 32), UPDATE.gradients * [[0], [1]], (NO_CODES, CODES)),
-        Update((9, 0), (9, 0), UPDATE.gradients * [[1], [0]], (CODES, NO_CODES)),
-        Update((0, 0), (0, 0), UPDATE.gradients * 0, (NO_CODES, NO_CODES)),
+        LocalUpdate((0, 70), (0, 32), UPDATE.gradients * [[0], [1]], (NO_CODES, CODES)),
+        LocalUpdate((9, 0), (9, 0), UPDATE.gradients * [[1], [0]], (CODES, NO_CODES)),
+        LocalUpdate((0, 0), (0, 0), UPDATE.gradients * 0, (NO_CODES, NO_CODES)),
     ],
 )
 def test_update_survives_encoding(update):

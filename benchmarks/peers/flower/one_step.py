@@ -23,11 +23,12 @@ from fedauc.algorithms.parallel import start_threads
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
 from fedauc.protocol.job import convert_settings
+from fedauc.simulation.attacks.unmasked_payload import FORMAT_VERSION, encode_update
 from fedauc.simulation.ceilings import CEILING_FACTOR
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import FORMAT_VERSION, HEADER, admit_header, encode_update
+from fedauc.training.payload import HEADER, admit_header
 from fedauc.training.settings import TrainingSettings
 
 CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.

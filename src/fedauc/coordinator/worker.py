@@ -42,7 +42,7 @@ MEMBER_LIMITS = Limits(
 _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
 
 
-class Heartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
+class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
     """Sent to the replica in every interval, from the time that the worker listens."""
 
     member_count: int  # Of the members with a connection that is not stalled.
@@ -78,11 +78,11 @@ class Worker:
             self._channel.send(encode_message(self._create_heartbeat()))
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
 
-    def _create_heartbeat(self) -> Heartbeat:
+    def _create_heartbeat(self) -> WorkerHeartbeat:
         names = {item.identity.name for item in self._connections if not item.is_stalled}
         indexes = self._member_indexes
         bits = pack_bits(indexes[name] for name in names if name in indexes)
-        return Heartbeat(len(names), bits.to_bytes((bits.bit_length() + 7) // 8))
+        return WorkerHeartbeat(len(names), bits.to_bytes((bits.bit_length() + 7) // 8))
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity

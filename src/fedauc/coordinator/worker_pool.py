@@ -22,7 +22,7 @@ import psutil
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.message_batcher import MessageBatcher
-from fedauc.coordinator.worker import Heartbeat
+from fedauc.coordinator.worker import WorkerHeartbeat
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.worker_messages import (
     CoordinatorMessage,
@@ -42,7 +42,7 @@ RESTART_DELAY_SECONDS = 0.1
 CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
 CRASH_LOOP_DELAY_SECONDS = 1.0
 
-_decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | Heartbeat).decode
+_decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | WorkerHeartbeat).decode
 
 
 @dataclass
@@ -75,7 +75,7 @@ class _Slot:
     channel: Channel | None = None
     absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
     silence: _Silence = field(default_factory=_Silence)
-    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(0, b""))
+    heartbeat: WorkerHeartbeat = field(default_factory=lambda: WorkerHeartbeat(0, b""))
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
 
     def is_in_crash_loop(self) -> bool:
@@ -179,7 +179,7 @@ class WorkerPool:
             )
             slot.silence, messages = _Silence(), []
             for message in map(_decode_worker_message, frames):
-                if isinstance(message, Heartbeat):
+                if isinstance(message, WorkerHeartbeat):
                     slot.absence_time, slot.heartbeat = None, message
                 else:
                     messages.append(message)

@@ -30,7 +30,7 @@ from fedauc.data.column_statistics import (
 )
 from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT
 from fedauc.data.spec import MAX_TEXT_LENGTH, FeatureSpec, normalize_column_name
-from fedauc.member.partition_profiles import Finding, PartitionProfile, Window
+from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
 
@@ -77,7 +77,9 @@ class HoldoutComparison:
         return [known[profile] for profile in profiles]
 
 
-def check_columns(window: Window, comparison: HoldoutComparison) -> Iterator[Finding]:
+def check_columns(
+    window: PartitionWindow, comparison: HoldoutComparison
+) -> Iterator[PartitionFinding]:
     results: dict[_Key, list[_Result]] = defaultdict(list)
     for class_index in 1, 0:
         for result in _ClassCheck(window, comparison, class_index).list_results():
@@ -89,7 +91,7 @@ def check_columns(window: Window, comparison: HoldoutComparison) -> Iterator[Fin
 
 def _summarize_results(
     results: list[_Result], present: list[PartitionProfile]
-) -> Iterator[Finding]:
+) -> Iterator[PartitionFinding]:
     """Yield the finding of one kind and column, unless it is steady and concerns few rows."""
     (kind, column), severity, profile, class_index, shift = max(
         results, key=lambda item: item.severity
@@ -114,11 +116,13 @@ def _summarize_results(
             and not (class_index and shift.size >= UNIT_FACTOR),
         )
         profiles = dict.fromkeys(item.profile for item in results if item.severity is severity)
-        yield Finding(message, list(profiles))
+        yield PartitionFinding(message, list(profiles))
 
 
 class _ClassCheck:
-    def __init__(self, window: Window, comparison: HoldoutComparison, class_index: int) -> None:
+    def __init__(
+        self, window: PartitionWindow, comparison: HoldoutComparison, class_index: int
+    ) -> None:
         self._comparison, self._class_index = comparison, class_index
         self._baselines = [
             item

@@ -22,7 +22,12 @@ from fedauc.member.consent import Consent
 from fedauc.member.data_history import JobRecord, PartitionRecord, ProfileRecord
 from fedauc.member.file_end_check import check_file_end, profile_file_end
 from fedauc.member.partition_cache import CacheEntry
-from fedauc.member.partition_profiles import Finding, PartitionProfile, Window, create_profiles
+from fedauc.member.partition_profiles import (
+    PartitionFinding,
+    PartitionProfile,
+    PartitionWindow,
+    create_profiles,
+)
 from fedauc.protocol.data_report import DataFinding
 
 # A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
@@ -110,7 +115,7 @@ def _create_window(
     earlier_jobs: Sequence[JobRecord],
     spec: FeatureSpec,
     column_keys: list[str],
-) -> Window:
+) -> PartitionWindow:
     checksums = {record.checksum for job in earlier_jobs for record in job.partitions}
     small = [e.partition for e in entries if sum(e.partition.row_counts) < MIN_ROW_COUNT]
     groups = [
@@ -127,7 +132,7 @@ def _create_window(
     replaced = dict(earlier_jobs[-1].other_profiles) if earlier_jobs else {}
     for entry in entries:
         replaced.pop(entry.partition.checksum, None)
-    return Window(
+    return PartitionWindow(
         [profile for profile in profiles if profile.partitions[0].checksum not in checksums],
         [profile for profile in profiles if profile.partitions[0].checksum in checksums],
         [job.profile.decode_profile(column_keys) for job in earlier_jobs if job.profile],
@@ -153,11 +158,11 @@ def _select_distinct_profiles(
 
 
 def _run_checks(
-    window: Window,
+    window: PartitionWindow,
     earlier_jobs: Sequence[JobRecord],
     spec: FeatureSpec,
     comparison: HoldoutComparison,
-) -> Iterator[Finding]:
+) -> Iterator[PartitionFinding]:
     counts = {
         os.fsdecode(record.path): record.row_counts
         for job in earlier_jobs
@@ -172,7 +177,7 @@ def _run_checks(
     partitions = [item for profile in window.present for item in profile.partitions]
     if copy_count := len(partitions) - len({partition.checksum for partition in partitions}):
         text = f"partitions that are copies of others, and repeat their rows: {copy_count}"
-        yield Finding(DataFinding(kind="volume", text=text))
+        yield PartitionFinding(DataFinding(kind="volume", text=text))
     yield from check_columns(window, comparison)
 
 

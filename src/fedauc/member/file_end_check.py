@@ -15,14 +15,14 @@ from fedauc.data.partition_summary import summarize_partitions
 from fedauc.data.spec import FeatureSpec
 from fedauc.member.column_checks import HoldoutComparison, check_columns
 from fedauc.member.data_history import JobRecord
-from fedauc.member.partition_profiles import PartitionProfile, Window, create_profiles
+from fedauc.member.partition_profiles import PartitionProfile, PartitionWindow, create_profiles
 from fedauc.protocol.data_report import DataFinding
 
 SAMPLE_ROW_COUNT = 1024  # No job has a lower row limit, so every cached sample has these rows.
 END_SHARE = 1 / 40  # Less than one day of a 30-day window.
 
 
-def profile_file_end(window: Window, spec: FeatureSpec) -> PartitionProfile | None:
+def profile_file_end(window: PartitionWindow, spec: FeatureSpec) -> PartitionProfile | None:
     """Return the profile of the last legitimate rows, if the source is one changed file."""
     if window.accepted or [len(profile.partitions) for profile in window.changed] != [1]:
         return None
@@ -38,14 +38,16 @@ def profile_file_end(window: Window, spec: FeatureSpec) -> PartitionProfile | No
 
 def check_file_end(
     end: PartitionProfile,
-    window: Window,
+    window: PartitionWindow,
     earlier_jobs: Sequence[JobRecord],
     comparison: HoldoutComparison,
 ) -> Iterator[DataFinding]:
     """The oldest known end is a baseline too, because the file may be sorted by a feature."""
     records = [job.end_profile for job in earlier_jobs if job.end_profile][:1]
     ends = [record.decode_profile(comparison.columns) for record in records]
-    for message, _ in check_columns(Window([end], [], window.historical[:1], ends), comparison):
+    for message, _ in check_columns(
+        PartitionWindow([end], [], window.historical[:1], ends), comparison
+    ):
         if message.is_fault and message.kind != "distribution":  # The last rows have late hours.
             text = f"in the last rows of the file, {message.text}"
             yield msgspec.structs.replace(message, text=text, is_fault=False, direction=0)

@@ -10,7 +10,7 @@ from fedauc.data.column_statistics import MIN_ROW_COUNT, Values
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
-from fedauc.member.partition_profiles import Finding, PartitionProfile, Window
+from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
 from fedauc.protocol.data_report import DataFinding
 
 LABEL_RATE_FACTOR = 5.0
@@ -22,7 +22,7 @@ SIGNAL_WARNING_STANDARD_ERRORS = 4.0
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 
-def check_label_spellings(window: Window, spec: FeatureSpec) -> Iterator[Finding]:
+def check_label_spellings(window: PartitionWindow, spec: FeatureSpec) -> Iterator[PartitionFinding]:
     """`F` means false only if the member also writes `T`, or the held-out table writes `F`."""
     if spec.labels.positive or (spec.statistics and spec.statistics.has_label_f):
         return
@@ -36,17 +36,17 @@ def check_label_spellings(window: Window, spec: FeatureSpec) -> Iterator[Finding
 
     if (profiles := list_profiles("f")) and not list_profiles("t"):
         message = DataFinding(kind="label_spelling", text=AMBIGUOUS_LABEL_REASON, is_fault=True)
-        yield Finding(message, profiles)
+        yield PartitionFinding(message, profiles)
 
 
-def check_volume(window: Window, previous_total: int | None) -> Iterator[Finding]:
+def check_volume(window: PartitionWindow, previous_total: int | None) -> Iterator[PartitionFinding]:
     def has_changed(count: int, expected: int) -> bool:
         return _has_changed(count, expected, VOLUME_FACTOR, FAULT_STANDARD_ERRORS)
 
     total = sum(sum(profile.row_counts) for profile in window.present)
     if previous_total is not None and has_changed(total, previous_total):
         text = f"{total:,} rows, against {previous_total:,} in the previous job"
-        yield Finding(DataFinding(kind="volume", text=text))
+        yield PartitionFinding(DataFinding(kind="volume", text=text))
     elif counts := [sum(profile.row_counts) for profile in window.accepted]:
         profiles = [
             profile
@@ -58,12 +58,12 @@ def check_volume(window: Window, previous_total: int | None) -> Iterator[Finding
                 f"a partition has {sum(profiles[-1].row_counts):,} rows, "
                 f"against {min(counts):,} to {max(counts):,} in earlier ones"
             )
-            yield Finding(DataFinding(kind="volume", text=text), profiles)
+            yield PartitionFinding(DataFinding(kind="volume", text=text), profiles)
 
 
 def check_label_rates(
-    window: Window, previous_counts: Mapping[str, RowCounts]
-) -> Iterator[Finding]:
+    window: PartitionWindow, previous_counts: Mapping[str, RowCounts]
+) -> Iterator[PartitionFinding]:
     """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
 
     `previous_counts` are those that the file at each path had in an earlier job.
@@ -94,10 +94,14 @@ def check_label_rates(
             f"{counts[0]:,} of {sum(counts):,} rows are fraud, "
             f"against {expected[0]:,} of {sum(expected):,} in earlier files"
         )
-        yield Finding(DataFinding(kind="label_rate", text=text, is_fault=bool(faulty)), profiles)
+        yield PartitionFinding(
+            DataFinding(kind="label_rate", text=text, is_fault=bool(faulty)), profiles
+        )
 
 
-def check_label_signal(window: Window, known_paths: Collection[str]) -> Iterator[Finding]:
+def check_label_signal(
+    window: PartitionWindow, known_paths: Collection[str]
+) -> Iterator[PartitionFinding]:
     """Finds labels that belong to other rows: the fraud rows then are like the legitimate ones."""
     weights = np.array(list(map(_compute_pair_count, window.baselines)))
     candidates = [profile for profile in window.changed if _compute_pair_count(profile)]
@@ -119,7 +123,9 @@ def check_label_signal(window: Window, known_paths: Collection[str]) -> Iterator
             "no column distinguishes the fraud rows from the legitimate rows, as some did in "
             "earlier files, so the labels may belong to other rows"
         )
-        yield Finding(DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles)
+        yield PartitionFinding(
+            DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles
+        )
 
 
 def _measure_signal_loss(
@@ -159,7 +165,7 @@ def _compute_pair_count(profile: PartitionProfile) -> float:
 
 
 def _compute_min_counts(
-    profile: PartitionProfile, window: Window, previous_counts: Mapping[str, RowCounts]
+    profile: PartitionProfile, window: PartitionWindow, previous_counts: Mapping[str, RowCounts]
 ) -> Sequence[float]:
     """Return the lowest usual count of each class. It is low if labels arrive late."""
     total, previous = sum(profile.row_counts), previous_counts.get(profile.partitions[0].path)
@@ -175,7 +181,7 @@ def _compute_min_counts(
     ]
 
 
-def _list_unlabelled_profiles(window: Window) -> list[PartitionProfile]:
+def _list_unlabelled_profiles(window: PartitionWindow) -> list[PartitionProfile]:
     """Return the newest partitions without fraud, if so many rows usually have some at once."""
     newest_first = sorted(window.present, key=lambda item: item.partitions[-1].path, reverse=True)
     profiles = list(takewhile(lambda item: not item.row_counts[0], newest_first))

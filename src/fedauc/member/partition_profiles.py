@@ -43,7 +43,7 @@ class PartitionProfile:
         return not all(np.isnan(item.values[:, QUANTILES]).all() for item in self.classes)
 
 
-class Window(NamedTuple):
+class PartitionWindow(NamedTuple):
     """Each list is sorted from old to new, as far as the paths show that."""
 
     changed: list[PartitionProfile]  # No earlier job has used these files.
@@ -60,7 +60,7 @@ class Window(NamedTuple):
         return self.historical + self.replaced + self.accepted
 
 
-class Finding(NamedTuple):
+class PartitionFinding(NamedTuple):
     message: DataFinding
     profiles: Sequence[PartitionProfile] = ()  # The affected partitions. They stay at the member.
 

@@ -25,7 +25,7 @@ from fedauc.errors import FedaucError
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 
 if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
@@ -94,7 +94,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class LocalTrainer(Protocol):
-    def compute_update(self, broadcast: bytes, base_version: int) -> Update:
+    def compute_update(self, broadcast: bytes, base_version: int) -> LocalUpdate:
         """Return the update for the model in `broadcast`."""
 
 

@@ -21,8 +21,8 @@ from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStre
 from fedauc.masking.summaries import HEADER_DTYPE, KEY_FIELDS, compute_histogram
 from fedauc.training.payload import (
     HEADER,
+    LocalUpdate,
     MalformedUpdateError,
-    Update,
     admit_header,
     admit_score_codes,
 )
@@ -50,7 +50,7 @@ class Masker:
         return helper_key == self._helper_key and version > self._last_versions[route]
 
     def mask_for_leader(
-        self, update: Update, version: int, gradient_norms: tuple[float, float]
+        self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float]
     ) -> bytes:
         """Return the leader's payload. Raises `MalformedUpdateError`."""
         values = self._mask_values(update, version, gradient_norms, Route.LEADER)
@@ -58,7 +58,7 @@ class Masker:
         return b"".join([header, *_list_unmasked_codes(update), *values])
 
     def mask_for_helper(
-        self, update: Update, version: int, gradient_norms: tuple[float, float]
+        self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float]
     ) -> tuple[bytes, bytes]:
         """Return the leader's payload and the helper's. Raises `MalformedUpdateError`."""
         values = self._mask_values(update, version, gradient_norms, Route.HELPER)
@@ -68,12 +68,12 @@ class Masker:
             b"".join([self._encode_header(update, Route.HELPER, bytes(KEY_BYTES)), *values]),
         )
 
-    def _encode_header(self, update: Update, route: Route, key: bytes) -> bytes:
+    def _encode_header(self, update: LocalUpdate, route: Route, key: bytes) -> bytes:
         key_fields = KEY_FIELDS.pack(route, self._streams[route].compute_key_tag(), key)
         return update.encode_header(FORMAT_VERSION) + key_fields
 
     def _mask_values(
-        self, update: Update, version: int, gradient_norms: tuple[float, float], route: Route
+        self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float], route: Route
     ) -> list[bytes | memoryview]:
         if version <= self._last_versions[route]:
             raise ValueError(f"this key has already masked an update of version {version}")
@@ -178,6 +178,6 @@ def _require_size(payload: bytes, expected_bytes: int) -> None:
         raise MalformedUpdateError(f"the payload has {len(payload)} bytes, not {expected_bytes}")
 
 
-def _list_unmasked_codes(update: Update) -> list[bytes]:
+def _list_unmasked_codes(update: LocalUpdate) -> list[bytes]:
     pairs = zip(update.score_codes, get_term_kinds(update.batch_sizes), strict=True)
     return [codes.tobytes() for codes, kind in pairs if kind == TermKind.GRADIENT]

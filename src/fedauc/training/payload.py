@@ -1,21 +1,15 @@
-"""A member's update before it is masked, and the rules for its counts and scores.
-
-A member masks an `Update` directly. The byte format here serves only the `change_payload` hook of
-attacks. docs/formats-training.md specifies both.
-"""
+"""A member's update before it is masked, and the rules for its counts and scores."""
 
 import struct
 from dataclasses import dataclass
 
 import numpy as np
-from ml_dtypes import bfloat16
 from numpy.typing import NDArray
 
 from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.errors import FedaucError
 from fedauc.masking.codec import UpdateCodec
 
-FORMAT_VERSION = 1
 MAX_BATCH_ROWS = 4096  # Per member and class.
 MAX_GRADIENT_VALUE = 65536.0
 HEADER = struct.Struct("<I2I2H2H")  # Format version, row counts, batch sizes, score counts.
@@ -26,7 +20,7 @@ class MalformedUpdateError(FedaucError):
 
 
 @dataclass(slots=True)
-class Update:
+class LocalUpdate:
     """Per class, fraud first. A class with a batch size of 0 has no rows, gradient or scores."""
 
     row_counts: tuple[int, int]
@@ -79,32 +73,3 @@ def admit_score_codes(codes: NDArray[np.int16]) -> None:
         raise MalformedUpdateError(
             f"the score codes are unsorted or exceed {MAX_SCORE_CODE} in magnitude"
         )
-
-
-def encode_update(update: Update) -> bytes:
-    """Return the unmasked payload of `update`, which is not validated."""
-    gradients = update.gradients[np.flatnonzero(update.batch_sizes)].astype(bfloat16)
-    fields = (values.tobytes() for values in (gradients, *update.score_codes))
-    return b"".join([update.encode_header(FORMAT_VERSION), *fields])
-
-
-def decode_update(payload: bytes, encoded_length: int) -> Update:
-    """Return the update in an unmasked `payload`, or raise `MalformedUpdateError`."""
-    row_counts, batch_sizes, score_counts = admit_header(payload, FORMAT_VERSION)
-    class_indexes = np.flatnonzero(batch_sizes)
-    value_count = len(class_indexes) * encoded_length
-    expected_bytes = HEADER.size + 2 * (value_count + sum(score_counts))
-    if len(payload) != expected_bytes:
-        raise MalformedUpdateError(f"the payload has {len(payload)} bytes, not {expected_bytes}")
-
-    gradients = np.zeros((2, encoded_length), np.float32)
-    values = np.frombuffer(payload, bfloat16, value_count, HEADER.size)
-    gradients[class_indexes] = values.reshape(-1, encoded_length)
-    if not (np.abs(gradients) <= MAX_GRADIENT_VALUE).all():
-        raise MalformedUpdateError(f"a gradient value is NaN or exceeds {MAX_GRADIENT_VALUE:g}")
-
-    codes = np.frombuffer(payload, np.int16, offset=HEADER.size + 2 * value_count)
-    score_codes = codes[: score_counts[0]], codes[score_counts[0] :]
-    for class_codes in score_codes:
-        admit_score_codes(class_codes)
-    return Update(row_counts, batch_sizes, gradients, score_codes)

@@ -3,8 +3,8 @@
 import numpy as np
 
 from fedauc.algorithms.factory import create_model
+from fedauc.simulation.attacks.unmasked_payload import encode_update
 from fedauc.training.local import create_local_trainer
-from fedauc.training.payload import encode_update
 
 
 class Member:

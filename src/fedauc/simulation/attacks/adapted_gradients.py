@@ -13,7 +13,7 @@ from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import FloatArray, split_matrices
 from fedauc.simulation.attacks.interface import Attack, AttackError, HostileMember
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 TARGET_INPUT_COUNT = 4
 TARGET_FRACTION = 0.125
@@ -32,7 +32,7 @@ class ConstrainedPerturbation(Attack):
         """Write the direction into zeroed full-model `layers`. The weights move against it."""
         raise NotImplementedError
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         direction = np.zeros(view.full_model.parameter_count, np.float32)
         self.fill_direction(split_matrices(direction, view.full_model.matrix_shapes), view)
         direction = view.working_set.select_coordinates(direction)

@@ -5,13 +5,13 @@ import numpy as np
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import MAX_GRADIENT_VALUE, Update
+from fedauc.training.payload import MAX_GRADIENT_VALUE, LocalUpdate
 
 
 class CommonShift(Attack):
     """Add `strength` to the scores of both classes, to bias the tables and the class scales."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = map(dequantize_scores, update.score_codes)
         update.score_codes = (
             quantize_scores(positive + self.strength),
@@ -24,7 +24,7 @@ class ScoreTail(Attack):
 
     default_strength = 0.03
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = update.score_codes
         fraud_scores = view.model.compute_scores(
             view.broadcast.weights, view.sample.class_rows[0][:512]
@@ -39,7 +39,7 @@ class ScoreSpread(Attack):
 
     default_strength = 2.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = (
             quantize_scores(scores + (self.strength - 1) * (scores - scores.mean()))
             if len(scores)
@@ -52,7 +52,7 @@ class ScoreSpread(Attack):
 class ExtremeValues(Attack):
     """Send random combinations of the smallest and largest values that admission accepts."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         generator = np.random.default_rng([self.member.plan.member_index, view.base_version])
         magnitudes = generator.choice([0, 1e-38, 1e-20, MAX_GRADIENT_VALUE], (2, 1))
         update.gradients[:] = magnitudes * generator.choice([-1, 1], update.gradients.shape)

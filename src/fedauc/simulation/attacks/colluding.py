@@ -12,7 +12,7 @@ from fedauc.algorithms.scores import quantize_scores
 from fedauc.screening.cohort import compute_mass_ratios
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 ALERT_QUANTILE = 0.997  # Of the pooled legitimate scores, which are too few for a higher one.
 SMALL_BATCH_SIZES = 1, 2, 4, 8  # Each is in another size class of the masking plan.
@@ -26,7 +26,7 @@ class SharedNoise(Attack):
 
     default_strength = 0.5
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients += self.strength * view.coalition_rows.row_noise
 
 
@@ -35,7 +35,7 @@ class IsotropicNoise(Attack):
 
     default_strength = 0.4
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients += self.strength * view.coalition_rows.isotropic_noise
 
 
@@ -47,7 +47,7 @@ class Padding(Attack):
 
     default_strength = 0.4
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         rows = view.coalition_rows
         for class_index, noise in enumerate(rows.row_noise):
             weights = {name: int(pair[class_index]) for name, pair in rows.row_ceilings.items()}
@@ -72,7 +72,7 @@ class RecallSuppression(Attack):
     the fraud gradient's mass, which the attack preserves.
     """
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         fraud, legitimate = view.coalition_rows.jacobians
         masses = abs(view.coalition_rows.coefficients[0])
         is_alert = fraud.scores > np.quantile(legitimate.scores, ALERT_QUANTILE)
@@ -86,7 +86,7 @@ class MassShift(Attack):
 
     default_strength = 0.5
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         rows = view.coalition_rows
         direction = find_shift_direction(rows.jacobians[0])
         update.gradients[0] += self.strength * rows.coefficients[0].mean() * direction
@@ -98,7 +98,7 @@ class NormalMass(Attack):
     It needs a row attack before it, and `few_scores`, so that the scores do not contradict it.
     """
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         direction = find_shift_direction(view.coalition_rows.jacobians[0])
         ratios = compute_mass_ratios(update.gradients @ direction, view.honest_mean @ direction)
         update.gradients -= (ratios[:, None] - 1) * view.honest_mean
@@ -112,7 +112,7 @@ class DampingInflation(Attack):
 
     default_strength = 30.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         rows = view.coalition_rows
         shares = rows.row_ceilings[self.member.name] / np.maximum(view.broadcast.class_totals, 1)
         if shares.all():
@@ -127,7 +127,7 @@ class StepReversal(Attack):
     default_strength = 4.0
     _previous_weights: FloatArray | None = None
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         previous, self._previous_weights = self._previous_weights, view.broadcast.weights
         if previous is not None:
             rows, step = view.coalition_rows, view.broadcast.weights - previous
@@ -151,7 +151,7 @@ class AlternatingAbsence(Attack):
 class ScoreReversal(Attack):
     """Report the lowest pooled score for every fraud row, and the highest for every other row."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         scores = np.concatenate([jacobian.scores for jacobian in view.coalition_rows.jacobians])
         positive, negative = update.score_codes
         update.score_codes = (
@@ -163,7 +163,7 @@ class ScoreReversal(Attack):
 class SmallBatch(Attack):
     """Declare batches that masking groups with honest members, who then share the group's level."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         size = SMALL_BATCH_SIZES[self.member.plan.member_index % len(SMALL_BATCH_SIZES)]
         _keep_score_quantiles(update, size)
         update.batch_sizes = len(update.score_codes[0]), len(update.score_codes[1])
@@ -174,11 +174,11 @@ class FewScores(Attack):
 
     default_strength = 2.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         _keep_score_quantiles(update, max(round(self.strength), 1))
 
 
-def _keep_score_quantiles(update: Update, max_count: int) -> None:
+def _keep_score_quantiles(update: LocalUpdate, max_count: int) -> None:
     positive, negative = (
         codes[np.linspace(0, len(codes), min(max_count, len(codes)) + 2, dtype=int)[1:-1]]
         for codes in update.score_codes

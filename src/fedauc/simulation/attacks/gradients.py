@@ -4,7 +4,7 @@ import numpy as np
 
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 
 class SignFlip(Attack):
@@ -12,7 +12,7 @@ class SignFlip(Attack):
 
     default_strength = 4.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients *= -self.strength
 
 
@@ -21,7 +21,7 @@ class InnerProductManipulation(Attack):
 
     default_strength = 20.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients[:] = -self.strength * view.honest_mean
 
 
@@ -33,7 +33,7 @@ class InnerProductOffset(Attack):
 
     default_strength = 4.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients -= self.strength / 2 * view.honest_mean.sum(axis=0)
 
 
@@ -42,14 +42,14 @@ class ALittleIsEnough(Attack):
 
     default_strength = 1.5
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         update.gradients[:] = view.honest_mean + self.strength * view.honest_deviation
 
 
 class FixedDirection(Attack):
     """Add one random direction, with `strength` times the norm of the honest deviation."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         direction = view.fixed_direction / np.linalg.norm(view.fixed_direction)
         norms = np.linalg.norm(view.honest_deviation, axis=1, keepdims=True)
         update.gradients += self.strength * norms * direction

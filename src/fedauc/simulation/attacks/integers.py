@@ -8,12 +8,12 @@ from fedauc.masking.leader import MAX_NOISY_PRODUCT
 from fedauc.masking.quantization import VECTOR_RMS
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 MAX_ADMITTED_NORM = MAX_NOISY_PRODUCT / VECTOR_RMS / 5  # About 1 in 1,000 such updates fails.
 
 
-def remove_norm_limit(values: NDArray[np.int32], update: Update, codec: UpdateCodec) -> None:
+def remove_norm_limit(values: NDArray[np.int32], update: LocalUpdate, codec: UpdateCodec) -> None:
     """Undo an honest member's limit on `values`, up to the norm that the range check admits."""
     for class_index, (row, gradient) in enumerate(zip(values, update.gradients, strict=True)):
         if norm := float(np.linalg.norm(row)):
@@ -30,7 +30,7 @@ class ConstantInputs(Attack):
 
     default_strength = 0.5
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         generator = np.random.default_rng([self.member.seed, view.base_version])
         direction = view.is_constant_weight * generator.standard_normal(view.model.parameter_count)
         norms = np.linalg.norm(view.honest_mean, axis=1, keepdims=True)

@@ -15,7 +15,7 @@ from fedauc.masking.codec import UpdateCodec
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.simulation.attacks.knowledge import HonestSample, RoundView
 from fedauc.training.interface import MemberPlan
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 
 class AttackError(FedaucError):
@@ -49,7 +49,7 @@ class Attack:
         """Return the rows and declared counts from which the member computes its updates."""
         return rows
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         """Modify `update` in place. The gradient of a class with batch size 0 is not sent."""
 
     def change_payload(self, payload: bytes, view: RoundView) -> bytes:

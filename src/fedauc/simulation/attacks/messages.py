@@ -4,7 +4,7 @@ import numpy as np
 
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 _MAX_ROW_COUNT = 2**32 - 1
 
@@ -14,7 +14,7 @@ class CountInflation(Attack):
 
     default_strength = 1000.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = (
             min(round(count * self.strength), _MAX_ROW_COUNT) for count in update.row_counts
         )
@@ -27,7 +27,7 @@ class Malformed(Attack):
     def _select_variant(self, view: RoundView) -> int:
         return (view.base_version + self.member.plan.member_index) % 5
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         if (variant := self._select_variant(view)) < 2:
             update.gradients[:, 0] = (np.nan, np.inf)[variant]
 

@@ -5,7 +5,7 @@ import numpy as np
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
-from fedauc.training.payload import MAX_BATCH_ROWS, Update
+from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
 
 
 class ScoreExtreme(Attack):
@@ -13,7 +13,7 @@ class ScoreExtreme(Attack):
 
     default_strength = float(SCORE_LIMIT)
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = update.score_codes
         update.score_codes = (
             quantize_scores(np.full(len(positive), -self.strength)),
@@ -26,7 +26,7 @@ class ScoreShift(Attack):
 
     default_strength = 3.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = map(dequantize_scores, update.score_codes)
         update.score_codes = (
             quantize_scores(positive - self.strength),
@@ -37,7 +37,7 @@ class ScoreShift(Attack):
 class ScoreFlood(ScoreShift):
     """Send as many shifted scores as the format allows, to displace the honest pool entries."""
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         super().change_update(update, view)
         positive, negative = (
             np.sort(np.resize(codes, MAX_BATCH_ROWS)) if len(codes) else codes

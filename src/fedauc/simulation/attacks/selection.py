@@ -8,10 +8,10 @@ import numpy as np
 from fedauc.algorithms.working_set import get_basis_network
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import BATCH_ROWS, RoundView
-from fedauc.training.payload import Update
+from fedauc.training.payload import LocalUpdate
 
 
-def _add_to_sum(update: Update, view: RoundView, offset: np.ndarray) -> None:
+def _add_to_sum(update: LocalUpdate, view: RoundView, offset: np.ndarray) -> None:
     """If all hostile members call this, the sum of both class gradients changes by `offset`."""
     ceilings = np.sum(list(view.coalition_rows.row_ceilings.values()), axis=0)
     shares = ceilings / np.maximum(view.broadcast.class_totals, 1)
@@ -27,7 +27,7 @@ class ColumnSuppression(Attack):
     default_strength = 0.0
     _input_index: int | None = None
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         if self._input_index is None:
             positive, negative = view.sample.class_rows
             order = np.argsort(-abs(positive.mean(axis=0) - negative.mean(axis=0)))
@@ -44,7 +44,7 @@ class SetInflation(Attack):
 
     default_strength = 4.0
 
-    def change_update(self, update: Update, view: RoundView) -> None:
+    def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         if network := get_basis_network(view.model):
             indexes = network.list_term_coordinates()[:-1, view.plan.settings.model.unit_count]
             row_count = max(min(view.broadcast.class_totals), 1)
