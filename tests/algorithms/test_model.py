@@ -13,6 +13,11 @@ def test_a_model_above_the_parameter_limit_is_refused():
         create_model(ModelSettings(hidden_sizes=(512, 512)), input_width=30)
 
 
+def test_a_model_is_refused_before_any_array_of_its_size_is_allocated():
+    with pytest.raises(ModelError, match="the limit is 262,144"):  # The array would need 512 PiB.
+        create_model(ModelSettings(hidden_sizes=(2**28, 2**28)), input_width=30)
+
+
 def test_the_largest_gradients_use_at_most_half_of_a_message():
     class_count, bytes_per_value = 2, 2
     assert class_count * bytes_per_value * MAX_PARAMETER_COUNT <= MAX_UPDATE_BYTES / 2

@@ -2,9 +2,11 @@
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.model import (
     BLOCK_ROW_COUNT,
@@ -28,9 +30,13 @@ class MultilayerPerceptron(Model):
         for index, (inputs, outputs) in enumerate(sizes):
             self.parameter_shapes[f"layers.{index}.weight"] = (inputs, outputs)
             self.parameter_shapes[f"layers.{index}.bias"] = (outputs,)
-        self.input_indexes = np.full(self.parameter_count, -1)
-        first_layer = split_matrices(self.input_indexes, self.matrix_shapes)[0]
-        first_layer[:-1] = np.arange(input_width)[:, None]
+
+    @cached_property  # A model above `MAX_PARAMETER_COUNT` is refused before this is allocated.
+    def input_indexes(self) -> NDArray[np.int64]:  # type: ignore[override]
+        indexes = np.full(self.parameter_count, -1)
+        first_layer = split_matrices(indexes, self.matrix_shapes)[0]
+        first_layer[:-1] = np.arange(len(first_layer) - 1)[:, None]
+        return indexes
 
     def initialize_weights(self, seed: int) -> FloatArray:
         generator = np.random.default_rng(seed)
