@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
-from fedauc.client.connection import LIMITS, ClusterConnection, UnavailableError
+from fedauc.client.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.protocol import operator_messages as api
@@ -29,7 +29,7 @@ class StubCluster:
         for replica_id in range(3):
             credentials = load_replica_config(directory / "replicas" / str(replica_id)).credentials
             accept = partial(self._accept_connection, replica_id)
-            server = close_after_test(await serve(HOST, 0, credentials, LIMITS, accept))
+            server = close_after_test(await serve(HOST, 0, credentials, CONTROL_LIMITS, accept))
             self.links.append(close_after_test(FaultyLink(server.port, bytes_per_second)))
             config.replicas[replica_id] = ReplicaAddress(HOST, 1, await self.links[-1].open(), 2)
         return close_after_test(ClusterConnection(config, timeout_seconds))

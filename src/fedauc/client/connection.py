@@ -26,7 +26,7 @@ from fedauc.transport.endpoints import (
 
 Result = TypeVar("Result")
 
-LIMITS = Limits(
+CONTROL_LIMITS = Limits(
     max_message_bytes=api.MAX_CONTROL_MESSAGE_BYTES,
     max_buffered_bytes=4 * api.MAX_CONTROL_MESSAGE_BYTES,
     max_messages_per_second=None,
@@ -160,7 +160,7 @@ class ClusterConnection:
                     address.host,
                     address.control_port,
                     config.credentials,
-                    LIMITS,
+                    CONTROL_LIMITS,
                     replica_id,
                     accept_connection,
                     config.proxy,

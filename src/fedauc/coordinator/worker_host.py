@@ -12,21 +12,20 @@ from collections.abc import Sequence
 import msgspec
 
 from fedauc import __version__
+from fedauc.client.connection import CONTROL_LIMITS
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.coordinator.host_messages import HostHello, HostReport
 from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
-from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport.endpoints import Connection, Limits, maintain_connection
+from fedauc.transport.endpoints import Connection, maintain_connection
 from fedauc.transport.link import open_link
 
 logger = logging.getLogger(__name__)
 
-REPLICA_LIMITS = Limits(MAX_CONTROL_MESSAGE_BYTES, 4 * MAX_CONTROL_MESSAGE_BYTES)
 START_POLL_SECONDS = 0.02
 
 _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
@@ -55,7 +54,7 @@ async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> No
             address.host,
             address.control_port,
             config.credentials,
-            REPLICA_LIMITS,
+            CONTROL_LIMITS,
             config.replica_id,
             accept_connection,
             on_error=log_error,

@@ -43,18 +43,6 @@ def load_member_rows(
     seed: int,
     withheld_columns: Collection[str] = (),
 ) -> MemberRows:
-    sampler = sample_member_rows(source, spec, label, row_limits, seed, withheld_columns)
-    return encode_sample(sampler, spec)
-
-
-def sample_member_rows(
-    source: str | Path,
-    spec: FeatureSpec,
-    label: str,
-    row_limits: tuple[int, int],
-    seed: int,
-    withheld_columns: Collection[str] = (),
-) -> RowSampler:
     """Sample at most `row_limits` (positive, negative) rows from a file, directory or glob."""
     sampler = RowSampler(row_limits, seed)
     selection = replace(
@@ -62,10 +50,6 @@ def sample_member_rows(
     )
     for batch, labels in _read_source(source, selection, label, spec.labels):
         sampler.add_batch(batch, labels)
-    return sampler
-
-
-def encode_sample(sampler: RowSampler, spec: FeatureSpec) -> MemberRows:
     encoder = Encoder(spec)
     features = np.empty((sum(sampler.sample_sizes), spec.input_width), np.float32)
     for batch, indexes in sampler.drain_sample():

@@ -107,7 +107,7 @@ class DataLoader:
                 return self._cache.clear_entries()
             if self._config.cache == "off":
                 return self._cache.clear_entries()
-            self._cache.update(paths, job.request, job.row_limits, is_cancelled)
+            self._cache.update_entries(paths, job.request, job.row_limits, is_cancelled)
             if job.row_limits and self._config.cache == "disk":
                 if job != self._stored_job:
                     self._cache_directory.write_job(job)
@@ -135,7 +135,7 @@ class DataLoader:
             self._is_job_waiting.clear()
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
             self._cache.clear_errors()
-            self._cache.update(files.paths, request, row_limits)
+            self._cache.update_entries(files.paths, request, row_limits)
             try:
                 rows, result = self._select_rows(job_id, files, spec, consent, row_limits, seed)
             finally:

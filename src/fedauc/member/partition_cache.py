@@ -1,8 +1,8 @@
 """Keeps a sample and a summary of each partition, so that a job reads only the changed files.
 
 - The cache changes no result: a job gets the rows and findings that it would get without it.
-- An entry holds only the requested columns of a file that exists with that content. `update`
-  deletes every other entry, in memory and on disk.
+- An entry holds only the requested columns of a file that exists with that content. Every
+  other entry is deleted, in memory and on disk.
 - A sample is the partition's share of the last job's row limits, with some headroom.
 """
 
@@ -47,12 +47,12 @@ class CacheEntry:
 class PartitionCache:
     def __init__(self, directory: CacheDirectory) -> None:
         self.entries: dict[str, CacheEntry] = {}  # By path.
-        self.errors: dict[str, DataError] = {}  # Of the other paths of the last `update`.
+        self.errors: dict[str, DataError] = {}  # Of the other paths of the last `update_entries`.
         self._directory = directory
         self._failed_reads: dict[str, tuple[Fingerprint | None, ColumnRequest]] = {}
         self._unused_paths: Collection[str] = ()  # The last job left these partitions out.
 
-    def update(
+    def update_entries(
         self,
         paths: Sequence[Path],
         request: ColumnRequest,
@@ -91,7 +91,7 @@ class PartitionCache:
         return bool(short_partitions)
 
     def clear_errors(self) -> None:
-        """Without this, `update` does not try an unchanged file again."""
+        """Without this, `update_entries` does not try an unchanged file again."""
         self.errors, self._failed_reads = {}, {}
 
     def clear_entries(self) -> None:

@@ -16,7 +16,7 @@ ModelDigest = Annotated[bytes, msgspec.Meta(max_length=32)]  # Empty if there is
 
 
 class PromotedModel(Message, frozen=True):
-    """The newest promotion. It precedes the first `Model` of each subscription."""
+    """The newest promotion. It precedes the first `RoundModel` of each subscription."""
 
     log_index: int
     digest: ModelDigest  # Empty while the leader waits for a repair of the version's log entry.

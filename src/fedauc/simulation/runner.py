@@ -1,7 +1,7 @@
 """Runs one job on a local cluster of production processes, checks its history, and reports.
 
 The clock starts when every member is connected to every replica, just before the job's submission.
-Members read their files after that. A job that fails or stalls is checked and reported too.
+A job that fails or stalls is checked and reported too.
 """
 
 import asyncio
