@@ -10,7 +10,8 @@ import msgspec
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
+from fedauc.rounds.ingest import Ingest
+from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.state import ReplicatedState

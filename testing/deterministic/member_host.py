@@ -24,7 +24,7 @@ from fedauc.protocol.member_messages import (
     WorkerHost,
 )
 from fedauc.protocol.promoted_model import PromotedModel
-from fedauc.rounds.ingest import MemberLink
+from fedauc.rounds.member_link import MemberLink
 from fedauc.simulation.conflicting_update import create_conflicting_update, find_gradient_offset
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.training import payload

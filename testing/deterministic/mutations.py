@@ -20,13 +20,13 @@ from fedauc.replication.store import LogStore
 from fedauc.rounds import leader as job_leader
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
-from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.masked_sum import MaskedSum
 from fedauc.rounds.promotion_delivery import PromotionDelivery
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import _Epoch
 from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.subscriptions import Subscriptions
 from fedauc.training import planner
 from testing.deterministic.schedule import WorkloadName
 
@@ -61,18 +61,20 @@ def _truncate_at_damage(
     return bool(not is_intact or original(filesystem, first_index, record, durable_index))
 
 
-def _treat_retry_as_new(original: Any, ingest: Any, name: str, update: object) -> object:
+def _treat_retry_as_new(original: Any, subscriptions: Any, link: object, update: object) -> object:
     """Leave each copy of an update unanswered until the next version, even if it was applied."""
-    first_models = vars(ingest).setdefault("first_models", {})
-    _, first_model = first_models.setdefault(id(update), (update, ingest._model))
-    receipt = original(ingest, name, update)
-    if receipt and receipt.status == "accepted" and first_model == ingest._model:
-        return None if ingest._model.broadcast else receipt
+    first_models = vars(subscriptions).setdefault("first_models", {})
+    _, first_model = first_models.setdefault(id(update), (update, subscriptions._model))
+    receipt = original(subscriptions, link, update)
+    if receipt and receipt.status == "accepted" and first_model == subscriptions._model:
+        return None if subscriptions._model.broadcast else receipt
     return receipt
 
 
-def _skip_linearizable_read(original: Any, ingest: Ingest, link: Any, message: object) -> None:
-    original(ingest, link, message)
+def _skip_linearizable_read(
+    original: Any, subscriptions: Subscriptions, link: Any, message: object
+) -> None:
+    original(subscriptions, link, message)
     link.read_id = 0
 
 
@@ -97,11 +99,11 @@ def _skip_range_check(original: Any, aggregator: LeaderAggregator, indexes: obje
     return original(aggregator, indexes) | True
 
 
-def _offer_update_of_any_epoch(original: Any, ingest: Any, key: Any) -> None:
-    for link in ingest._subscribers.values():
+def _offer_update_of_any_epoch(original: Any, subscriptions: Any, key: Any) -> None:
+    for link in subscriptions.links.values():
         if link.update and link.update.payload:
             link.update = dataclasses.replace(link.update, helper_key=key.public_key)
-    original(ingest, key)
+    original(subscriptions, key)
 
 
 def _open_sum_again(original: Any, helper: Any, message: object) -> None:
@@ -177,9 +179,9 @@ MUTATIONS = {
     ),
     "truncate-at-damage": Mutation("log", startup, "is_torn", _truncate_at_damage),
     "no-handover": Mutation("log", Leader, "find_successor", lambda original, leader: None),
-    "no-deduplication": Mutation("system", Ingest, "_find_receipt", _treat_retry_as_new),
+    "no-deduplication": Mutation("system", Subscriptions, "_find_receipt", _treat_retry_as_new),
     "no-linearizable-read": Mutation(
-        "system", Ingest, "_handle_subscription", _skip_linearizable_read
+        "system", Subscriptions, "_add_subscriber", _skip_linearizable_read
     ),
     "no-leadership-confirmation": Mutation(
         "log",
@@ -203,7 +205,9 @@ MUTATIONS = {
     ),
     "second-opening": Mutation("system", Helper, "handle_request", _open_sum_again),
     "no-range-check": Mutation("system", LeaderAggregator, "_check_range", _skip_range_check),
-    "update-of-old-epoch": Mutation("system", Ingest, "_start_epoch", _offer_update_of_any_epoch),
+    "update-of-old-epoch": Mutation(
+        "system", Subscriptions, "start_epoch", _offer_update_of_any_epoch
+    ),
     "no-helper-replacement": Mutation(
         "system", Epochs, "_break_epoch", lambda original, epochs, reason: None
     ),

@@ -20,7 +20,8 @@ from fedauc.protocol.operator_messages import SubmitJob
 from fedauc.replication.interface import LogStatus
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.ingest import Ingest, MemberLink
+from fedauc.rounds.ingest import Ingest
+from fedauc.rounds.member_link import MemberLink
 from fedauc.rounds.records import (
     ChunkStored,
     MembersEnrolled,

@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import Update
-from fedauc.rounds.ingest import MESSAGES_PER_MODEL, ProtocolError
+from fedauc.rounds.member_link import MESSAGES_PER_MODEL, ProtocolError
 from fedauc.rounds.records import CertificatesRevoked
 from tests.rounds.harness import System
 

@@ -22,7 +22,8 @@ from fedauc.protocol.member_messages import (
     decode_member_message,
     encode_message,
 )
-from fedauc.rounds.ingest import Ingest, MemberLink, ProtocolError
+from fedauc.rounds.ingest import Ingest
+from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, SetRoster
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine

@@ -1,0 +1,34 @@
+"""A worker's state for one connection of an authenticated member."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedauc.errors import FedaucError
+from fedauc.protocol.member_messages import Position, ReplicaMessage, WorkerHost
+from fedauc.rounds.shard import HeldUpdate
+
+# A correct member sends one message per model. The rest of the allowance is for retries.
+MESSAGES_PER_MODEL = 16
+
+
+class ProtocolError(FedaucError):
+    """The member's connection is closed with this message."""
+
+
+@dataclass(eq=False, slots=True)
+class MemberLink:
+    name: str
+    serial: int
+    send: Callable[[ReplicaMessage], None]
+    close: Callable[[str], None]
+    worker_host: WorkerHost | None = None
+    member_index: int = -1  # In the roster, or -1 until the worker's roster has the member.
+    is_model_requested: bool = False
+    newest: Position | None = None  # As the member claims.
+    newest_sent: Position = (0, 0, False)
+    read_id: int = 0  # No model is sent until this linearizable read is confirmed.
+    update: HeldUpdate | None = None  # The update that has no answer yet.
+    noticed_job_id: int = 0
+    announced_spec: bytes = b""  # Of the last announcement since the member subscribed.
+    has_declined: bool = False
+    message_allowance: int = MESSAGES_PER_MODEL

@@ -1,0 +1,277 @@
+"""A worker's subscribers during one term: their held updates, receipts and models.
+
+Members are answered only from committed state (`Publish`). An update without an answer is held
+until committed state gives it one, so the leader never has to track a retry. If a round is dropped,
+the next epoch's `HelperKey` makes the members compute their updates again.
+"""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from fedauc.data.spec import FeatureSpec
+from fedauc.protocol.compressed_spec import compress_spec
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.member_messages import (
+    Assignment,
+    Decline,
+    HelperKey,
+    Notice,
+    Receipt,
+    ReceiptStatus,
+    Reply,
+    RoundModel,
+    Subscribe,
+    Update,
+    compute_payload_digest,
+)
+from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
+from fedauc.rounds.promotion_delivery import PromotionDelivery
+from fedauc.rounds.records import UpdateRecord
+from fedauc.rounds.shard import HeldUpdate, Shard
+from fedauc.rounds.worker_messages import (
+    AnnounceJob,
+    MemberReport,
+    Presence,
+    Publish,
+    RefuseUpdate,
+    RequestRead,
+    WorkerMessage,
+)
+from fedauc.training.interface import Engine
+from fedauc.training.payload import MalformedUpdateError
+
+
+class Subscriptions:
+    def __init__(
+        self,
+        engine: Engine,
+        send: Callable[[WorkerMessage], None],
+        get_shard: Callable[[], Shard | None],
+        read_ids: Iterator[int],
+    ) -> None:
+        """`read_ids` ascends across terms, so that no earlier `ConfirmRead` covers a new read."""
+        self.links: dict[str, MemberLink] = {}  # By member name.
+        self.unoffered_links: dict[MemberLink, None] = {}  # Hold an update that the round lacks.
+        self.working_links: set[MemberLink] = set()  # Got the newest model and owe an update.
+        self.promotions = PromotionDelivery()
+        self._engine, self._send = engine, send
+        self._get_shard, self._read_ids = get_shard, read_ids
+        self._model: RoundModel | None = None
+        self._accepted: dict[int, UpdateRecord] = {}  # By member index.
+        self._helper_key: HelperKey | None = None
+        self._deferred_members: set[int] = set()
+        self._compressed_spec: tuple[FeatureSpec, bytes] | None = None
+        self._confirmed_read_id = 0
+
+    def remove_link(self, link: MemberLink) -> None:
+        self.unoffered_links.pop(link, None)
+        self.working_links.discard(link)
+        link.update = None
+        if self.links.get(link.name) is link:
+            del self.links[link.name]
+            self.promotions.remove_subscriber(link.name)
+            self._send(Presence(link.name, False, None))
+
+    def handle_member_message(
+        self, link: MemberLink, message: Subscribe | DataReport | Decline | Update
+    ) -> None:
+        """Before a `Subscribe`, the caller removes the member's other subscribed link."""
+        if isinstance(message, Subscribe):
+            self._add_subscriber(link, message)
+        elif self.links.get(link.name) is not link:
+            return  # Sent to an earlier term. The member repeats it in its next `Subscribe`.
+        elif isinstance(message, DataReport):
+            self._send(MemberReport(link.name, message))
+        elif isinstance(message, Decline):
+            self._report_presence(link, message)
+        else:
+            if link.has_declined:
+                self._report_presence(link, None)
+            digest = compute_payload_digest(message.payload)
+            update_id = message.job_id, message.base_version
+            self._hold_update(
+                link, HeldUpdate(*update_id, digest, message.helper_key, message.payload)
+            )
+        self._serve_link(link)
+        # The key follows the receipt, so that the member does not repeat an answered update.
+        if isinstance(message, Subscribe) and self._helper_key:
+            link.send(self._helper_key)
+
+    def announce_job(self, job: AnnounceJob) -> None:
+        for link in [link for link in self.links.values() if link.name in job.members]:
+            assignment = self._create_assignment(job, link.name)
+            link.announced_spec = assignment.compressed_spec
+            link.send(assignment)
+
+    def confirm_read(self, read_id: int) -> None:
+        self._confirmed_read_id = max(self._confirmed_read_id, read_id)
+        self.promotions.confirm_read(self._confirmed_read_id)
+        self._serve_subscribers()
+
+    def start_epoch(self, key: HelperKey) -> None:
+        self._helper_key = key
+        if shard := self._get_shard():
+            shard.end_round()
+        for link in list(self.links.values()):
+            link.message_allowance = MESSAGES_PER_MODEL
+            if link.update:
+                self.working_links.add(link)
+            link.send(key)
+
+    def publish_state(self, message: Publish) -> None:
+        if (shard := self._get_shard()) and message.model != self._model:
+            shard.end_round()
+            self.working_links.clear()
+        self._model = message.model
+        self._accepted.update({update.member_index: update for update in message.accepted})
+        self._deferred_members = message.deferred_members
+        self._serve_subscribers()
+
+    def send_deferred_models(self) -> None:
+        self._deferred_members = set()
+        self._serve_subscribers()
+
+    def open_round(self) -> None:
+        self.unoffered_links = {link: None for link in self.links.values() if link.update}
+
+    def offer_updates(self) -> None:
+        """Offer the held updates to the open round, as one batch."""
+        shard, model, key = self._get_shard(), self._model, self._helper_key
+        if not (self.unoffered_links and shard and shard.is_open and model and key):
+            return
+        links, self.unoffered_links = self.unoffered_links, {}
+        for link in links:
+            update, member_index = link.update, shard.job.members.get(link.name)
+            if (
+                update is None
+                or member_index is None
+                or update.helper_key not in (key.public_key, b"")
+                or (update.job_id, update.base_version) > (model.job_id, model.version)
+            ):
+                continue
+            try:
+                shard.offer_update(member_index, update)
+            except MalformedUpdateError as error:
+                shard.report_refusal(link.name, str(error))
+                self._send_reply(link, _create_receipt(update, "malformed", str(error)))
+        shard.report_arrivals()
+
+    def refuse_update(self, message: RefuseUpdate) -> None:
+        link = self.links.get(message.name)
+        if link and link.update and link.update.digest == message.digest:
+            self._send_reply(link, _create_receipt(link.update, "malformed", message.reason))
+
+    def _add_subscriber(self, link: MemberLink, message: Subscribe) -> None:
+        self.links[link.name] = link
+        link.is_model_requested, link.announced_spec = True, b""
+        link.newest, link.update, link.read_id = message.newest, None, 0
+        if message.newest is None:
+            # A restarted member may have seen a version that a deposed leader does not have.
+            link.read_id = next(self._read_ids)
+            self._send(RequestRead(link.read_id))
+        self._report_presence(link, message.decline)
+        self.promotions.add_subscriber(link.name, link.send, message.promoted_digest, link.read_id)
+        if message.report:
+            self._send(MemberReport(link.name, message.report))
+        if message.unanswered:
+            self._hold_update(link, HeldUpdate(*message.unanswered))
+
+    def _report_presence(self, link: MemberLink, decline: Decline | None) -> None:
+        link.has_declined = decline is not None
+        self._send(Presence(link.name, True, decline))
+
+    def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
+        held = link.update
+        is_older = held and (update.job_id, update.base_version) < (held.job_id, held.base_version)
+        if is_older and (receipt := self._find_receipt(link, update)):
+            link.send(Reply(receipt, None, None))  # The held update still needs its own receipt.
+            return
+        link.update = update
+        link.is_model_requested = True
+        self.unoffered_links[link] = None
+        self.working_links.discard(link)
+
+    def _serve_subscribers(self) -> None:
+        for link in list(self.links.values()):
+            self._serve_link(link)
+
+    def _serve_link(self, link: MemberLink) -> None:
+        if link.update is None:
+            self._send_reply(link, None)
+        elif receipt := self._find_receipt(link, link.update):
+            if receipt.status == "expired" and (shard := self._get_shard()):
+                shard.report_refusal(link.name, None)
+            self._send_reply(link, receipt)
+
+    def _find_receipt(self, link: MemberLink, update: HeldUpdate) -> Receipt | None:
+        """Return the answer that committed state gives. No later state can accept it instead."""
+        model = self._model
+        update_id = update.job_id, update.base_version
+        if model is None or update_id > (model.job_id, model.version):
+            return None
+        if accepted := self._accepted.get(link.member_index):
+            accepted_id = accepted.job_id, accepted.base_version
+            if update_id < accepted_id:
+                return _create_receipt(update, "superseded")
+            if update_id == accepted_id and update.digest == accepted.digest:
+                return _create_receipt(update, "accepted")
+            if update_id == accepted_id:
+                return _create_receipt(update, "conflict", accepted.digest.hex())
+        if update.job_id < model.job_id or model.broadcast is None:
+            return _create_receipt(update, "expired", f"job {update.job_id} has ended")
+        if update.base_version < model.version:
+            return _create_receipt(update, "expired", f"the newest version is {model.version}")
+        return None
+
+    def _send_reply(self, link: MemberLink, receipt: Receipt | None) -> None:
+        link.update = None
+        model = self._select_model(link)
+        assignment = None
+        if model:
+            is_new_job = link.newest is None or link.newest[0] < model.job_id
+            if is_new_job and model.broadcast is not None:
+                shard = self._get_shard()
+                assert shard is not None
+                assignment = self._create_assignment(shard.job, link.name)
+                if assignment.compressed_spec == link.announced_spec:
+                    assignment = msgspec.structs.replace(assignment, compressed_spec=b"")
+            link.newest = model.position
+            if model.position > link.newest_sent:
+                link.newest_sent, link.message_allowance = model.position, MESSAGES_PER_MODEL
+            link.is_model_requested = model.broadcast is None
+            self.working_links.add(link)
+        if receipt or model:
+            link.send(Reply(receipt, assignment, model))
+
+    def _select_model(self, link: MemberLink) -> RoundModel | None:
+        model = self._model
+        if model is None or link.read_id > self._confirmed_read_id:
+            return None
+        if link.newest is not None and model.position <= link.newest:
+            return None
+        if model.broadcast is None:
+            return model
+        # A member that never answered its model, for example after `Decline`, joins the next job.
+        is_new_job = link.newest is None or link.newest[0] < model.job_id
+        shard = self._get_shard()
+        if shard is None or not (link.is_model_requested or is_new_job):
+            return None
+        member_index = shard.job.members.get(link.name)
+        if member_index is None and link.noticed_job_id != model.job_id:
+            link.noticed_job_id = model.job_id
+            link.send(Notice(f"job {model.job_id} started before {link.name!r} was enrolled"))
+        if member_index is None:
+            return None
+        return None if member_index in self._deferred_members else model
+
+    def _create_assignment(self, job: AnnounceJob, name: str) -> Assignment:
+        plan = self._engine.create_member_plan(job.plan, job.members[name])
+        if self._compressed_spec is None or self._compressed_spec[0] is not job.feature_spec:
+            self._compressed_spec = job.feature_spec, compress_spec(job.feature_spec)
+        spec = self._compressed_spec[1]
+        return Assignment(job.job_id, job.job_name, job.label, spec, plan, job.attempt_id)
+
+
+def _create_receipt(update: HeldUpdate, status: ReceiptStatus, detail: str = "") -> Receipt:
+    return Receipt(update.job_id, update.base_version, status, update.digest, detail)
