@@ -11,7 +11,8 @@ test: .venv/development.stamp
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(shell nproc) --maxprocesses 8 --dist loadfile
+	OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(shell nproc) --maxprocesses 8 \
+		--dist loadfile --no-loadscope-reorder
 
 .venv/runtime.stamp: pyproject.toml
 	$(PYTHON) -m venv .venv

@@ -3,6 +3,10 @@ import gc
 import pytest
 
 
+def pytest_collection_finish():
+    gc.freeze()  # Each collection would otherwise visit every imported module, in 0.4 s.
+
+
 @pytest.fixture(scope="module", autouse=True)
 def collect_garbage():
     """Run a module's finalizers at its end, so that their warnings cannot fail a later module."""

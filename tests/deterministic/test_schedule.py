@@ -29,43 +29,49 @@ def test_removal_of_crash_vectors_is_detected():
 
 
 @pytest.mark.parametrize(
-    ("name", "expected_message"),
+    ("name", "expected_message", "first_seed"),
     [
-        ("no-fsync", "durable copies"),
-        ("acknowledge-before-fsync", "durable copies"),
-        ("no-recovery-rule", "lacks committed entry"),
-        ("truncate-at-damage", "lacks committed entry"),
-        ("no-handover", "liveness: a commit"),
-        ("no-deduplication", "the log lists it"),  # Its stale mask keeps the copy out of the sum.
-        ("no-linearizable-read", "linearizable-read"),
-        ("no-leadership-confirmation", "a read saw entry"),
-        ("no-member-quorum", "member-quorum"),
-        ("double-sum", "aggregate"),
-        ("resent-masked-payload", "a payload and its mask"),
-        ("noise-seed-to-leader", "noise seed"),
-        ("small-groups-at-helper", "under 512 rows"),
-        ("second-opening", "opened an update twice"),
-        ("no-range-check", "did not sum exactly"),
-        ("update-of-old-epoch", "refuses an honest update"),
-        ("no-helper-replacement", "liveness"),
-        ("read-confirmed-by-host", "linearizable-read"),
-        ("incomplete-host-sum", "did not sum exactly"),
-        ("wrong-pool-tag", "score-pool"),
-        ("no-promotion-order", "model-file-order"),
-        ("promotion-before-read", "model-file-order"),
-        ("no-model-file-repair", "model-file-convergence"),
-        ("repeated-promotion", "promotion-read"),
-        ("job-overrides-operator", "model-file-origin"),
-        ("promotion-without-comparison", "promotion-evidence"),
+        ("no-fsync", "durable copies", 0),
+        ("acknowledge-before-fsync", "durable copies", 0),
+        ("no-recovery-rule", "lacks committed entry", 26),
+        ("truncate-at-damage", "lacks committed entry", 147),
+        ("no-handover", "liveness: a commit", 15),
+        (
+            "no-deduplication",
+            "the log lists it",
+            23,
+        ),  # Its stale mask keeps the copy out of the sum.
+        ("no-linearizable-read", "linearizable-read", 9),
+        ("no-leadership-confirmation", "a read saw entry", 38),
+        ("no-member-quorum", "member-quorum", 0),
+        ("double-sum", "aggregate", 0),
+        ("resent-masked-payload", "a payload and its mask", 4),
+        ("noise-seed-to-leader", "noise seed", 0),
+        ("small-groups-at-helper", "under 512 rows", 10),
+        ("second-opening", "opened an update twice", 0),
+        ("no-range-check", "did not sum exactly", 6),
+        ("update-of-old-epoch", "refuses an honest update", 41),
+        ("no-helper-replacement", "liveness", 6),
+        ("read-confirmed-by-host", "linearizable-read", 113),
+        ("incomplete-host-sum", "did not sum exactly", 2),
+        ("wrong-pool-tag", "score-pool", 0),
+        ("no-promotion-order", "model-file-order", 23),
+        ("promotion-before-read", "model-file-order", 111),
+        ("no-model-file-repair", "model-file-convergence", 5),
+        ("repeated-promotion", "promotion-read", 0),
+        ("job-overrides-operator", "model-file-origin", 1),
+        ("promotion-without-comparison", "promotion-evidence", 0),
     ],
 )
-def test_mutation_is_detected(name, expected_message):
+def test_mutation_is_detected(name, expected_message, first_seed):
+    """`first_seed` only saves the search, as long as its schedule still detects the mutation."""
     mutation = MUTATIONS[name]
     with mutation.patch_method():
-        for seed in range(MAX_MUTATION_SEED_COUNT):
+        for seed in dict.fromkeys([first_seed, *range(MAX_MUTATION_SEED_COUNT)]):
             try:
                 run_schedule(seed, mutation.workload_name)
             except ViolationError as error:
                 if expected_message in str(error):
+                    print(f"seed {seed} detects {name}")  # `pytest -rP` shows it.
                     return
     pytest.fail(f"{MAX_MUTATION_SEED_COUNT} schedules did not detect {name}")
