@@ -71,6 +71,6 @@ def split_table(
     if reference:
         is_used = reference.labels & ~np.isin(reference.row_hashes, hashes[~is_reference])
         fraud_batches += reference.take_rows(np.flatnonzero(is_used))
-    sketches = inherit_sketches(create_sketches(spec, holdout.batches[0], fraud_batches), parent)
-    split = Split(tuple(dict.fromkeys(rules)), sketches)
+    sketches = create_sketches(spec, holdout.batches[0], fraud_batches)
+    split = Split(tuple(dict.fromkeys(rules)), inherit_sketches(sketches, parent), len(sketches))
     return replace(holdout, spec=msgspec.structs.replace(spec, split=split))

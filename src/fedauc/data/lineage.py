@@ -134,7 +134,7 @@ def create_sketches(
 
 
 def inherit_sketches(sketches: Sequence[Sketch], parent: Split) -> tuple[Sketch, ...]:
-    inherited = parent.sketches[:1] + parent.sketches[len(sketches) :]
+    inherited = parent.sketches[:1] + parent.sketches[parent.own_sketch_count :]
     return tuple(dict.fromkeys([*sketches, *inherited]))[:MAX_SKETCH_COUNT]
 
 

@@ -31,6 +31,7 @@ class Split(msgspec.Struct, frozen=True):
 
     rules: tuple[SplitRule, ...] = ()
     sketches: tuple[Sketch, ...] = ()
+    own_sketch_count: int = 0  # The others belong to the model's ancestors.
 
     def list_columns(self) -> list[str]:
         columns = [name for rule in self.rules for name in rule.list_columns()]
