@@ -94,6 +94,13 @@ On ea3aaf0, 7 of the 22 corrupted first tables gave a harmful model that was pro
 | Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Not built: those scores are of noisy inputs, and 5% hostile members outweigh a 0.1% tail |
 | An empty or constant column; a truncated table | AUC 0.909-0.924 | None | The model is weaker, but its recorded metrics are true, and `job submit` prints each unused column |
 
+## Small losses that add up
+
+An independent check promoted four jobs on one table with AUCs of 0.9166, 0.9165, 0.9163 and 0.9150: each loss was within
+the tolerance. Requiring a gain on an unchanged table was rejected, because the promoted model would become the maximum
+of the noise, and members' new rows would then rarely reach production. Instead, the tolerance counts from every earlier
+version in the chain of automatic promotions on that table. An operator's override starts a new chain.
+
 ## An absent holder of fraud rows
 
 A warm start without the main holder of a new pattern lost most of that pattern's recall, and the held-out table, which

@@ -72,6 +72,17 @@ def test_better_version_is_promoted_unless_the_job_is_a_trial(system):
     assert run_job(system).is_promoted
 
 
+def test_tolerated_losses_on_one_table_do_not_add_up(system, monkeypatch):
+    loss = Estimate(-0.0008, 0.0001, -0.001, -0.0006)
+    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: loss)
+    assert run_job(system).is_promoted
+    assert run_job(system).is_promoted
+    promotion = run_job(system)
+    assert not promotion.is_promoted
+    assert "since version 4, the AUC on this table fell by 0.0024" in promotion.reason
+    assert run_job(system, table_digest="next day").is_promoted
+
+
 def test_operator_keeps_the_promoted_version_by_promoting_it_during_the_job(system):
     start_job(system)
     promote_version(system, 4, "keep")

@@ -118,6 +118,7 @@ def review_promotion(
         *(f"held-out table: {fault.text}" for fault in _list_new_faults(faults, state, archive)),
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
+        *_check_accumulated_loss(promotion, job, archive),
         *_check_recorded_aucs(record, promotion, archive),
         *(
             f"the job lacks {name}, which held {share:.0%} of the promoted version's fraud rows "
@@ -158,6 +159,25 @@ def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archiv
         yield (
             f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
             f"{estimate[0]:.3f} on the members' rows"
+        )
+
+
+def _check_accumulated_loss(
+    promotion: Promotion, job: JobStarted, archive: Archive
+) -> Iterator[str]:
+    """The tolerated losses of successive jobs on one held-out table must not add up."""
+    version, difference = promotion.baseline_version, promotion.auc_difference
+    while promotion.is_promoted and version and difference:
+        if not is_difference_acceptable(difference):
+            yield f"since version {version}, the AUC on this table fell by {-difference.value:.4f}"
+            return
+        earlier = archive.find_job(version)
+        step = earlier.promotion and earlier.promotion.auc_difference
+        if not (earlier.promotion and step and earlier.table_digests == job.table_digests):
+            return
+        promotion, version = earlier.promotion, earlier.promotion.baseline_version
+        difference = msgspec.structs.replace(
+            difference, value=difference.value + step.value, high=difference.high + step.value
         )
 
 
