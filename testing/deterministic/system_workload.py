@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
+from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
 from fedauc.rounds.submission import create_job_record
@@ -198,6 +199,9 @@ class SystemWorkload:
             coordinator.propose_record(ChunkStored(consortium.chunks[0]))
         elif not state.get_running_job() and job_id <= (self._last_job_id or job_id):
             request = consortium.create_request(job_id, state.promoted_version)
+            if self._scheduler.draw_boolean(0.5):  # Faults may fall between this and the start.
+                coordinator.announce_job(AnnounceJob("", request.spec, request.feature_spec))
+                return
             engine, now = consortium.create_engine(), self._scheduler.now
             with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
                 coordinator.propose_record(create_job_record(request, state, archive, engine, now))

@@ -12,6 +12,7 @@ def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda p
         get_monotonic_time=get_time,
         is_peer_responsive=is_peer_responsive,
         send_to_peer=lambda peer_id, message: None,
+        broadcast_message=lambda message: None,
     )
     return Epochs(environment, job_id=1)
 

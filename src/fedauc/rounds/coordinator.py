@@ -88,6 +88,7 @@ class Coordinator:
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: JobLeader | None = None
         self._epochs = Epochs(environment, 0)
+        self._is_epoch_unused = False  # Started for an announced job, and has had no `JobLeader`.
         self._roles = ReplicaRoles(environment)
         self._abort: JobAborted | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
@@ -136,8 +137,14 @@ class Coordinator:
         self._log.confirm_leadership(enqueue_read)
 
     def announce_job(self, request: AnnounceJob) -> None:
-        if self.state.get_running_job() is None:
-            self._environment.broadcast_message(create_announcement(request, self.state))
+        """Let the members read their files, and select the helper, during the submission."""
+        if self.state.get_running_job() or not self.is_serving():
+            return
+        announcement = create_announcement(request, self.state)
+        self._environment.broadcast_message(announcement)
+        # Members may decline a single replica's key, and only a running job records that.
+        if self._environment.replica_count > 1:
+            self._start_epoch(announcement.job_id)
 
     def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:
         job = self.state.get_running_job()
@@ -154,6 +161,7 @@ class Coordinator:
     def add_worker_host(self, worker_index: int, host: WorkerHost) -> None:
         """`worker_index` has never been used by this replica process."""
         self._workers.add_host(worker_index, host)
+        self._is_epoch_unused = False  # Only a `JobLeader` repeats the epoch's key for a new host.
 
     def remove_worker_host(self, worker_index: int) -> None:
         self._workers.remove_host(worker_index)
@@ -184,11 +192,15 @@ class Coordinator:
     def handle_peer_message(self, peer_id: int, message: RoleMessage) -> None:
         if isinstance(message, RoleRequest):
             self._roles.handle_request(peer_id, message)
-        elif self._leader and self.is_serving() and message.epoch_id == self._epochs.epoch_id:
+        elif (
+            (self._leader or self._is_epoch_unused)
+            and self.is_serving()
+            and message.epoch_id == self._epochs.epoch_id
+        ):
             self._epochs.record_reply(peer_id, message)
             if isinstance(message, RoleFailure):
                 self.abort_job(self._epochs.job_id, "failed", message.reason)
-            elif isinstance(message, RoleResult):
+            elif self._leader and isinstance(message, RoleResult):
                 self._leader.handle_role_result(message)
 
     def advance_state(self) -> None:
@@ -243,7 +255,7 @@ class Coordinator:
 
     def _stop_rounds(self) -> None:
         self._close_leader()
-        self._committed_version = None
+        self._committed_version, self._is_epoch_unused = None, False
         self._barrier_index = self._log.get_status().last_index
 
     def _close_leader(self) -> None:
@@ -299,13 +311,21 @@ class Coordinator:
                 self._stop_rounds()
             else:
                 self._run_rounds(job)
+        elif self._is_epoch_unused:
+            self._epochs.select_helper()  # A failure meanwhile is detected once the job runs.
         if record and self._on_version:
             self._on_version(record, self.state.digest)
 
-    def _start_epoch(self, job: Job) -> JobLeader:
-        if self._epochs.job_id != job.job_id:
-            self._epochs = Epochs(self._environment, job.job_id)
+    def _start_epoch(self, job_id: int) -> None:
+        if self._epochs.job_id != job_id:
+            self._epochs = Epochs(self._environment, job_id)
         self._epochs.start_epoch((self.serving_term, next(self._round_ids)))
+        self._is_epoch_unused = True
+
+    def _create_leader(self, job: Job) -> JobLeader:
+        if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
+            self._start_epoch(job.job_id)
+        self._is_epoch_unused = False
         leader = JobLeader(
             self._environment,
             self.state,
@@ -320,7 +340,7 @@ class Coordinator:
 
     def _run_rounds(self, job: Job) -> None:
         try:
-            self._leader = self._leader or self._start_epoch(job)
+            self._leader = self._leader or self._create_leader(job)
             self._epochs.advance_state()
             if self._epochs.is_broken:
                 self._stop_rounds()

@@ -11,8 +11,10 @@ import logging
 import math
 from dataclasses import dataclass
 
+from fedauc.protocol.member_messages import HelperKey
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequest
+from fedauc.rounds.worker_messages import SetHelperKey
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +51,7 @@ class Epochs:
         self.awaited_screener_id: int | None = None  # The caller sets it while a reply is due.
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
-        self._helper_key = b""
+        self.key_message: SetHelperKey | None = None  # Once the workers have it.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
@@ -58,15 +60,12 @@ class Epochs:
 
     def start_epoch(self, epoch_id: EpochId) -> None:
         self.epoch_id, self.is_broken = epoch_id, False
-        self.helper_id = self.awaited_screener_id = None
+        self.helper_id = self.awaited_screener_id = self.key_message = None
         self._seed_holder_ids = {}
         for peer in self._peers.values():
             peer.pong, peer.sent_count, peer.received_count = None, 0, 0
             peer.lacks_seed = False
         self._send_pings()
-
-    def get_helper_pong(self) -> Pong | None:
-        return None if self.helper_id is None else self._peers[self.helper_id].pong
 
     def select_screener(self) -> int | None:
         """Return the helper if no other peer is live, and None while a live peer is not ready.
@@ -125,8 +124,7 @@ class Epochs:
         if self._environment.get_monotonic_time() >= self.deadline:
             self._count_missed_pings()
             self._send_pings()
-        if self.helper_id is None:
-            self._select_helper()
+        self.select_helper()
 
     def _count_missed_pings(self) -> None:
         is_helper_late = (
@@ -159,24 +157,27 @@ class Epochs:
                 peer.is_live, peer.missed_count = True, 0
             self._break_epoch(f"replica {self.helper_id} reaches no other follower")
 
-    def _select_helper(self) -> None:
+    def select_helper(self) -> None:
         """Take the first to answer, which is the nearest, of the peers that have failed least."""
+        if self.helper_id is not None or self.is_broken:
+            return
         live_peers = {peer_id: peer for peer_id, peer in self._peers.items() if peer.is_live}
         lowest_rank = min((peer.rank for peer in live_peers.values()), default=None)
         for peer_id, peer in live_peers.items():
             if peer.pong and peer.rank == lowest_rank:
-                self.helper_id, self._helper_key = peer_id, peer.pong.public_key
+                key = HelperKey(self.job_id, peer.pong.public_key, peer.pong.signature)
+                self.helper_id, self.key_message = peer_id, SetHelperKey(key)
                 self._send_pings()
+                self._environment.broadcast_message(self.key_message)
                 return
 
     def _send_pings(self) -> None:
         environment = self._environment
         interval_seconds = environment.peer_timeout_seconds / PINGS_PER_TIMEOUT
         self.deadline = environment.get_monotonic_time() + interval_seconds
+        helper_key = self.key_message.key.public_key if self.key_message else b""
         for peer_id, peer in self._peers.items():
-            ping = Ping(
-                self.epoch_id, self.job_id, self.helper_id, self._helper_key, peer.sent_count
-            )
+            ping = Ping(self.epoch_id, self.job_id, self.helper_id, helper_key, peer.sent_count)
             environment.send_to_peer(peer_id, ping)
 
     def _break_epoch(self, reason: str) -> None:
