@@ -22,6 +22,13 @@ from benchmarks.quality.week.deployment import CEILING_FACTOR, Deployment, read_
 from fedauc.data.loading import count_member_rows, list_member_files
 
 
+def create_deployment(run_directory: Path, stack: ExitStack) -> Deployment:
+    deployment = Deployment(run_directory.absolute(), stack)
+    (deployment.directory / "job.toml").write_text(read_code_block("Once", "toml"))
+    (deployment.directory / "holdout.parquet").symlink_to("data/holdout.parquet")
+    return deployment
+
+
 def enroll_members(deployment: Deployment, grown_members: set[str]) -> None:
     for name, source in list_member_files(deployment.directory / "data").items():
         if name in grown_members or name not in deployment.members:
@@ -35,15 +42,19 @@ def enroll_members(deployment: Deployment, grown_members: set[str]) -> None:
     deployment.wait_for_members()
 
 
+def measure_version(deployment: Deployment, version: int) -> dict:
+    deployment.run_script(
+        f"fedauc export --version {version} --output model.safetensors\n"
+        "fedauc predict model.safetensors data/test.parquet --output scores.parquet"
+    )
+    scores = pq.read_table(deployment.directory / "scores.parquet")["score"].to_numpy()
+    return measure_scores(deployment.directory / "data" / "test.parquet", scores)
+
+
 def run_day(deployment: Deployment, day: int) -> dict:
     deployment.run_section("Every day", DAY=day)
     report = json.loads(deployment.run_script("fedauc job report --json"))
     job, members = report["job"], report["members"]
-    deployment.run_script(
-        "fedauc export --output model.safetensors\n"
-        "fedauc predict model.safetensors data/test.parquet --output scores.parquet"
-    )
-    scores = pq.read_table(deployment.directory / "scores.parquet")["score"].to_numpy()
     findings: dict[str, dict[str, list[str]]] = {"faults": {}, "findings": {}}
     for member in members:
         for finding in member["data_findings"]:
@@ -57,7 +68,7 @@ def run_day(deployment: Deployment, day: int) -> dict:
         "is_promoted": report["promoted_version"] == job["last_version"],
         "is_unchanged": job["promotion"].get("is_unchanged", False),
         "reason": job["promotion"]["reason"],
-        **measure_scores(deployment.directory / "data" / "test.parquet", scores),
+        **measure_version(deployment, report["promoted_version"]),
         "absent": {m["name"]: m["status"] for m in members if m["status"] != "participated"},
         **findings,
     }
@@ -93,9 +104,7 @@ def main() -> None:
     if not days or days[0] < FIRST_DAY or days[-1] > LAST_DAY:
         parser.error(f"the days must be within {FIRST_DAY} to {LAST_DAY}")
     with ExitStack() as stack:
-        deployment = Deployment(arguments.run_directory.absolute(), stack)
-        (deployment.directory / "job.toml").write_text(read_code_block("Once", "toml"))
-        (deployment.directory / "holdout.parquet").symlink_to("data/holdout.parquet")
+        deployment = create_deployment(arguments.run_directory, stack)
         results, grown_members = [], set()
         for day in days:
             options = arguments.seed, arguments.flat, arguments.incidents
