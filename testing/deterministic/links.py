@@ -16,7 +16,7 @@ HEADER_BYTES = 80  # Of IP, TCP, TLS and WebSocket, for each write.
 class Endpoint(NamedTuple):
     machine: "Machine | None" = None  # None if its link is unlimited.
     link: Link | None = None
-    is_member: bool = False
+    member_name: str | None = None
 
 
 class Machine:
@@ -66,7 +66,7 @@ class FlowEnd:
         self.flow = CreditFlow(
             own.link,
             scheduler.random.getrandbits(32),
-            peer.is_member,
+            peer.member_name,
             self._get_time,
             self._write_report,
             self._write_slice,
@@ -87,10 +87,10 @@ class FlowEnd:
         if report:
             self._write_report(report)
         self.sent_bytes += end - start
-        deliver = self._deliveries.popleft() if end == len(data) else self.peer.on_partial_message
-        is_whole_message = end - start == len(data)
+        is_last = end == len(data)
+        deliver = self._deliveries.popleft() if is_last else self.peer.on_partial_message
         self._write_bytes(
-            end - start, partial(self.peer._receive_slice, end - start, is_whole_message, deliver)
+            end - start, partial(self.peer._receive_slice, end - start, is_last, deliver)
         )
 
     def _write_bytes(self, byte_count: int, receive: Callable[[], None]) -> None:
@@ -115,10 +115,8 @@ class FlowEnd:
     def _receive_report(self, report: CreditReport) -> None:
         self.flow.handle_report(report, self._get_time())
 
-    def _receive_slice(
-        self, byte_count: int, is_whole_message: bool, deliver: Callable[[], object]
-    ) -> None:
-        self.flow.handle_slice(byte_count, is_whole_message)
+    def _receive_slice(self, byte_count: int, is_last: bool, deliver: Callable[[], object]) -> None:
+        self.flow.handle_slice(byte_count, is_last)
         deliver()
 
 
@@ -131,4 +129,6 @@ def connect_endpoints(
     end.peer.peer = end
     end.flow.open()
     end.peer.flow.open()
+    for flow in (end.flow, end.peer.flow):  # As an idle `Connection` does.
+        scheduler.call_later(0.5 + scheduler.random.random(), flow.send_report)
     return end

@@ -161,7 +161,7 @@ class _LimitedMember(MemberHost):
         connection, scheduler = self.connections[-1], self._scheduler
         worker = self._cluster.workers[replica_id][self._worker_index]
         seconds = scheduler.random.choice(ROUND_TRIP_SECONDS)
-        end = connect_endpoints(scheduler, Endpoint(is_member=True), worker, seconds)
+        end = connect_endpoints(scheduler, Endpoint(member_name=self.name), worker, seconds)
         deliver = connection.outbound.send
 
         def send_message(message: object) -> None:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from fedauc.simulation.bottleneck import Stream
+from testing.deterministic.false_reports import FALSE_REPORTS, FalseReports, start_hostile_member
 from testing.deterministic.links import Endpoint, FlowEnd, Machine, connect_endpoints
 from testing.deterministic.scheduler import Scheduler
 
@@ -24,6 +25,8 @@ class TrafficSettings:
     max_compute_seconds: float = 0.03
     slow_link_count: int = 0  # So many members have a link of 2 Mbit/s.
     foreign_stream_count: int = 0  # Endless downloads of other programs on the same link.
+    hostile_count: int = 0  # Further members, which send `false_reports`.
+    false_reports: FalseReports = FALSE_REPORTS["false demands"]
 
 
 class RoundTraffic:
@@ -46,13 +49,16 @@ class RoundTraffic:
         for index in range(settings.member_count):
             is_slow = index < settings.slow_link_count
             member = Endpoint(
-                Machine(scheduler, 2 * BYTES_PER_MEGABIT, 1) if is_slow else None, is_member=True
+                Machine(scheduler, 2 * BYTES_PER_MEGABIT, 1) if is_slow else None,
+                member_name=f"member_{index}",
             )
             seconds = settings.round_trip_seconds[index % len(settings.round_trip_seconds)]
             end = connect_endpoints(scheduler, scheduler.random.choice(workers), member, seconds)
             end.jitter_seconds = end.peer.jitter_seconds = settings.jitter_seconds
             self.connections.append(end)
         scheduler.random.shuffle(self.connections)
+        for index in range(settings.hostile_count):
+            start_hostile_member(scheduler, f"hostile_{index}", workers, settings.false_reports)
         scheduler.run_for(2.0)
         for _ in range(settings.foreign_stream_count):
             stream = Stream([self.machine.downlink], lambda: scheduler.now, scheduler.call_later)

@@ -11,9 +11,10 @@ from hypothesis import strategies as st
 
 from fedauc.transport import endpoints
 from fedauc.transport.connection import FRAME_BYTES
-from fedauc.transport.credit import INITIAL_WINDOW_BYTES, UNMETERED_BYTES, CreditFlow, CreditReport
-from fedauc.transport.link import create_link_memory, open_link
+from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
+from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory, open_link
 from fedauc.transport.listener import bind_socket
+from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.links import Endpoint, Machine, connect_endpoints
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from testing.deterministic.scheduler import Scheduler
@@ -38,7 +39,7 @@ def test_messages_arrive_once_and_in_order(messages, is_member):
     scheduler = Scheduler(0)
     first, second = (Machine(scheduler, 1e6, 1).create_process() for _ in range(2))
     end = connect_endpoints(
-        scheduler, first, Endpoint(is_member=True) if is_member else second, 0.05
+        scheduler, first, Endpoint(member_name="bank") if is_member else second, 0.05
     )
     sent, received = ([], []), ([], [])
     for index, (side, size, pause_seconds) in enumerate(messages):
@@ -84,13 +85,66 @@ def test_rate_follows_a_change_of_capacity(factor):
     assert run_rounds(traffic, 6) < 1.15 * traffic.compute_min_seconds() + 0.4
 
 
-def test_false_demand_gets_one_window_of_credit():
-    scheduler, reports = Scheduler(0), []
-    link = Machine(scheduler, 1e6, 1).create_process().link
-    flow = CreditFlow(link, 0, True, lambda: scheduler.now, reports.append, None)
-    flow.handle_report(CreditReport(1 << 60, 0, 0, 1, 0), 0)
-    scheduler.run_for(60)
-    assert reports[-1].credit_bytes == INITIAL_WINDOW_BYTES
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.06])
+def test_fast_link_is_in_use_after_a_few_round_trips(round_trip_seconds):
+    traffic = RoundTraffic(TrafficSettings(10_000, 200, round_trip_seconds=(round_trip_seconds,)))
+    assert run_rounds(traffic, 1) < 0.1 + 12 * round_trip_seconds
+
+
+def test_first_round_on_a_slow_link_loses_few_packets():
+    traffic = RoundTraffic(TrafficSettings(10, 200, 12, update_bytes=30_000, jitter_seconds=0.02))
+    traffic.run_round()
+    assert traffic.count_lost_packets() < 0.05 * 200 * (29_000 + 30_000) / 1500
+
+
+def test_rate_falls_while_nothing_is_delivered():
+    traffic = RoundTraffic(SETTINGS)
+    run_rounds(traffic, 2)
+    sent_bytes = sum(end.sent_bytes for end in traffic.connections)
+    for end in traffic.connections:
+        end.delay_seconds = 60
+        end.send(1_000_000, lambda: None)
+    traffic.scheduler.run_for(1)
+    sent_bytes = sum(end.sent_bytes for end in traffic.connections) - sent_bytes
+    assert sent_bytes < 0.6 * traffic.machine.uplink.bytes_per_second
+
+
+def test_upload_on_a_faster_path_does_not_raise_the_rate_for_members():
+    traffic, deliveries = RoundTraffic(TrafficSettings(10, 200, update_bytes=30_000)), []
+    unlimited_end = traffic.machine.create_process()._replace(machine=None)
+    operator_end = connect_endpoints(traffic.scheduler, Endpoint(), unlimited_end, 0.001)
+    operator_end.send(30_000_000, partial(deliveries.append, None))
+    traffic.scheduler.run_until(lambda: deliveries, "the operator's upload")
+    traffic.run_round()
+    assert traffic.count_lost_packets() < 0.05 * 200 * (29_000 + 30_000) / 1500
+
+
+@pytest.mark.parametrize("reports", FALSE_REPORTS.values(), ids=FALSE_REPORTS)
+def test_false_reports_of_a_twentieth_of_the_members_hardly_slow_a_round(reports):
+    traffic = RoundTraffic(replace(SETTINGS, hostile_count=10, false_reports=reports))
+    traffic.run_round()
+    traffic.scheduler.run_for(20)
+    assert traffic.run_round()[-1] < 1.15 * traffic.compute_min_seconds() + 0.25
+
+
+def test_reconnecting_does_not_renew_unused_credit():
+    scheduler = Scheduler(0)
+    worker = Machine(scheduler, 1e8, 1).create_process(serves_members=True)
+
+    def measure_credit():
+        reports = []
+        flow = CreditFlow(worker.link, 0, "bank", lambda: scheduler.now, reports.append, None)
+        flow.handle_report(CreditReport(1 << 60, 0, 0, 0, 1, 0), 0)
+        scheduler.run_for(10)
+        flow.close()
+        return reports[-1].credit_bytes
+
+    for expected_bytes in (1_000_000, 500_000):  # The second message repays half of the loss.
+        member_end = connect_endpoints(scheduler, Endpoint(member_name="bank"), worker, 0.05)
+        member_end.send(500_000, lambda: None)
+        scheduler.run_for(5)
+        assert measure_credit() == pytest.approx(expected_bytes, abs=MIN_SLICE_BYTES)
+        assert measure_credit() == MIN_SLICE_BYTES
 
 
 async def serve_with_link(network):

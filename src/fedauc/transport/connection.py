@@ -192,7 +192,7 @@ class Connection(asyncio.Protocol):
             self._flow = CreditFlow(
                 self._link,
                 random.getrandbits(32),
-                self.identity.role == "member",
+                self.identity.name if self.identity.role == "member" else None,
                 time.monotonic,
                 self._write_report,
                 self._write_slice,
@@ -228,10 +228,9 @@ class Connection(asyncio.Protocol):
             self._unanswered_ping_count -= bool(frame.data)
 
     def _handle_fragment(self, frame: Frame) -> None:
-        is_whole_message = frame.fin and frame.opcode is Opcode.BINARY
-        self._flow.handle_slice(len(frame.data), is_whole_message)
+        self._flow.handle_slice(len(frame.data), frame.fin)
         self._has_message |= frame.fin
-        if is_whole_message:
+        if frame.fin and frame.opcode is Opcode.BINARY:
             self.on_message(bytes(frame.data))
             return
         self._fragments += frame.data

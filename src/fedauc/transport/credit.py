@@ -8,6 +8,7 @@
   window for each replica, worker host and operator, and one message for some members.
 - A `CreditReport` precedes each slice of a message. Its timestamp, less the connection's lowest,
   gives the slice's queueing delay. The clocks of the two ends need not agree.
+- A receiver acknowledges only the slices that the sender's `LinkRate` samples.
 """
 
 import math
@@ -17,15 +18,15 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from fedauc.errors import FedaucError
-from fedauc.transport.link import Link, Transfer
+from fedauc.transport.link import MIN_SLICE_BYTES, Link, Transfer, TransferQueue
+from fedauc.transport.member_accounts import MAX_WINDOW_BYTES
 
 UNMETERED_BYTES = 1024
 UNLIMITED_BYTES = (1 << 64) - 1
-# Unused credit is at most this, or what the sender has sent so far. That bounds a false demand.
-INITIAL_WINDOW_BYTES = 2 << 20
 ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
 MAX_CLOCK_DRIFT = 1e-4
-REPORT_FORMAT = struct.Struct("<QQQqq")
+MAX_ROUND_TRIP_SECONDS = 1.0
+REPORT_FORMAT = struct.Struct("<QQQQqq")
 
 
 class CreditError(FedaucError):
@@ -38,6 +39,7 @@ class CreditReport(NamedTuple):
     demand_bytes: int  # Sent or waiting.
     credit_bytes: int
     received_bytes: int
+    sampled_bytes: int  # The peer sends a report once it has received this many.
     send_microseconds: int
     transit_microseconds: int  # Of the last report received: arrival time minus send time.
 
@@ -46,13 +48,13 @@ class _DelayFilter:
     """Subtracts the propagation delay and the clocks' offset from transit times."""
 
     def __init__(self) -> None:
-        self._base_seconds, self._base_time = math.inf, 0.0
+        self.base_seconds, self._base_time = math.inf, 0.0
 
     def compute_delay(self, transit_microseconds: int, now: float) -> float:
         seconds = transit_microseconds / 1e6
         drift_seconds = MAX_CLOCK_DRIFT * (now - self._base_time)
-        self._base_seconds, self._base_time = min(seconds, self._base_seconds + drift_seconds), now
-        return seconds - self._base_seconds
+        self.base_seconds, self._base_time = min(seconds, self.base_seconds + drift_seconds), now
+        return seconds - self.base_seconds
 
 
 class CreditFlow:
@@ -60,46 +62,51 @@ class CreditFlow:
         self,
         link: Link | None,
         connection_id: int,
-        is_peer_member: bool,
+        member_name: str | None,
         get_time: Callable[[], float],
         write_report: Callable[[CreditReport], None],
         write_slice: Callable[[CreditReport | None, bytes, int, int], None],
     ) -> None:
-        """`connection_id` is random.
+        """`connection_id` is random. `member_name` is the peer's, if it is a member.
 
         `write_slice` gets the report to write first, a message, and a range of its bytes.
         """
         self.queued_bytes = 0
-        self._link, self._connection_id, self._is_peer_member = link, connection_id, is_peer_member
+        self._link = link
+        self._account = link.get_account(member_name) if link and member_name else None
+        self._connection_id = self._account.member_id if self._account else connection_id
         self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
         self._is_open = True
-        self._peer = CreditReport(0, 0, 0, 0, 0)
-        self._reported = CreditReport(0, 0, 0, 0, 0)
+        self._peer = CreditReport(0, 0, 0, 0, 0, 0)
+        self._reported = CreditReport(0, 0, 0, 0, 0, 0)
 
         self._messages: deque[bytes] = deque()  # The first one is metered.
         self._offset = 0  # In the first message.
-        self._demand_bytes = self._sent_bytes = 0
+        self._demand_bytes = self._sent_bytes = self._sampled_bytes = 0
+        self._samples: deque[tuple[int, int]] = deque()  # Unacknowledged: end, represented bytes.
         # Members connect site by site. In that order, a broadcast would end with the farthest site.
-        position = connection_id % 1024 / 1024 if is_peer_member else 1.0
+        position = connection_id % 1024 / 1024 if self._account else 1.0
         self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes, position)
         self._outbound_filter = _DelayFilter()
 
         self._credit_bytes = 0 if link else UNLIMITED_BYTES
-        self._received_bytes = self._advance_bytes = 0
+        self._received_bytes = self._advance_bytes = self._message_bytes = 0
         self._inbound = Transfer(self._count_grantable_bytes, self._grant_bytes)
         self._inbound_filter = _DelayFilter()
         self._transit_microseconds = (1 << 63) - 1
         self._inbound_delay_seconds = 0.0
 
     def open(self) -> None:
-        if self._link and not self._is_peer_member:
-            self._credit_bytes = min(self._link.get_advance_limit(), INITIAL_WINDOW_BYTES)
+        if self._link and not self._account:
+            self._credit_bytes = min(self._link.get_advance_limit(), MAX_WINDOW_BYTES)
+        self._record_activity()
         self.send_report()
 
     def close(self) -> None:
         """Discard the messages that wait."""
         self._is_open = False
         self._messages.clear()
+        self._record_activity()
         if self._link:
             self._advance_bytes = self._link.exchange_advance_credit(self._advance_bytes, 0)
 
@@ -111,6 +118,7 @@ class CreditFlow:
             return
         self._messages.append(message)
         self.queued_bytes += len(message)
+        self._record_activity()
         self._start_sending()
         if self._demand_bytes > max(self._peer.credit_bytes, self._reported.demand_bytes):
             self.send_report()
@@ -130,18 +138,21 @@ class CreditFlow:
             raise CreditError(f"the peer's timestamp {report.send_microseconds} is negative")
         self._transit_microseconds = int(arrival_time * 1e6) - report.send_microseconds
         if link := self._link:
-            self._measure_delays(link, report, report.received_bytes - previous.received_bytes)
-            if self._is_peer_member and report.demand_bytes > previous.demand_bytes:
+            self._measure_delays(link, report)
+            if self._account and report.demand_bytes > previous.demand_bytes:
                 byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
+                self._record_activity()
             link.inbound.add_transfer(self._inbound)
         if not previous.send_microseconds:
             self.send_report()  # The peer learns the transit time of an idle connection.
         self._start_sending()
 
-    def handle_slice(self, byte_count: int, is_whole_message: bool) -> None:
+    def handle_slice(self, byte_count: int, is_last: bool) -> None:
         """Call this before the message is delivered."""
-        if is_whole_message and byte_count <= UNMETERED_BYTES:
+        message_bytes = self._message_bytes + byte_count
+        self._message_bytes = 0 if is_last else message_bytes
+        if is_last and byte_count == message_bytes <= UNMETERED_BYTES:
             return
         self._received_bytes += byte_count
         if self._received_bytes > self._credit_bytes:
@@ -149,36 +160,56 @@ class CreditFlow:
                 f"the peer sent {self._received_bytes} bytes with credit for {self._credit_bytes}; "
                 "install the same release of fedauc"
             )
+        if self._account:
+            held_bytes = self._credit_bytes - self._received_bytes
+            self._account.record_delivery(byte_count, message_bytes, held_bytes)
+            self._inbound.position = 1.0 if is_last else None
+            self._record_activity()
         if link := self._link:
-            link.inbound.rate.record_delivery(
-                self._connection_id, byte_count, self._inbound_delay_seconds, self._get_time()
-            )
+            if sample_bytes := link.inbound.rate.select_sample(byte_count):
+                self._record_delivery(link.inbound, sample_bytes, self._inbound_delay_seconds)
             if self._received_bytes == self._peer.demand_bytes:
                 advance_end = self._received_bytes + self._advance_bytes
                 self._credit_bytes = max(self._credit_bytes, advance_end)
             link.inbound.add_transfer(self._inbound)
-        has_peer_link = self._peer.credit_bytes != UNLIMITED_BYTES
-        if self._credit_bytes > self._reported.credit_bytes or (
-            has_peer_link and self._received_bytes > self._reported.received_bytes
+        if (
+            self._credit_bytes > self._reported.credit_bytes
+            or self._reported.received_bytes < self._peer.sampled_bytes <= self._received_bytes
         ):
             self.send_report()
 
-    def _measure_delays(self, link: Link, report: CreditReport, acknowledged_bytes: int) -> None:
+    def _record_activity(self) -> None:
+        if self._link and self._account:
+            for queue, is_active in (
+                (self._link.inbound, self._peer.demand_bytes > self._received_bytes),
+                (self._link.outbound, self._demand_bytes > self._sent_bytes),
+            ):
+                if activity := queue.rate.activity:
+                    activity.set_active(self._account.member_id, is_active and self._is_open)
+
+    def _measure_delays(self, link: Link, report: CreditReport) -> None:
         now = self._get_time()
         self._inbound_delay_seconds = self._inbound_filter.compute_delay(
             self._transit_microseconds, now
         )
         delay_seconds = self._outbound_filter.compute_delay(report.transit_microseconds, now)
-        if acknowledged_bytes:
-            link.outbound.rate.record_delivery(
-                self._connection_id, acknowledged_bytes, delay_seconds, now
-            )
+        while self._samples and self._samples[0][0] <= report.received_bytes:
+            self._record_delivery(link.outbound, self._samples.popleft()[1], delay_seconds)
+
+    def _record_delivery(self, queue: TransferQueue, byte_count: int, delay_seconds: float) -> None:
+        # The clocks' offset cancels in the sum.
+        seconds = self._inbound_filter.base_seconds + self._outbound_filter.base_seconds
+        round_trip_seconds = min(max(seconds, 0), MAX_ROUND_TRIP_SECONDS)
+        queue.rate.record_delivery(
+            self._connection_id, byte_count, delay_seconds, round_trip_seconds, self._get_time()
+        )
 
     def _create_report(self) -> CreditReport:
         self._reported = CreditReport(
             self._demand_bytes,
             self._credit_bytes,
             self._received_bytes,
+            self._sampled_bytes,
             max(int(self._get_time() * 1e6), 1),
             self._transit_microseconds,
         )
@@ -187,14 +218,19 @@ class CreditFlow:
     def _count_grantable_bytes(self) -> int:
         if not (self._is_open and self._link):
             return 0
-        end = self._peer.demand_bytes
-        max_window_bytes = max(INITIAL_WINDOW_BYTES, self._received_bytes)
-        if not self._is_peer_member:
+        end, held_bytes = self._peer.demand_bytes, self._credit_bytes - self._received_bytes
+        if account := self._account:
+            free_bytes = account.count_free_bytes(self._link.inbound.rate.get_rate())
+            free_bytes = max(free_bytes, MIN_SLICE_BYTES - held_bytes)
+        else:
             end = max(end, self._received_bytes + self._link.get_advance_limit())
-        return min(end, self._received_bytes + max_window_bytes) - self._credit_bytes
+            free_bytes = max(MAX_WINDOW_BYTES, self._received_bytes) - held_bytes
+        return min(end - self._credit_bytes, free_bytes)
 
     def _grant_bytes(self, byte_count: int) -> None:
         self._credit_bytes += byte_count
+        if self._account:
+            self._account.record_grant(byte_count)
         self.send_report()
 
     def _count_sendable_bytes(self) -> int:
@@ -215,11 +251,19 @@ class CreditFlow:
             if end > UNMETERED_BYTES:
                 if byte_count <= 0:
                     return
-                end, report = min(end, start + byte_count), self._create_report()
+                end = min(end, start + byte_count)
                 byte_count -= end - start
-                self._sent_bytes += end - start
+                self._record_sent_slice(end - start)
+                report = self._create_report()
             self.queued_bytes -= end - start
             self._offset = end if end < len(message) else 0
             if not self._offset:
                 self._messages.popleft()
             self._write_slice(report, message, start, end)
+
+    def _record_sent_slice(self, byte_count: int) -> None:
+        self._sent_bytes += byte_count
+        self._record_activity()
+        if self._link and (sample_bytes := self._link.outbound.rate.select_sample(byte_count)):
+            self._sampled_bytes = self._sent_bytes
+            self._samples.append((self._sent_bytes, sample_bytes))

@@ -4,13 +4,18 @@ Many simultaneous transfers overflow a link's queue, and each lost packet then s
 for a retransmission timeout. TCP cannot prevent that, because a transfer ends before its connection
 has seen a loss. So the rate is controlled across connections, by their queueing delay:
 
-- While the delay is low, the rate grows: at first to twice the delivery rate, and after the first
-  congestion only while transfers wait, by a factor that starts small.
+- While the delay is low, the rate grows: at first to a multiple of the delivery rate, and after the
+  first congestion only while transfers wait, by a factor that starts small.
 - While it is high on many connections and transfers wait, the link is busy, so its delivery rate is
   its capacity. The rate stays below that until the queue has drained.
 - Any other high delay may be that of a few slow paths, which TCP handles. It only limits the rate
   to what the link has recently delivered.
 - Jitter, and a queue that draining does not shorten, raise the delay that counts as high.
+- Stalled connections deliver nothing and so report no delay. Therefore the rate also falls whenever
+  too many admitted bytes are undelivered.
+
+Members can forge delays. Samples are taken in proportion to delivered bytes, so a forged one costs
+real traffic. While few members are active, the capacity stays at least at its last value with many.
 
 All processes of a machine share the state, without a lock, so a paused process blocks nobody. The
 state holds only statistics, in which a lost update is noise. See journal/flow-control.md.
@@ -19,15 +24,25 @@ state holds only statistics, in which a lost update is noise. See journal/flow-c
 import ctypes
 import math
 
-INITIAL_BYTES_PER_SECOND = 1.25e5  # On a slower link, the first burst can cause an election.
+from fedauc.transport.member_accounts import MemberActivity
+
+INITIAL_BYTES_PER_SECOND = 1.25e5
+# Admitted at once, for the first measurement. A burst on many connections must fit a short queue.
+PEER_BURST_BYTES, MEMBER_BURST_BYTES = 128_000, 14_000
 MIN_BYTES_PER_SECOND = 4e3
 INTERVAL_SECONDS = 0.01
+SAMPLE_SECONDS = 0.002  # One delay is sampled per this much of the link's time.
+MIN_SAMPLE_BYTES = 1000
 TARGET_DELAY_SECONDS = 0.012
 DRAIN_SECONDS = 0.15  # A queue is drained within this time, but at no less than half the capacity.
 BURST_SECONDS = 0.01  # Unused time that may be made up for.
-STARTUP_GAIN = 2.0
-MAX_PEAK_GAIN = 4.0
+STARTUP_GAIN = 3.0
+DELAYED_STARTUP_GAIN = 2.0  # After a delay that was too short for measuring the capacity.
+MAX_PEAK_GAIN = 1.5
 MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.1, 4.0
+WINDOW_ROUND_TRIPS, WINDOW_SECONDS = 2, 0.1  # Their sum bounds the undelivered bytes.
+FULL_WINDOW_SHARE = 0.25  # Of the proven rate, admitted beyond that bound.
+UNDELIVERED_LIFETIME_SECONDS = 1.0  # The mean. Some bytes never arrive, as their peer has failed.
 MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
 MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
@@ -51,8 +66,16 @@ class RateState(ctypes.Structure):
         ("high_sample_count", ctypes.c_int64),  # Consecutive.
         ("last_delay", ctypes.c_double),
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
+        ("has_delayed", ctypes.c_bool),
         ("has_congested", ctypes.c_bool),
-        ("free_time", ctypes.c_double),  # When all reservations have ended.
+        ("honest_rate", ctypes.c_double),  # The proven rate when many members were last active.
+        ("reserved_bytes", ctypes.c_double),  # A total, as are the next two byte counts.
+        ("admitted_bytes", ctypes.c_double),  # At `admission_time`. It grows at the current rate.
+        ("admission_time", ctypes.c_double),
+        ("delivered_bytes", ctypes.c_double),  # Or past their lifetime.
+        ("round_trip_seconds", ctypes.c_double),  # The mean, without queues.
+        ("unsampled_bytes", ctypes.c_int64),
+        ("free_time", ctypes.c_double),  # When all reservations are expected to have ended.
         ("backlog_time", ctypes.c_double),  # Since when reservations have had to wait.
         ("overload_end_time", ctypes.c_double),
         ("wait_time", ctypes.c_double),  # The start of the last reservation that had to wait.
@@ -75,56 +98,84 @@ class RateState(ctypes.Structure):
 
 class LinkRate:
     def __init__(
-        self, state: RateState, opposite_state: RateState, machine_states: list[RateState]
+        self, state: RateState, opposite_state: RateState, activity: MemberActivity | None
     ) -> None:
-        self._machine_states = machine_states
-        self._state, self._opposite_state = state, opposite_state
+        self._state, self._opposite_state, self.activity = state, opposite_state, activity
+        self._burst_bytes = PEER_BURST_BYTES if activity is None else MEMBER_BURST_BYTES
 
     def get_rate(self) -> float:
         """Return the bytes per second that are admitted now."""
-        state = self._state
+        state, proven_rate = self._state, self.get_proven_rate()
         rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
+        undelivered_bytes = min(state.reserved_bytes, state.admitted_bytes) - state.delivered_bytes
+        window_seconds = WINDOW_ROUND_TRIPS * state.round_trip_seconds + WINDOW_SECONDS
+        if undelivered_bytes > self._burst_bytes + window_seconds * proven_rate:
+            rate = FULL_WINDOW_SHARE * proven_rate
         return max(rate, MIN_BYTES_PER_SECOND)
+
+    def get_proven_rate(self) -> float:
+        """Return the capacity, as far as deliveries have confirmed it."""
+        state = self._state
+        capacity: float = state.capacity or INITIAL_BYTES_PER_SECOND
+        startup_rate = 0 if state.has_congested else capacity / STARTUP_GAIN
+        return min(capacity, max(float(state.peak_rate), INITIAL_BYTES_PER_SECOND, startup_rate))
 
     def is_overloaded(self, now: float) -> bool:
         """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
         return bool(now < self._state.overload_end_time)
 
     def reserve_bytes(self, byte_count: int, now: float) -> float:
-        """Return the time from which `byte_count` bytes may be sent."""
+        """Return the offset of a new reservation, for `compute_wait`."""
         state = self._state
-        if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
-            # On a slow link the initial rate is far too high, which other traffic may have shown.
-            capacities = [item.capacity for item in self._machine_states if item.capacity]
-            capacity = min([INITIAL_BYTES_PER_SECOND, *capacities])
-            ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
-            state.capacity, state.interval_start_time = capacity, now
+        self._settle_admissions(now)
         if now > state.free_time + DRAIN_SECONDS:
             self._start_phase(0)
-        opposite = self._opposite_state
+        opposite = self._opposite_state  # Most links are symmetric.
         if (
             not (state.has_congested or state.congestion_time)
             and now < opposite.delivery_time + MEMORY_SECONDS
         ):
-            state.capacity = max(
-                state.capacity, opposite.peak_rate / 2
-            )  # Most links are symmetric.
-        seconds = byte_count / self.get_rate()
-        if state.free_time > now - BURST_SECONDS:
-            state.interval_waited_seconds += seconds
-        start_time: float = max(state.free_time, now - BURST_SECONDS)
-        state.free_time = start_time + seconds
-        if start_time > now:
-            self._record_wait(start_time, now)
-        return start_time
+            state.capacity = max(state.capacity, opposite.peak_rate / 2)
+        rate, offset = self.get_rate(), float(state.reserved_bytes)
+        wait_seconds = self.compute_wait(offset, now)
+        if wait_seconds > -BURST_SECONDS / 2:
+            state.interval_waited_seconds += byte_count / rate
+        state.reserved_bytes = offset + byte_count
+        state.free_time = now + max(wait_seconds, 0) + byte_count / rate
+        if wait_seconds > 0:
+            self._record_wait(now + wait_seconds, now)
+        return offset
+
+    def compute_wait(self, offset: float, now: float) -> float:
+        """Return the seconds until a reservation may be used, if the rate stays as it is."""
+        state = self._state
+        # A reset of the state releases the reservations that precede it.
+        missing_bytes = min(offset, state.reserved_bytes) - state.admitted_bytes
+        return float(state.admission_time + missing_bytes / self.get_rate() - now)
+
+    def select_sample(self, byte_count: int) -> int:
+        """Return the bytes for which this slice's delivery must be recorded, which is mostly 0."""
+        state = self._state
+        total_bytes: int = state.unsampled_bytes + byte_count
+        is_sample = total_bytes >= max(SAMPLE_SECONDS * self.get_proven_rate(), MIN_SAMPLE_BYTES)
+        state.unsampled_bytes = 0 if is_sample else total_bytes
+        return total_bytes if is_sample else 0
 
     def record_delivery(
-        self, connection_id: int, byte_count: int, delay_seconds: float, now: float
+        self,
+        connection_id: int,
+        byte_count: int,
+        delay_seconds: float,
+        round_trip_seconds: float,
+        now: float,
     ) -> None:
-        """`delay_seconds` is the time that the first of these bytes spent in queues."""
+        """`delay_seconds` is the time that the sampled slice's first byte spent in queues."""
         state, slot = self._state, connection_id % _SLOT_COUNT
+        self._settle_admissions(now)
         state.sample_times[slot], state.sample_delays[slot] = now, delay_seconds
         state.delivery_time = now
+        state.delivered_bytes += byte_count
+        state.round_trip_seconds += (round_trip_seconds - state.round_trip_seconds) / 8
         is_low = delay_seconds < TARGET_DELAY_SECONDS + state.tolerated_delay
         state.high_sample_count = 0 if is_low else state.high_sample_count + 1
         if 2 * state.high_sample_count > JITTER_SAMPLE_COUNT:  # Jitter leaves some delays low.
@@ -137,8 +188,27 @@ class LinkRate:
         if not state.interval_bytes:
             state.interval_end_time = now + INTERVAL_SECONDS
         state.interval_bytes += byte_count
+        if is_low and not (state.has_congested or state.congestion_time):
+            seconds = max(now - state.interval_start_time, INTERVAL_SECONDS)
+            gain = DELAYED_STARTUP_GAIN if state.has_delayed else STARTUP_GAIN
+            state.capacity = max(state.capacity, gain * state.interval_bytes / seconds)
         if now >= state.interval_end_time:
             self._end_interval(now)
+
+    def _settle_admissions(self, now: float) -> None:
+        """Call this before the rate changes."""
+        state = self._state
+        if not state.capacity or now > max(state.free_time, state.delivery_time) + MEMORY_SECONDS:
+            ctypes.memset(ctypes.byref(state), 0, ctypes.sizeof(state))
+            state.admission_time = state.interval_start_time = state.free_time = now
+            state.admitted_bytes, state.capacity = self._burst_bytes, INITIAL_BYTES_PER_SECOND
+        rate, seconds = self.get_rate(), max(now - state.admission_time, 0)
+        limit_bytes = max(state.reserved_bytes + BURST_SECONDS * rate, self._burst_bytes)
+        state.admission_time = max(state.admission_time, now)
+        state.admitted_bytes = min(state.admitted_bytes + seconds * rate, limit_bytes)
+        sent_bytes = min(state.reserved_bytes, state.admitted_bytes)
+        decay = math.exp(-seconds / UNDELIVERED_LIFETIME_SECONDS)
+        state.delivered_bytes = sent_bytes - decay * max(sent_bytes - state.delivered_bytes, 0)
 
     def _record_wait(self, start_time: float, now: float) -> None:
         state = self._state
@@ -175,9 +245,23 @@ class LinkRate:
                 seconds, max(self._get_measured_seconds(), 4 * byte_count / self.get_rate())
             )
         if is_high:
-            self._reduce_rate(delay, waited_seconds, state.wait_time > start_time)
+            self._reduce_rate(delays, waited_seconds, state.wait_time > start_time)
         else:
-            self._increase_rate(byte_count / seconds, min(waited_seconds, MIN_MEASURED_SECONDS))
+            self._increase_rate(min(waited_seconds, MIN_MEASURED_SECONDS))
+        self._undo_unconfirmed_reductions()
+
+    def _undo_unconfirmed_reductions(self) -> None:
+        state = self._state
+        if self.activity is None:
+            return
+        if self.activity.includes_honest_members():
+            if not state.honest_rate:
+                state.has_congested = state.has_delayed = False
+            state.honest_rate = self.get_proven_rate()
+        else:
+            min_rate = state.honest_rate or INITIAL_BYTES_PER_SECOND
+            state.capacity = max(state.capacity, min_rate)
+            state.peak_rate = max(state.peak_rate, min_rate)
 
     def _get_measured_seconds(self) -> float:
         rate: float = max(self._state.capacity, MIN_BYTES_PER_SECOND)
@@ -201,30 +285,31 @@ class LinkRate:
         samples = zip(self._state.sample_times[:], self._state.sample_delays[:], strict=True)
         return sorted(delay for time, delay in samples if time > start_time)
 
-    def _increase_rate(self, delivery_rate: float, waited_seconds: float) -> None:
+    def _increase_rate(self, waited_seconds: float) -> None:
         state = self._state
         state.waited_seconds += waited_seconds
         growth = min(MIN_GROWTH_PER_SECOND + 2 * state.waited_seconds**3, MAX_GROWTH_PER_SECOND)
         if state.capacity < MAX_PEAK_GAIN * state.peak_rate:
             state.capacity *= math.exp(growth * waited_seconds)
-        if not state.has_congested:
-            state.capacity = max(self.get_rate(), STARTUP_GAIN * delivery_rate)
 
-    def _reduce_rate(self, delay: float, waited_seconds: float, is_waiting: bool) -> None:
+    def _reduce_rate(self, delays: list[float], waited_seconds: float, is_waiting: bool) -> None:
         state = self._state
+        # The upper quartile includes retransmissions, whose bytes the queue's length does not show.
+        delay, upper_delay = delays[len(delays) // 4], delays[3 * len(delays) // 4]
         is_measured = state.congestion_seconds >= self._get_measured_seconds()
         if not is_waiting and state.delivery_rate < state.peak_rate / 2:
             return  # The link has spare capacity, so the delay is elsewhere.
-        if is_measured:
+        if is_measured or not state.has_congested:
             state.capacity = min(state.capacity, state.peak_rate)
         if len(self._list_delays(state.congestion_time)) < MIN_CONGESTED_CONNECTIONS:
             return
+        state.has_delayed = True
         state.has_congested |= is_measured
         if not is_waiting:
             state.waited_seconds = 0
             return
         state.waited_seconds = state.waited_seconds + waited_seconds if state.drain_share else 0
-        state.drain_share = min((delay - state.tolerated_delay) / DRAIN_SECONDS, 0.5)
+        state.drain_share = min((upper_delay - state.tolerated_delay) / DRAIN_SECONDS, 0.5)
         if is_measured:
             # The highest mean, because retransmitted bytes arrive late on an idle link too.
             mean_rate = state.congestion_bytes / max(state.congestion_seconds, MIN_MEASURED_SECONDS)
