@@ -52,13 +52,19 @@ class JobReports:
         self._archive, self._state = archive, state
         self._get_reader = lru_cache(CACHED_JOB_COUNT)(_JobReader)
 
+    async def read_new_entries(self, job_id: int) -> _JobReader:
+        """Called during a job, this leaves little to read when it ends."""
+        reader = self._get_reader(self._archive, job_id)
+        while reader.index < self._archive.get_job(job_id).last_index:
+            reader.read_next_entry()
+            await asyncio.sleep(0)  # Reading old versions must not delay a round.
+        return reader
+
     async def get_report(self, job_id: int | None) -> JobReport:
         """`job_id=None` selects the newest job. May raise `EntryUnavailableError`."""
         job_id = self._archive.get_job(job_id).job_id
-        reader, state = self._get_reader(self._archive, job_id), self._state
-        while reader.index < (job := self._archive.get_job(job_id)).last_index:
-            reader.read_next_entry()
-            await asyncio.sleep(0)  # Reading old versions must not delay a round.
+        reader = await self.read_new_entries(job_id)
+        job, state = self._archive.get_job(job_id), self._state
         description = reader.description
         return JobReport(
             job=job,
