@@ -19,7 +19,7 @@ def create_timer(ready_indexes=range(MEMBER_COUNT), now=0, is_waiting_round=Fals
     timer = RoundTimer(JobSpec(), quorum, job_start_time=0, now=now)
     timer.open_round(is_waiting_round, now)
     for index in ready_indexes:
-        timer.record_model_request(index, now)
+        timer.record_model_requests([index], now)
         timer.record_rows_loaded(index, now)
     return timer
 
@@ -109,7 +109,7 @@ def test_member_that_loads_in_time_gets_a_whole_timeout(load_time, expected_time
 def test_reconnecting_extends_a_waiting_round_by_one_timeout_at_most():
     timer = create_timer(now=100, is_waiting_round=True)
     assert reach_quorum(timer, 100.1) == 106
-    timer.record_model_request(0, 111)
+    timer.record_model_requests([0], 111)
     assert timer.compute_close_time(IS_FIRST, IS_ANY, 111) == 112
 
 
@@ -126,7 +126,7 @@ def test_deferred_member_that_reconnects_gets_a_whole_waiting_round():
     reach_quorum(timer, 0.1)
     timer.record_answers([0], 5)
     open_next_round(timer, 5)
-    timer.record_model_request(0, 5)
+    timer.record_model_requests([0], 5)
     reach_quorum(timer, 5.1)
     open_next_round(timer, 50, is_waiting_round=True)
     assert reach_quorum(timer, 50.1) == 56

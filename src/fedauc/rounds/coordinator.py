@@ -333,9 +333,9 @@ class Coordinator:
             self._epochs,
             self._round_ids,
             self.propose_record,
+            self._workers.stage_updates,
         )
-        for name, decline in self._workers.list_subscribers():
-            leader.participation.set_presence(name, True, decline)
+        leader.participation.add_subscribers(self._workers.list_subscribers())
         return leader
 
     def _run_rounds(self, job: Job) -> None:
@@ -385,9 +385,7 @@ class Coordinator:
         if message.decline:
             self._collect_report(message.name, message.decline)
         self._workers.set_presence(worker_index, message)
-        if self._leader and (
-            message.is_subscribed or not self._workers.is_subscribed(message.name)
-        ):
-            self._leader.participation.set_presence(
-                message.name, message.is_subscribed, message.decline
-            )
+        if self._leader and message.is_subscribed:
+            self._leader.participation.add_subscribers([(message.name, message.decline)])
+        elif self._leader and not self._workers.is_subscribed(message.name):
+            self._leader.participation.remove_subscriber(message.name)

@@ -1,6 +1,7 @@
 """Which of a job's members are connected, have declined or have reported, and whom to wait for."""
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -50,17 +51,24 @@ class ParticipationTracker:
         active_members, members = self._state.list_active_members(), self._job.members
         self.quorum.set_members([members[name] for name in members if name in active_members])
 
-    def set_presence(self, name: str, is_connected: bool, decline: Decline | None) -> None:
-        member_index = self._job.members.get(name)
-        if member_index is None:
-            return
-        if is_connected and not self._is_connected[member_index]:
-            self._timer.record_model_request(member_index, self._get_time())
-        self._is_connected[member_index] = is_connected
-        if decline and decline.job_id == self._job.job_id:
-            self._declines[member_index] = decline.reason
-        elif is_connected:
-            self._declines.pop(member_index, None)
+    def add_subscribers(self, subscribers: Iterable[tuple[str, Decline | None]]) -> None:
+        """Each pair is a member's name and its newest decline. A member may be added again."""
+        new_indexes = []
+        for name, decline in subscribers:
+            if (member_index := self._job.members.get(name)) is None:
+                continue
+            if not self._is_connected[member_index]:
+                self._is_connected[member_index] = True
+                new_indexes.append(member_index)
+            if decline and decline.job_id == self._job.job_id:
+                self._declines[member_index] = decline.reason
+            else:
+                self._declines.pop(member_index, None)
+        self._timer.record_model_requests(new_indexes, self._get_time())
+
+    def remove_subscriber(self, name: str) -> None:
+        if name in self._job.members:
+            self._is_connected[self._job.members[name]] = False
 
     def record_rows_loaded(self, name: str, job_id: int) -> None:
         if job_id == self._job.job_id and name in self._job.members:
@@ -72,7 +80,7 @@ class ParticipationTracker:
         self._timer.record_answers(member_indexes, self._progress_time)
 
     def record_model_request(self, member_index: int) -> None:
-        self._timer.record_model_request(member_index, self._get_time())
+        self._timer.record_model_requests([member_index], self._get_time())
 
     def record_reports(self, member_indexes: Integers, row_counts: Integers) -> None:
         """The members' updates count for the open round's quorum. `row_counts` is [count, 2]."""

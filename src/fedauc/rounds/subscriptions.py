@@ -59,6 +59,7 @@ class Subscriptions:
         self._get_shard, self._read_ids = get_shard, read_ids
         self._model: RoundModel | None = None
         self._accepted: dict[int, UpdateRecord] = {}  # By member index.
+        self._staged: dict[int, UpdateRecord] = {}  # The same. No answer may depend on these.
         self._helper_key: HelperKey | None = None
         self._deferred_members: set[int] = set()
         self._compressed_spec: tuple[FeatureSpec, bytes] | None = None
@@ -119,12 +120,17 @@ class Subscriptions:
                 self.working_links.add(link)
             link.send(key)
 
+    def stage_updates(self, updates: list[UpdateRecord]) -> None:
+        self._staged = {update.member_index: update for update in updates}
+
     def publish_state(self, message: Publish) -> None:
         if (shard := self._get_shard()) and message.model != self._model:
             shard.end_round()
             self.working_links.clear()
         self._model = message.model
-        self._accepted.update({update.member_index: update for update in message.accepted})
+        if message.accepted is not None:
+            self.stage_updates(message.accepted)
+        self._accepted.update(self._staged)
         self._deferred_members = message.deferred_members
         self._serve_subscribers()
 

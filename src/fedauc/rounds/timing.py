@@ -70,7 +70,7 @@ class MemberTimes:
         self.usual_delays = np.zeros(member_count)
         self._last_delays = np.zeros(member_count)
 
-    def record_models(self, members: Mask | int, now: float) -> None:
+    def record_models(self, members: Mask | NDArray[np.int64], now: float) -> None:
         has_rows = self.states[members] >= MemberState.COMPUTING
         self.states[members] = np.where(has_rows, MemberState.COMPUTING, MemberState.LOADING)
         self.model_times[members] = now
@@ -187,11 +187,11 @@ class RoundTimer:
         self._send_models(self.is_deferred, now)
         self.is_deferred[:] = False
 
-    def record_model_request(self, member_index: int, now: float) -> None:
-        """The member has connected, or its update was refused."""
-        self._has_connected[member_index] = True
-        if not self.is_deferred[member_index]:
-            self._times.record_models(member_index, now)
+    def record_model_requests(self, member_indexes: Sequence[int], now: float) -> None:
+        """The members have connected, or their updates were refused."""
+        indexes = np.array(member_indexes, np.int64)
+        self._has_connected[indexes] = True
+        self._times.record_models(indexes[~self.is_deferred[indexes]], now)
 
     def record_rows_loaded(self, member_index: int, now: float) -> None:
         """Time spent on reading files does not make a member slow."""

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from fedauc.protocol.member_messages import Decline, RoundModel, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
@@ -34,6 +36,7 @@ from fedauc.rounds.worker_messages import (
     SetRoster,
     SetTerm,
     SetWorkerHosts,
+    StageUpdates,
 )
 
 
@@ -53,6 +56,7 @@ class WorkerDirectory:
         self._workers = {index: _Worker() for index in range(environment.worker_count)}
         # The updates accepted since the last `Publish`, or None if no `Publish` is due.
         self._unpublished: list[UpdateRecord] | None = None
+        self._staged: list[UpdateRecord] | None = None  # Set while every worker holds them.
         self._promoted: PromotedModel | None = None
 
     def add_worker(self, worker_index: int) -> None:
@@ -122,11 +126,16 @@ class WorkerDirectory:
         if indexes and state.is_newest_job_loadable():
             self._send_job(state.jobs[-1], indexes)
 
+    def stage_updates(self, updates: list[UpdateRecord]) -> None:
+        """Take a round's largest message off the path from its commit to the members."""
+        self._staged = updates
+        self._environment.broadcast_message(StageUpdates(updates))
+
     def publish_state(self, term: int, leader: JobLeader | None) -> None:
         """Send what only the workers of the leader of `term` hold, to those that lack it."""
         state, environment, workers = self._state, self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if worker.term != term]:
-            accepted = list(state.accepted.values())
+            accepted, self._staged = list(state.accepted.values()), None
             publication = self._create_publication(accepted, leader)
             epoch_messages = leader.list_epoch_messages() if leader else []
             for message in (SetTerm(term), publication, *epoch_messages):
@@ -134,8 +143,9 @@ class WorkerDirectory:
             for index in indexes:
                 workers[index].term, workers[index].promoted = term, None
         if self._unpublished is not None:
-            environment.broadcast_message(self._create_publication(self._unpublished, leader))
-            self._unpublished = None
+            updates = None if self._unpublished == self._staged else self._unpublished
+            environment.broadcast_message(self._create_publication(updates, leader))
+            self._unpublished = self._staged = None
         promoted = self._load_promotion()
         if indexes := [i for i, worker in workers.items() if worker.promoted is not promoted]:
             assert promoted is not None
@@ -160,24 +170,30 @@ class WorkerDirectory:
 
     def _send_job(self, job: Job, worker_indexes: list[int]) -> None:
         environment, record = self._environment, self._archive.read_job(job)
+        message = LoadJob(
+            job.job_id,
+            job.attempt_id,
+            job.name,
+            record.spec.label,
+            record.feature_spec,
+            record.plan,
+            record.members,
+            chunks=[],
+        )
+        shard_count = environment.worker_count if job.state == "running" else 0
+        self._send_shard([index for index in worker_indexes if index >= shard_count], message)
+        for index in [index for index in worker_indexes if index < shard_count]:
+            digests = record.chunk_digests[index::shard_count]
+            chunks = [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests]
+            self._send_shard([index], replace(message, chunks=chunks))
+
+    def _send_shard(self, worker_indexes: list[int], message: LoadJob) -> None:
+        self._environment.send(worker_indexes, message)
         for index in worker_indexes:
-            has_shard = job.state == "running" and self._workers[index].host is None
-            digests = record.chunk_digests[index :: environment.worker_count] if has_shard else []
-            message = LoadJob(
-                job.job_id,
-                job.attempt_id,
-                job.name,
-                record.spec.label,
-                record.feature_spec,
-                record.plan,
-                record.members,
-                [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests],
-            )
-            environment.send([index], message)
-            self._workers[index].job_id = job.job_id
+            self._workers[index].job_id = message.job_id
 
     def _create_publication(
-        self, accepted: list[UpdateRecord], leader: JobLeader | None
+        self, accepted: list[UpdateRecord] | None, leader: JobLeader | None
     ) -> Publish:
         deferred_members = leader.participation.list_deferred_members() if leader else set()
         return Publish(self._create_model(), accepted, deferred_members)
