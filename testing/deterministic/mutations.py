@@ -86,7 +86,7 @@ def _require_one_member(original: Any, quorum: Quorum, member_indexes: list[int]
 def _sum_updates_twice(
     original: Any, masked_sum: MaskedSum, sums: Any, *arguments: object
 ) -> object:
-    return original(masked_sum, sums[:1] + sums, *arguments)
+    return original(masked_sum, sums[-1:] + sums, *arguments)
 
 
 def _resend_masked_payload(original: Any, session: Any, leader_id: int, key: object) -> None:
@@ -107,8 +107,9 @@ def _offer_update_of_any_epoch(original: Any, subscriptions: Any, key: Any) -> N
 
 
 def _open_sum_again(original: Any, helper: Any, message: object) -> None:
-    if len(helper._partial_sums) == len(helper._worker_indexes):
-        helper._aggregator._opening = None
+    if len(gradient_parts := helper._sums._parts[True]) == len(helper._worker_indexes):
+        helper._aggregator._opening.levels = None
+        gradient_parts.clear()
     original(helper, message)
 
 
@@ -120,7 +121,7 @@ def _confirm_reads_at_host(original: Any, relay: Any) -> object:
 
 def _forward_first_partial_sum(original: Any, relay: Any, message: object) -> None:
     original(relay, message)
-    relay._leader_round.expected_sum_count = 1
+    relay._leader_round.sums._worker_count = 1
 
 
 def _tag_scores_with_previous_version(original: Any, *arguments: object) -> object:

@@ -75,7 +75,8 @@ def test_sum_is_exact_when_weights_members_and_shares_change_between_rounds():
         plan = create_plan(members, members, sizes, 1.0 * sizes, members < 0, True, generator)
         levels = generator.choice(np.uint8([0, 3, 16, 16]), plan.group_count)
         expected = np.einsum("ic,icp->cp", plan.compute_weights(levels), gradients[members])
-        actual = reducer.sum_shares(members >= 0, plan, levels).get_gradients()
+        reducer.sum_histograms(plan, members >= 0)
+        actual = reducer.sum_gradients(levels).get_gradients()
         assert (actual == expected.astype(np.uint32)).all()
 
 

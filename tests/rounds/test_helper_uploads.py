@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedauc.masking.plan import MIN_GROUP_ROWS, SumPlan
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
-from fedauc.rounds.ingest import MESSAGES_PER_MODEL, MemberLink
+from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
 from fedauc.rounds.role_messages import ScreenGroups
 from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.payload import HEADER

@@ -12,7 +12,8 @@ from fedauc.rounds.worker_messages import (
     PartialSum,
     Presence,
     RequestRead,
-    SumUpdates,
+    SumGradients,
+    SumScores,
 )
 
 ROUND_ID = 7
@@ -41,7 +42,7 @@ def create_arrivals(member_indexes, round_id=ROUND_ID, route=Route.LEADER):
 def create_sum_request(member_indexes, route=Route.LEADER):
     terms = np.zeros((len(member_indexes), 2), TERM_DTYPE)
     terms["member_index"], terms["key_index"] = np.c_[member_indexes], route * FIRST_HOLDER_INDEX
-    return SumUpdates(set(member_indexes), terms.tobytes(), b"")
+    return SumScores(set(member_indexes), terms.tobytes())
 
 
 def create_partial_sum(value):
@@ -58,8 +59,13 @@ def test_update_that_two_workers_hold_is_summed_once(relay, sent):
         ([0], {5}),
         ([2], {4}),
     ]
+    relay.handle_coordinator_message(SumGradients(b""))
+    assert sorted(sent[-1][0]) == [0, 2]
+    relay.handle_worker_message(0, PartialSum(ROUND_ID, SumShare(b"", b"\xff")))
     relay.handle_worker_message(0, create_partial_sum(2**32 - 1))
     assert relay.pop_messages() == []
+    relay.handle_worker_message(2, PartialSum(ROUND_ID, SumShare(b"", b"\x05")))
+    assert relay.pop_messages() == [PartialSum(ROUND_ID, SumShare(b"", b"\x04"))]
     relay.handle_worker_message(2, create_partial_sum(3))
     assert relay.pop_messages() == [create_partial_sum(2)]
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from fedauc.masking.helper import HelperAggregator, MemberKey, ShareHolder
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import ProductShares, SumShare
+from fedauc.masking.shares import ProductShares, SumCollector
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.protocol.member_messages import HelperUpload
 from fedauc.rounds.environment import Environment
@@ -21,6 +21,7 @@ from fedauc.rounds.role_messages import (
     HelperResult,
     MaskSum,
     NoisyProducts,
+    OpenScores,
     OpenSum,
     StartRound,
 )
@@ -37,7 +38,8 @@ class Helper:
         self._worker_indexes = environment.list_worker_indexes()
         self._key_slots = environment.list_worker_slots()
         self._aggregator = HelperAggregator()
-        self._partial_sums: list[SumShare] = []
+        self._sums = SumCollector(len(self._worker_indexes))
+        self._early_opening: OpenSum | None = None  # The screener's may overtake `OpenScores`.
         environment.send(self._worker_indexes, SetHelperSecrets((secret, noise_seed)))
 
     def handle_request(self, message: HelperRequest) -> None:
@@ -45,6 +47,7 @@ class Helper:
         match message:
             case StartRound():
                 self._aggregator.start_round(message.version, message.min_sum_rows)
+                self._sums, self._early_opening = SumCollector(len(worker_indexes)), None
                 send(worker_indexes, message)
             # Without a round, a message was lost, and the epoch ends.
             case AddKeys() if self._aggregator.version is not None:
@@ -53,9 +56,15 @@ class Helper:
                     keys[self._key_slots[key.member_index % len(self._key_slots)]].append(key)
                 for worker_index, worker_keys in keys.items():
                     send([worker_index], AddKeys(message.epoch_id, worker_keys))
-            case OpenSum():
-                if self._aggregator.admit_opening(message.version, message.plan, message.levels):
-                    self._partial_sums = []
+            case OpenScores():
+                if self._aggregator.admit_plan(message.version, message.plan):
+                    send(worker_indexes, message)
+                    if self._early_opening:
+                        self.handle_request(self._early_opening)
+            case OpenSum(version=version):
+                if version == self._aggregator.version and not self._aggregator.has_plan(version):
+                    self._early_opening = message
+                elif self._aggregator.admit_levels(version, message.plan_digest, message.levels):
                     send(worker_indexes, message)
 
     def handle_worker_message(self, message: HelperResult) -> HelperResult | None:
@@ -64,12 +73,11 @@ class Helper:
             return message
         if message.version != self._aggregator.version:
             return None
-        self._partial_sums.append(message.partial_sum)
-        if len(self._partial_sums) != len(self._worker_indexes):
+        if (total := self._sums.add_part(message.partial_sum)) is None:
             return None
-        seed = self._environment.draw_secret(KEY_BYTES)
-        share = self._aggregator.create_sum_share(self._partial_sums, seed)
-        return MaskSum(message.epoch_id, message.version, share)
+        if total.gradients:
+            total = self._aggregator.add_sum_noise(total, self._environment.draw_secret(KEY_BYTES))
+        return MaskSum(message.epoch_id, message.version, total)
 
 
 class HelperShard:
@@ -80,6 +88,11 @@ class HelperShard:
         self._holder: ShareHolder | None = None
         self._epoch_id = 0, 0
         self.uploads: dict[str, HelperUpload] = {}  # By member name, until its round's next flush.
+        self._admitted_count = self._previous_count = 0  # Of this round's uploads and the last's.
+
+    def count_missing_uploads(self) -> int:
+        """Return how many of the previous round's count are not admitted yet."""
+        return self._previous_count - self._admitted_count
 
     def get_public_key(self) -> bytes:
         return self._holder.key_pair.public_key if self._holder else b""
@@ -91,12 +104,15 @@ class HelperShard:
             self._holder = ShareHolder(*secrets, self._draw_secret(4)) if secrets else None
         elif holder is None:
             return  # This worker started during the epoch, which therefore ends.
+        elif isinstance(message, OpenScores):
+            partial_sum = holder.sum_histograms(SumPlan(message.plan))
+            self._send(MaskSum(message.epoch_id, holder.version, partial_sum))
         elif isinstance(message, OpenSum):
-            levels = np.frombuffer(message.levels, np.uint8)
-            partial_sum = holder.sum_shares(SumPlan(message.plan), levels)
+            partial_sum = holder.sum_gradients(np.frombuffer(message.levels, np.uint8))
             self._send(MaskSum(message.epoch_id, holder.version, partial_sum))
         elif isinstance(message, StartRound):
             self._epoch_id = message.epoch_id
+            self._previous_count, self._admitted_count = self._admitted_count, 0
             self._send_products(holder, holder.open_round(message.version, message.vectors))
         else:
             self._send_products(holder, holder.add_keys(message.keys))
@@ -119,6 +135,7 @@ class HelperShard:
                         values = admit_helper_payload(upload.payload, holder.get_encoded_length())
                         admitted[member_indexes[name]] = values
         if admitted:
+            self._admitted_count += len(admitted)
             self._send_products(holder, holder.add_uploads(admitted))
 
     def _send_products(self, holder: ShareHolder, shares: ProductShares) -> None:

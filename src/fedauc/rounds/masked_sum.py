@@ -6,10 +6,11 @@ from itertools import chain, repeat
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.masking.helper import compute_plan_digest
 from fedauc.masking.leader import LeaderAggregator, compute_slots
 from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.screener import ScreeningResult
-from fedauc.masking.shares import SumShare
+from fedauc.masking.shares import SumShare, add_partial_sums
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.records import Masking, UpdateRecord
@@ -18,12 +19,13 @@ from fedauc.rounds.role_messages import (
     GroupsScreened,
     MaskSum,
     NoisyProducts,
+    OpenScores,
     OpenSum,
     RoleResult,
     ScreenGroups,
     StartRound,
 )
-from fedauc.rounds.worker_messages import Arrivals, SumUpdates
+from fedauc.rounds.worker_messages import Arrivals, SumScores
 from fedauc.training.interface import OpenedSum
 
 
@@ -40,7 +42,7 @@ class MaskedSum:
         self.screening: ScreeningResult | None = None
         self._plan = SumPlan(b"")
         self._screener_id = 0
-        self._helper_sum: SumShare | None = None
+        self._helper_sums: dict[bool, SumShare] = {}  # By whether it holds the gradients.
         message = StartRound(epochs.epoch_id, aggregator.version, aggregator.vectors, min_sum_rows)
         epochs.send_request(epochs.helper_id, message)
 
@@ -76,6 +78,8 @@ class MaskedSum:
         request = self.aggregator.create_screening_request(plan, self._min_sum_rows, context)
         self._screener_id = epochs.awaited_screener_id = screener_id
         epochs.send_request(screener_id, ScreenGroups(epochs.epoch_id, epochs.helper_id, request))
+        opening = OpenScores(epochs.epoch_id, self.aggregator.version, plan.data)
+        epochs.send_request(epochs.helper_id, opening)
 
     def list_updates(self) -> list[UpdateRecord]:
         """Return the log's record of each update in the plan."""
@@ -94,33 +98,32 @@ class MaskedSum:
                 self.aggregator.add_helper_products(message.shares)
             case GroupsScreened(result=result):
                 self.screening, epochs.awaited_screener_id = result, None
-                opening = OpenSum(epochs.epoch_id, message.version, self._plan.data, result.levels)
+                plan_digest = compute_plan_digest(self._plan.data)
+                opening = OpenSum(epochs.epoch_id, message.version, plan_digest, result.levels)
                 epochs.send_request(epochs.helper_id, opening)
             case MaskSum():
-                self._helper_sum = message.partial_sum
+                self._helper_sums[bool(message.partial_sum.gradients)] = message.partial_sum
 
-    def create_sum_requests(self) -> dict[int, SumUpdates]:
+    def create_sum_requests(self) -> dict[int, SumScores]:
         """Return the message for each worker that holds an update of the plan."""
-        assert self.screening is not None
-        plan, levels = self._plan, self.screening.levels
+        plan = self._plan
         workers = self._worker_indexes[self.aggregator.checked_slots[plan.member_indexes]]
         return {
-            index: SumUpdates(
-                set(plan.member_indexes[workers == index].tolist()), plan.data, levels
-            )
+            index: SumScores(set(plan.member_indexes[workers == index].tolist()), plan.data)
             for index in np.unique(workers).tolist()
         }
 
     def is_openable(self) -> bool:
-        return self.screening is not None and self._helper_sum is not None
+        return self.screening is not None and len(self._helper_sums) == 2
 
     def open_sum(
         self, partial_sums: Sequence[SumShare], generator: np.random.Generator
     ) -> tuple[OpenedSum, Masking]:
         screening, helper_id = self.screening, self._epochs.helper_id
-        assert screening is not None and self._helper_sum is not None and helper_id is not None
+        assert screening is not None and helper_id is not None
+        helper_sum = add_partial_sums(list(self._helper_sums.values()))
         aggregate, summaries, has_wrapped = self.aggregator.open_sum(
-            partial_sums, self._helper_sum, self._plan, screening, generator
+            partial_sums, helper_sum, self._plan, screening, generator
         )
         levels = self._plan.get_term_levels(np.frombuffer(screening.levels, np.uint8))
         masking = Masking(helper_id, self._screener_id, levels.tobytes(), has_wrapped)

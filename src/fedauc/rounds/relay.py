@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import add_partial_sums
+from fedauc.masking.shares import SumCollector
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.role_messages import (
     AddKeys,
@@ -33,7 +33,8 @@ from fedauc.rounds.worker_messages import (
     Presence,
     RequestRead,
     SetTerm,
-    SumUpdates,
+    SumGradients,
+    SumScores,
     WorkerMessage,
 )
 
@@ -46,15 +47,15 @@ class _LeaderRound:
     # By member index and route: the worker whose update the leader saw first, and therefore uses.
     holder_indexes: dict[tuple[int, int], int] = field(default_factory=dict)
     arrivals: list[Arrivals] = field(default_factory=list)
-    partial_sums: list[PartialSum] = field(default_factory=list)
-    expected_sum_count: int = 0
+    summing_indexes: list[int] = field(default_factory=list)  # The workers with planned updates.
+    sums: SumCollector = field(default_factory=lambda: SumCollector(0))
 
 
 @dataclass
 class _HelperRound:
     round_key: tuple[EpochId, int] | None  # The epoch and the base version.
+    sums: SumCollector
     products: list[NoisyProducts] = field(default_factory=list)
-    mask_sums: list[MaskSum] = field(default_factory=list)
 
 
 class Relay:
@@ -65,7 +66,8 @@ class Relay:
     ) -> None:
         self._worker_count, self._send = worker_count, send
         self._outbox: list[WorkerMessage] = []
-        self._leader_round, self._helper_round = _LeaderRound(0), _HelperRound(None)
+        self._leader_round = _LeaderRound(0)
+        self._helper_round = _HelperRound(None, SumCollector(worker_count))
         self._key_holder_indexes: dict[int, int] = {}  # By member index.
         self._subscriptions: defaultdict[str, set[int]] = defaultdict(set)  # Workers, by member.
         self._read_ids = itertools.count(1)
@@ -76,8 +78,10 @@ class Relay:
         match message:
             case ConfirmRead():
                 self._confirm_reads(message.read_id)
-            case SumUpdates():
+            case SumScores():
                 self._request_partial_sums(message)
+            case SumGradients():
+                self._send(self._leader_round.summing_indexes, message)
             case AddKeys():
                 self._distribute_keys(message)
             case _:
@@ -117,7 +121,8 @@ class Relay:
             case OpenRound():
                 self._leader_round = _LeaderRound(message.round_id)
             case StartRound():
-                self._helper_round = _HelperRound((message.epoch_id, message.version))
+                round_key = message.epoch_id, message.version
+                self._helper_round = _HelperRound(round_key, SumCollector(self._worker_count))
             case SetTerm():
                 self._subscriptions.clear()
 
@@ -126,13 +131,14 @@ class Relay:
             for worker_index, worker_read_id in self._requested_reads.pop(read_id).items():
                 self._send([worker_index], ConfirmRead(worker_read_id))
 
-    def _request_partial_sums(self, message: SumUpdates) -> None:
+    def _request_partial_sums(self, message: SumScores) -> None:
         plan, holder_indexes = SumPlan(message.plan), self._leader_round.holder_indexes
         is_held = np.isin(plan.member_indexes, list(message.member_indexes))
         held_members = defaultdict(set)
         for member_index, route in np.c_[plan.member_indexes, plan.routes][is_held].tolist():
             held_members[holder_indexes[member_index, route]].add(member_index)
-        self._leader_round.expected_sum_count = len(held_members)
+        self._leader_round.summing_indexes = list(held_members)
+        self._leader_round.sums = SumCollector(len(held_members))
         for worker_index, member_indexes in held_members.items():
             self._send([worker_index], replace(message, member_indexes=member_indexes))
 
@@ -152,20 +158,14 @@ class Relay:
             routes = np.frombuffer(message.headers, HEADER_DTYPE)["route"].tolist()
             for key in zip(message.member_indexes, routes, strict=True):
                 current.holder_indexes.setdefault(key, worker_index)
-            return
-        current.partial_sums.append(message)
-        if len(current.partial_sums) == current.expected_sum_count:
-            total = add_partial_sums([item.data for item in current.partial_sums])
+        elif total := current.sums.add_part(message.data):
             self._outbox.append(replace(message, data=total))
 
     def _add_helper_result(self, message: NoisyProducts | MaskSum) -> None:
         current = self._helper_round
         if isinstance(message, NoisyProducts):
             current.products.append(message)
-            return
-        current.mask_sums.append(message)
-        if len(current.mask_sums) == self._worker_count:
-            total = add_partial_sums([item.partial_sum for item in current.mask_sums])
+        elif total := current.sums.add_part(message.partial_sum):
             self._outbox.append(replace(message, partial_sum=total))
 
     def _set_presence(self, worker_index: int, message: Presence) -> None:

@@ -77,16 +77,23 @@ class GroupsScreened(Message, frozen=True):
     result: ScreeningResult
 
 
+class OpenScores(Message, frozen=True):
+    """Leader to helper, together with `ScreenGroups`. It fixes the round's plan."""
+
+    version: int
+    plan: bytes
+
+
 class OpenSum(Message, frozen=True):
     """Screener to helper. The leader repeats it, in case that link is down."""
 
     version: int
-    plan: bytes
+    plan_digest: bytes
     levels: bytes
 
 
 class MaskSum(Message, frozen=True):
-    """Helper to leader."""
+    """Helper to leader: the histograms after `OpenScores`, and the gradients after `OpenSum`."""
 
     version: int
     partial_sum: SumShare
@@ -99,7 +106,7 @@ class RoleFailure(Message, frozen=True):
 
 
 # These also pass between the helper's main process and its workers.
-HelperRequest = StartRound | AddKeys | OpenSum
+HelperRequest = StartRound | AddKeys | OpenScores | OpenSum
 HelperResult = NoisyProducts | MaskSum
 
 RoleRequest = Ping | NoiseSeed | HelperRequest | ScreenGroups

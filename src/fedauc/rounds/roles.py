@@ -6,6 +6,7 @@ Its secrets exist only in memory, and end with the epoch. A single replica is it
 import logging
 
 from fedauc.errors import FedaucError, describe_error
+from fedauc.masking.helper import compute_plan_digest
 from fedauc.masking.screener import Screener
 from fedauc.masking.streams import KEY_BYTES, KeyPair
 from fedauc.rounds.environment import Environment
@@ -133,7 +134,8 @@ class _Epoch:
             return
         request, engine = message.request, self._environment.engine
         result = Screener(self._noise_seed, engine.screen_products).screen_groups(request)
-        opening = OpenSum(self.epoch_id, request.version, request.plan, result.levels)
+        plan_digest = compute_plan_digest(request.plan)
+        opening = OpenSum(self.epoch_id, request.version, plan_digest, result.levels)
         if self._helper:
             self._helper.handle_request(opening)
         else:

@@ -19,7 +19,8 @@ from fedauc.rounds.worker_messages import (
     ReferenceResult,
     Refusal,
     ShardScores,
-    SumUpdates,
+    SumGradients,
+    SumScores,
     WorkerMessage,
 )
 from fedauc.training.interface import Engine, Evaluator
@@ -64,8 +65,12 @@ class Shard:
                 for reducer in self._reducers:
                     reducer.open_round(message.vectors)
                 self._round_id, self.is_open = message.round_id, True
-            case SumUpdates():
-                self._sum_updates(message)
+            case SumScores():
+                self._sum_scores(message)
+            case SumGradients():
+                levels = np.frombuffer(message.levels, np.uint8)
+                sums = [reducer.sum_gradients(levels) for reducer in self._reducers]
+                self._send(PartialSum(self._round_id, add_partial_sums(sums)))
             case ComputeReference(round_id, task):
                 self._send(ReferenceResult(round_id, self._run_reference_task(task)))
             case Evaluate():
@@ -112,12 +117,12 @@ class Shard:
         if name in self.job.members:
             self._send(Refusal(self._round_id, self.job.members[name], reason))
 
-    def _sum_updates(self, message: SumUpdates) -> None:
+    def _sum_scores(self, message: SumScores) -> None:
         self.is_open = False
-        plan, levels = SumPlan(message.plan), np.frombuffer(message.levels, np.uint8)
+        plan = SumPlan(message.plan)
         is_held = np.isin(plan.member_indexes, list(message.member_indexes))
         sums = [
-            reducer.sum_shares(is_held & (plan.routes == route), plan, levels)
+            reducer.sum_histograms(plan, is_held & (plan.routes == route))
             for route, reducer in enumerate(self._reducers)
         ]
         self._send(PartialSum(self._round_id, add_partial_sums(sums)))
