@@ -316,6 +316,8 @@ class LinkRate:
             if state.congestion_seconds < 4 * self._get_measured_seconds():
                 state.congestion_rate = 0  # The first means are too noisy to keep their maximum.
             state.congestion_rate = max(state.congestion_rate, mean_rate)
-            state.capacity = state.congestion_rate
+            # A short delay may be jitter, so the capacity falls gradually.
+            min_capacity = state.capacity * math.exp(-INTERVAL_SECONDS / DRAIN_SECONDS)
+            state.capacity = max(state.congestion_rate, min_capacity)
         if state.waited_seconds > MAX_DRAIN_SECONDS + 2 * delay:
             state.tolerated_delay = min(state.congestion_delay, delay)
