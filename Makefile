@@ -20,6 +20,6 @@ test: .venv/development.stamp
 	touch $@
 
 .venv/development.stamp: .venv/runtime.stamp requirements-dev.txt requirements-oracles.txt
-	$(BIN)/pip install --quiet --requirement requirements-dev.txt
+	$(BIN)/pip install --quiet --no-compile --requirement requirements-dev.txt
 	$(BIN)/pip install --quiet --no-deps --requirement requirements-oracles.txt
 	touch $@

@@ -1,12 +1,12 @@
 """A model of the default network with random weights."""
 
 import numpy as np
-import onnxruntime
 import pyarrow as pa
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.model_file import TrainedModel
+from tests.onnx_session import open_session
 
 
 def create_basis_model(spec, **sizes):
@@ -25,9 +25,7 @@ def create_basis_model(spec, **sizes):
 
 
 def run_onnx_outputs(path, table):
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads = 1
-    session = onnxruntime.InferenceSession(path, options)
+    session = open_session(path)
     inputs = {
         item.name: table[item.name].cast(pa.float32()).to_numpy()
         if item.type == "tensor(float)"

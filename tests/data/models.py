@@ -1,13 +1,13 @@
 """A model with random weights, to compare the scores of two inputs."""
 
 import numpy as np
-import onnxruntime
 import pyarrow as pa
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.spec import NumericFeature
+from tests.onnx_session import open_session
 
 
 def create_trained_model(spec, module=None):
@@ -31,4 +31,4 @@ def run_onnx(path, model, table):
         else table[feature.column].fill_null("").to_numpy()
         for feature in model.feature_spec.features
     }
-    return onnxruntime.InferenceSession(path).run(None, inputs)[0]
+    return open_session(path).run(None, inputs)[0]

@@ -9,7 +9,6 @@ from decimal import Decimal
 from urllib.parse import quote
 
 import numpy as np
-import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -29,6 +28,7 @@ from fedauc.data.spec import (
 from fedauc.data.spellings import compute_canonical_key
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout
+from tests.onnx_session import open_session
 
 TABLE = create_table(120)
 ROWS = [row | {"row_id": index} for index, row in enumerate(TABLE.to_pylist())]
@@ -172,7 +172,7 @@ def reference(tmp_path_factory):
     holdout = fit_holdout(directory, TABLE)
     model = create_trained_model(holdout.spec)
     export_onnx(model, directory / "model.onnx")
-    session = onnxruntime.InferenceSession(directory / "model.onnx")
+    session = open_session(directory / "model.onnx")
     return holdout, model, predict_table(model, TABLE), session
 
 
