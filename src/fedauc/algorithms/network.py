@@ -39,7 +39,11 @@ MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions.
 
 _INITIAL_BASIS_SCALE = 0.2
 _INITIAL_OUTPUT_SCALE = 0.85
-_MIN_EXPONENT = -25  # Avoids subnormal numbers, which are slow.
+# An operation with a Python number takes twice as long on a small batch as one with an array.
+_ZERO, _HALF, _ONE, _SQUARE_SCALE, _COSINE_OFFSET = (
+    np.array(value, np.float32) for value in (0, 0.5, 1, SQUARE_SCALE, COSINE_OFFSET)
+)
+_MIN_EXPONENT = np.array(-25, np.float32)  # Avoids subnormal numbers, which are slow.
 
 Terms = NDArray[np.intp]  # Ascending indexes into the full embedding e.
 
@@ -71,6 +75,9 @@ class BasisNetwork(Model):
         output_count = end + settings.negative_head_size
         self.heads = [(slice(start, start + size), 1) for start in range(1, end, size)]
         self.heads.append((slice(end, output_count), -1))
+        self._head_signs = np.array([[sign] for _, sign in self.heads], np.float32)
+        sizes = [[outputs.stop - outputs.start] for outputs, _ in self.heads]
+        self._head_sizes = np.array(sizes, np.float32)
         self._unit_count, self._output_count = settings.unit_count, output_count
         orders = np.repeat(np.arange(len(groups)), list(map(len, groups)))
         self._set_terms(np.concatenate(groups), orders)
@@ -131,25 +138,37 @@ class BasisNetwork(Model):
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         network, weights = self._omit_unused_terms(weights)
+        matrices = split_matrices(weights, network.matrix_shapes)
         scores = np.empty(len(rows), np.float32)
         for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
-            output[:] = network._run_forward(weights, block, None)[0]
+            output[:] = network._sum_heads(network._run_layers(matrices, block, None)[2])[0]
         return scores
 
     def compute_jacobian(
         self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None
     ) -> LayerJacobian:
-        unit_count = self._unit_count
+        unit_count, matrices = self._unit_count, split_matrices(weights, self.matrix_shapes)
         factors = get_dropout(unit_count, len(rows)) if get_dropout else None
-        scores, inputs, gates, output_deltas = self._run_forward(weights, rows, factors)
+        inputs, gates, output_deltas = self._run_layers(matrices, rows, factors)
+        scores = self.reduce_heads(output_deltas)
         # silu'(p) = gate + (1 - gate) silu(p), and `inputs` already includes the dropout.
-        slopes = 1 - gates
+        slopes = _ONE - gates
         slopes *= inputs[:unit_count]
         if factors is not None:
             gates *= factors
         slopes += gates
-        slopes *= split_matrices(weights, self.matrix_shapes)[1][:unit_count] @ output_deltas
+        slopes *= matrices[1][:unit_count] @ output_deltas
         return LayerJacobian(scores, [inputs[unit_count:], inputs], [slopes, output_deltas])
+
+    def reduce_heads(self, logits: FloatArray) -> FloatArray:
+        """Return the scores, and replace `logits` by d score / d z."""
+        scores, totals = self._sum_heads(logits)
+        factors = self._head_signs / totals
+        for index, (outputs, _) in enumerate(self.heads):
+            head = logits[outputs]
+            head *= factors[index]
+        logits[0] = 1
+        return scores
 
     def _omit_unused_terms(self, weights: FloatArray) -> tuple["BasisNetwork", FloatArray]:
         terms, unit_count = self.find_used_terms(weights), self._unit_count
@@ -178,58 +197,59 @@ class BasisNetwork(Model):
         self.parameter_count = sum(math.prod(shape) for shape in self.matrix_shapes)
 
     def _embed_rows(self, rows: FloatArray, embedding: FloatArray) -> None:
-        # Only in this case, and with `mode`, does `take` need no buffer.
-        if rows.flags.f_contiguous and rows.dtype == embedding.dtype:
+        # `take` first copies all columns of row-major rows. With `mode`, it has no output buffer.
+        is_take_faster = rows.flags.f_contiguous or rows.shape[1] < len(embedding)
+        if is_take_faster and rows.dtype == embedding.dtype:
             rows.T.take(self.term_inputs, axis=0, out=embedding[:-1], mode="clip")
         else:
             embedding[:-1] = rows.T[self.term_inputs]
         embedding[: self._square_start] *= self._term_scales
         embedding[-1] = 1
         squares = embedding[self._square_start : self._cosine_start]
-        np.multiply(squares * squares - 1, SQUARE_SCALE, out=squares)
+        squares *= squares
+        squares -= _ONE
+        squares *= _SQUARE_SCALE
         cosines = embedding[self._cosine_start : -1]
-        cosines += COSINE_OFFSET
+        cosines += _COSINE_OFFSET
         cosines *= self._frequencies
         np.cos(cosines, out=cosines, dtype=np.float32)  # The float64 loop is much slower.
         cosines *= self._amplitudes
 
-    def _run_forward(
-        self, weights: FloatArray, rows: FloatArray, dropout_factors: FloatArray | None
-    ) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
-        """Return the scores, the output layer's input, the sigmoid gates and d score / d z."""
-        hidden, output = split_matrices(weights, self.matrix_shapes)
-        inputs = np.empty((len(output), len(rows)), weights.dtype)
+    def _run_layers(
+        self, matrices: list[FloatArray], rows: FloatArray, dropout_factors: FloatArray | None
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return the output layer's input, the sigmoid gates and z."""
+        hidden, output = matrices
+        inputs = np.empty((len(output), len(rows)), output.dtype)
         units, embedding = inputs[: self._unit_count], inputs[self._unit_count :]
         self._embed_rows(rows, embedding)
         np.matmul(hidden.T, embedding, out=units)
         gates = apply_silu(units)
         if dropout_factors is not None:
             units *= dropout_factors
-        logits = output.T @ inputs
-        return self.reduce_heads(logits), inputs, gates, logits
+        return inputs, gates, output.T @ inputs
 
-    def reduce_heads(self, logits: FloatArray) -> FloatArray:
-        """Return the scores, and replace `logits` by d score / d z."""
-        scores: FloatArray = logits[0].copy()
-        heads = [(logits[outputs], sign) for outputs, sign in self.heads]
-        maxima = [np.maximum.reduce(head) for head, _ in heads]
-        for (head, _), maximum in zip(heads, maxima, strict=True):
-            head -= maximum
-        exponents = logits[1:]
-        np.exp(exponents.clip(_MIN_EXPONENT, 0, out=exponents), out=exponents)
-        for (head, sign), maximum in zip(heads, maxima, strict=True):
-            totals = np.add.reduce(head)
-            scores += sign * (maximum + np.log(totals / len(head)))
-            head *= sign / totals
-        logits[0] = 1
-        return scores
+    def _sum_heads(self, logits: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Replace each head's z by exp(z - max(z)). Return the scores, and each head's sum."""
+        heads = [logits[outputs] for outputs, _ in self.heads]
+        terms = np.empty((1 + len(heads), logits.shape[1]), logits.dtype)
+        terms[0], maxima = logits[0], terms[1:]
+        for index, head in enumerate(heads):
+            head -= np.maximum.reduce(head, out=maxima[index])
+        exponents, totals = logits[1:], np.empty(maxima.shape, logits.dtype)
+        np.exp(exponents.clip(_MIN_EXPONENT, _ZERO, out=exponents), out=exponents)
+        for index, head in enumerate(heads):
+            np.add.reduce(head, out=totals[index])
+        maxima += np.log(totals / self._head_sizes)
+        maxima *= self._head_signs
+        return np.add.reduce(terms), totals
 
 
 def apply_silu(units: FloatArray) -> FloatArray:
     """Apply the activation in place, and return its sigmoid gates."""
-    gates = 0.5 * units
+    gates = _HALF * units
     np.tanh(gates, out=gates)
-    gates *= 0.5
-    gates += 0.5
+    gates *= _HALF
+    gates += _HALF
     units *= gates
     return gates
