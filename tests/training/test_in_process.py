@@ -39,18 +39,22 @@ def test_permuting_report_labels_changes_no_snapshot(reference_fraction):
     assert permuted[-1].metrics.auc < 0.6 < original[-1].metrics.auc
 
 
-@pytest.mark.parametrize("sum_noise", [0, 1])
-def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise):
+# With noise in the sums, one job's loss has a standard deviation of 0.002.
+@pytest.mark.parametrize(("sum_noise", "seed_count"), [(0, 1), (1, 5)])
+def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise, seed_count):
     consortium = create_consortium([(400, 2000)] * 4 + [(400, 500)])
     pattern = np.random.default_rng(2).standard_normal((460, INPUT_WIDTH), np.float32)
     pattern[:, 4] += 3
     consortium.members[4].positive[:], consortium.holdout_features[:60] = np.split(pattern, [400])
-    settings = TrainingSettings(sum_noise=sum_noise)
-    *_, prompt = run_rounds(consortium, settings)
-    results = list(run_rounds(consortium, settings, slow_members=[4]))
-    assert 4 in results[-1].member_indexes
-    assert sum(4 in result.member_indexes for result in results) < len(results) / 2
-    assert results[-1].metrics.auc > prompt.metrics.auc - 0.005
+    auc_losses = []
+    for seed in range(seed_count):
+        settings = TrainingSettings(sum_noise=sum_noise, seed=seed)
+        *_, prompt = run_rounds(consortium, settings)
+        results = list(run_rounds(consortium, settings, slow_members=[4]))
+        assert 4 in results[-1].member_indexes
+        assert sum(4 in result.member_indexes for result in results) < len(results) / 2
+        auc_losses.append(prompt.metrics.auc - results[-1].metrics.auc)
+    assert np.mean(auc_losses) < 0.005
 
 
 @pytest.mark.parametrize("first_absent_version", [0, 1])

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 def select_window(row_count: int, size: int, round_index: int) -> NDArray[np.intp]:
     """Return the round's indexes into rows that are in random order."""
     size = min(size, row_count)
-    return (np.arange(size) + round_index * size) % row_count
+    return np.arange(round_index * size, (round_index + 1) * size) % row_count
 
 
 def compute_inclusion_probabilities(
@@ -21,8 +21,8 @@ def compute_inclusion_probabilities(
 
 
 def draw_systematic_sample(
-    probabilities: NDArray[np.float64], generator: np.random.Generator
-) -> NDArray[np.bool_]:
-    """Return a mask whose count differs from the sum of `probabilities` by less than 1."""
-    positions = np.floor(probabilities.cumsum() + generator.random())
-    return np.asarray(np.diff(positions, prepend=0) > 0)
+    cumulative_probabilities: NDArray[np.float64], generator: np.random.Generator
+) -> NDArray[np.intp]:
+    """Return ascending indexes, whose count differs from the probabilities' sum by less than 1."""
+    positions = np.arange(1 - generator.random(), cumulative_probabilities[-1])
+    return cumulative_probabilities[:-1].searchsorted(positions)

@@ -25,7 +25,7 @@ MAX_SCORE_AGE = 16  # In rounds.
 class HardNegativeSampler:
     def __init__(self, rows: FloatArray) -> None:
         self._rows = rows
-        self._probabilities = np.empty(0)
+        self._probabilities = self._cumulative_probabilities = np.empty(0)
         self._expiry_round_index = 0
 
     def extend_batch(
@@ -43,9 +43,10 @@ class HardNegativeSampler:
             self._probabilities = compute_inclusion_probabilities(
                 interpolate_table(broadcast.tables[1], scores), SAMPLE_FRACTION * batch_size
             )
+            self._cumulative_probabilities = self._probabilities.cumsum()
             self._expiry_round_index = broadcast.round_index + MAX_SCORE_AGE
-        is_hard = draw_systematic_sample(self._probabilities, generator)
-        is_hard[batch_indexes] = False
-        indexes = np.append(batch_indexes, np.flatnonzero(is_hard))
+        hard_indexes = draw_systematic_sample(self._cumulative_probabilities, generator)
+        is_outside_batch = (hard_indexes - batch_indexes[0]) % row_count >= batch_size
+        indexes = np.concatenate([batch_indexes, hard_indexes[is_outside_batch]])
         divisors = batch_size + (row_count - batch_size) * self._probabilities[indexes]
-        return self._rows[indexes], (len(indexes) / divisors).astype(np.float32)
+        return self._rows.take(indexes, axis=0), (len(indexes) / divisors).astype(np.float32)
