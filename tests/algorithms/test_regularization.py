@@ -83,3 +83,11 @@ def test_large_weights_of_a_constant_input_do_not_raise_other_penalties():
         compute_l1_slopes(weights=[value] + [0.1] * 59, moments=(0, 1))[1] for value in (0.1, 30)
     )
     assert inflated == pytest.approx(normal, rel=1e-3)
+
+
+def test_excessive_weights_of_one_input_raise_only_its_own_penalty():
+    normal, large, excessive = (
+        compute_l1_slopes(weights=[value] + [0.1] * 59) for value in (0.1, 10, 40)
+    )
+    assert excessive[0] > 10 * max(normal[0], large[0])
+    assert excessive[1] == pytest.approx(large[1], rel=1e-3)
