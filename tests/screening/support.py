@@ -40,6 +40,7 @@ class SmallConsortium:
         self.hostile = sorted(
             eligible, key=lambda index: -min(4 * counts[index][0], counts[index][1])
         )[:3]
+        self._results = {}
 
     def create_trainer_factory(self, attacks, start_version=0):
         specs = {self.names[index]: HostileSpec(attacks, start_version) for index in self.hostile}
@@ -56,17 +57,20 @@ class SmallConsortium:
     def run_job(
         self, attacks=(), start_version=0, slow_members=(), create_trainer=None, **settings
     ):
-        """Return each version's result."""
-        return list(
-            run_rounds(
+        """Return each version's result. A job is deterministic, so equal ones run only once."""
+        settings = TrainingSettings(**SETTINGS | settings)
+        key = tuple(attacks), start_version, tuple(slow_members), create_trainer, settings
+        if key not in self._results:
+            results = run_rounds(
                 self.data,
-                TrainingSettings(**SETTINGS | settings),
+                settings,
                 create_trainer=create_trainer
                 or self.create_trainer_factory(attacks, start_version),
                 slow_members=slow_members,
                 evaluation_interval=1000,
             )
-        )
+            self._results[key] = list(results)
+        return self._results[key]
 
 
 def count_findings(results, action, reason=None):

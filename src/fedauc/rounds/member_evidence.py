@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable
 import numpy as np
 
 from fedauc.algorithms.pool import decode_segment
-from fedauc.algorithms.scores import compute_histograms, dequantize_scores
+from fedauc.algorithms.scores import compute_histograms, compute_pair_error, dequantize_scores
 from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding, DataReport
 from fedauc.rounds.records import UpdateRecord
 from fedauc.screening.admission import compute_class_weights, convert_row_ceilings
@@ -69,11 +69,11 @@ def estimate_member_auc(pool_entries: bytes) -> tuple[float, int] | None:
         group_weights[order] = np.diff(totals.clip(0), prepend=0)
     class_indexes = groups["class_index"].astype(np.intp).repeat(counts)
     weights = (group_weights / counts).repeat(counts)
-    positive, negative = compute_histograms(scores, weights, class_indexes)
-    if not (positive.any() and negative.any()):
+    histograms = compute_histograms(scores, weights, class_indexes)
+    if not histograms.any(axis=1).all():
         return None
-    auc = positive @ (negative.cumsum() - negative / 2) / (positive.sum() * negative.sum())
-    return float(auc), int(np.count_nonzero(weights[class_indexes == 0]))
+    auc = 1 - compute_pair_error(histograms / histograms.sum(axis=1, keepdims=True))
+    return auc, int(np.count_nonzero(weights[class_indexes == 0]))
 
 
 def compute_fraud_shares(
