@@ -109,6 +109,11 @@ second submission would pass. For the same reason, a member stops counting after
 not after three jobs. The limit of 10% covers 5 of the month data's 20 members, among them that holder with 12.6%. It
 was chosen knowing that. A member that screening excludes is not absent, so lying cannot block a promotion.
 
+That limit failed on a fresh month (seed 11) in which the holder kept a window of seven days, and so 5% of the fraud rows.
+The job without it was promoted, 0.0018 better on the table, and the pattern's recall fell from 0.517 to 0.363. The limit
+is now 1% and 20 rows, near the least that a job learns a pattern from. More members can thus delay a promotion, so the
+three tables are counted for all of them together. The cost: a day's outage of any such bank keeps yesterday's model.
+
 ## Significant small losses
 The rule refused a loss only if its whole interval lay below -0.002. Repeated warm starts on unchanged `cards` files
 then lost 0.0035 (interval -0.0057 to -0.0013) and were promoted, twice in a row. A loss of over 0.002 is now refused

@@ -18,7 +18,7 @@ from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_job_outcomes import finish_job, get_outcomes, report_data, set_row_counts
 from tests.rounds.test_promotion_order import promote_version
 
-ROW_COUNTS = [(200, 200)] + [(60, 200)] * 9  # Member 0 is the only large holder.
+ROW_COUNTS = [(200, 200)] + [(60, 200)] * 8 + [(19, 200)]  # Only member 9 is no large holder.
 LABELS = np.arange(250) < 50
 RANDOM_SCORES = np.zeros(len(LABELS))  # Their AUC is 0.5.
 
@@ -113,8 +113,9 @@ def test_operator_confirms_that_a_large_holder_has_left(system, action):
 
 def test_absence_ends_after_some_days_but_not_after_reruns(system):
     for day in range(MAX_ABSENT_TABLE_COUNT):
+        present = [index for index in range(10) if index != day]
         for _ in range(2):
-            assert not run_job(system, range(1, 10), table_digest=str(day)).is_promoted
+            assert not run_job(system, present, table_digest=str(day)).is_promoted
     assert run_job(system, range(1, 10), table_digest="next").is_promoted
 
 

@@ -16,7 +16,8 @@ from fedauc.rounds.records import UpdateRecord
 from fedauc.screening.admission import compute_class_weights, convert_row_ceilings
 
 MIN_VOTING_ROW_COUNT = 30  # A member with fewer rows can detect few differences.
-LARGE_HOLDER_SHARE = 0.1
+# A member with fewer fraud rows cannot be the main holder of a pattern that a job learns.
+LARGE_HOLDER_SHARE, LARGE_HOLDER_ROW_COUNT = 0.01, 20
 TRIMMED_SHARE = 0.1  # Of each class's weight: twice what hostile members may hold.
 
 FindingKey = tuple[str, str, int]

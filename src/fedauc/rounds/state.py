@@ -8,7 +8,11 @@ import msgspec
 
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job, ManualPromotion, Promotion
-from fedauc.rounds.member_evidence import LARGE_HOLDER_SHARE, compute_fraud_shares
+from fedauc.rounds.member_evidence import (
+    LARGE_HOLDER_ROW_COUNT,
+    LARGE_HOLDER_SHARE,
+    compute_fraud_shares,
+)
 from fedauc.rounds.records import (
     GENESIS_DIGEST,
     RECORD_FORMAT_VERSION,
@@ -192,9 +196,10 @@ class ReplicatedState(msgspec.Struct):
         updates = self.accepted.values()
         shares = compute_fraud_shares(updates, row_ceilings, job.start_version, job.last_version)
         large_holders = {
-            member.name: round(share, 4)
-            for member, share in zip(self.roster, shares, strict=True)
-            if round(share, 4) >= LARGE_HOLDER_SHARE
+            self.roster[update.member_index].name: share
+            for update in sorted(updates, key=lambda item: -shares[item.member_index])
+            if (share := round(shares[update.member_index], 4)) >= LARGE_HOLDER_SHARE
+            and update.row_counts[0] >= LARGE_HOLDER_ROW_COUNT
         }
         self._update_job(large_holders=large_holders, **changes)
 
