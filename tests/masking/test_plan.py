@@ -6,9 +6,10 @@ from fedauc.masking.plan import (
     FULL_LEVEL,
     MIN_GROUP_ROWS,
     MIN_GROUP_ROWS_WITHOUT_SCREENER,
-    TERM_DTYPE,
     SumPlan,
     create_plan,
+    decode_plan,
+    encode_plan,
 )
 from fedauc.masking.summaries import assign_group_scores, compute_histogram
 
@@ -100,10 +101,10 @@ def test_class_below_min_sum_rows_is_not_opened():
 def test_histogram_of_one_member_and_a_repeated_member_are_disclosures():
     plan = create_test_plan([(4, 0)] * 16)
     levels = compute_full_levels(plan)
-    terms = np.frombuffer(plan.data, TERM_DTYPE).reshape(-1, 2).copy()
+    terms = decode_plan(plan.data)
     terms["score_group_index"][0, 0] = plan.score_group_count
-    assert "histogram" in SumPlan(terms.tobytes()).find_disclosure(levels, MIN_SUM_ROWS)
-    assert "ascend" in SumPlan(terms[[0] * 16].tobytes()).find_disclosure(levels, MIN_SUM_ROWS)
+    assert "histogram" in SumPlan(encode_plan(terms)).find_disclosure(levels, MIN_SUM_ROWS)
+    assert "ascend" in SumPlan(encode_plan(terms[[0] * 16])).find_disclosure(levels, MIN_SUM_ROWS)
 
 
 def test_false_batch_sizes_do_not_lower_honest_levels():

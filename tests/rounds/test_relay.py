@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedauc.masking.plan import FIRST_HOLDER_INDEX, TERM_DTYPE, Route
+from fedauc.masking.plan import FIRST_HOLDER_INDEX, TERM_DTYPE, Route, encode_plan
 from fedauc.masking.shares import SumShare
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.rounds.relay import Relay
@@ -42,7 +42,7 @@ def create_arrivals(member_indexes, round_id=ROUND_ID, route=Route.LEADER):
 def create_sum_request(member_indexes, route=Route.LEADER):
     terms = np.zeros((len(member_indexes), 2), TERM_DTYPE)
     terms["member_index"], terms["key_index"] = np.c_[member_indexes], route * FIRST_HOLDER_INDEX
-    return SumScores(set(member_indexes), terms.tobytes())
+    return SumScores(set(member_indexes), encode_plan(terms))
 
 
 def create_partial_sum(value):
