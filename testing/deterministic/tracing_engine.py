@@ -63,7 +63,10 @@ class _Trainer:
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         return [self._weights] * max_task_count
 
-    def create_problem(self) -> Any:
+    def create_candidate_request(self, worker_count: int) -> bytes:
+        return self._weights
+
+    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> Any:
         return self._weights
 
     def prepare_step(self, problem: object) -> Any:
@@ -160,6 +163,11 @@ class TracingEngine:
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> _Evaluator:
         return _Evaluator()
+
+    def create_candidate_scorer(
+        self, plan: TrainingPlan, chunks: Sequence[bytes]
+    ) -> Callable[[bytes], bytes]:
+        return bytes
 
     def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
         return bytes

@@ -18,6 +18,7 @@ from fedauc.rounds.worker_messages import (
     PartialSum,
     ReferenceResult,
     Refusal,
+    ScoreCandidates,
     ShardScores,
     SumGradients,
     SumScores,
@@ -58,6 +59,10 @@ class Shard:
     def _run_reference_task(self) -> Callable[[bytes], bytes]:
         return self._engine.create_reference_runner(self.job.plan)
 
+    @cached_property
+    def _score_candidates(self) -> Callable[[bytes], bytes]:
+        return self._engine.create_candidate_scorer(self.job.plan, self.job.chunks)
+
     def handle_message(self, message: CoordinatorMessage) -> None:
         match message:
             case OpenRound():
@@ -73,6 +78,8 @@ class Shard:
                 self._send(PartialSum(self._round_id, add_partial_sums(sums)))
             case ComputeReference(round_id, task):
                 self._send(ReferenceResult(round_id, self._run_reference_task(task)))
+            case ScoreCandidates(round_id, request):
+                self._send(ReferenceResult(round_id, self._score_candidates(request)))
             case Evaluate():
                 self.end_round()
                 self._send(

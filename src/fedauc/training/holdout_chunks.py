@@ -62,6 +62,12 @@ def get_chunk_index(chunk: bytes) -> int:
     return int(_CHUNK_HEADER.unpack_from(chunk)[2])
 
 
+def count_class_rows(chunk: bytes) -> tuple[int, int]:
+    *_, positive_count, input_width = _CHUNK_HEADER.unpack_from(chunk)
+    byte_count = zstandard.frame_content_size(memoryview(chunk)[_CHUNK_HEADER.size :])
+    return positive_count, byte_count // (4 * input_width) - positive_count
+
+
 def decode_part(chunks: Iterable[bytes], part: Part, input_width: int) -> ClassRows:
     """Return the positive and the negative rows of those `chunks` that belong to `part`."""
     positive, negative = ([np.empty((0, input_width), np.float32)] for _ in range(2))

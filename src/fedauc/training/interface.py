@@ -113,7 +113,10 @@ class Trainer(Protocol):
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
         """Optional. Return the inputs of the function from `Engine.create_reference_runner`."""
 
-    def create_problem(self) -> "RoundProblem":
+    def create_candidate_request(self, worker_count: int) -> bytes:
+        """Optional. Unless it is empty, `create_problem` takes every worker's result."""
+
+    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> "RoundProblem":
         """Do the work that needs neither an update nor a reference gradient."""
 
     def prepare_round(
@@ -179,6 +182,11 @@ class Engine(Protocol):
 
     def create_evaluator(self, plan: TrainingPlan, chunks: Sequence[bytes]) -> Evaluator:
         """Load one shard of the held-out table. `chunks` may be empty."""
+
+    def create_candidate_scorer(
+        self, plan: TrainingPlan, chunks: Sequence[bytes]
+    ) -> Callable[[bytes], bytes]:
+        """Return the function from `Trainer.create_candidate_request` to one shard's result."""
 
     def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
         """Return the function from one of `Trainer.create_reference_tasks` to its result."""
