@@ -17,7 +17,7 @@ REVERSED = replace(
 
 def test_rejected_step_on_reversed_labels_keeps_its_parents_weights():
     rejected_count = 0
-    for seed in range(5):  # In a third of the jobs, no single step loses enough to be rejected.
+    for seed in range(10):  # In a third of the jobs, no single step loses enough to be rejected.
         settings = msgspec.structs.replace(SETTINGS, seed=seed)
         job = Job(CONSORTIUM, settings)
         for version in range(10):
@@ -26,7 +26,7 @@ def test_rejected_step_on_reversed_labels_keeps_its_parents_weights():
             if job.run_round().validation.is_step_rejected and version >= 5:
                 assert job.snapshots[version + 1].weights == job.snapshots[version].weights
                 rejected_count += 1
-    assert rejected_count
+    assert rejected_count >= 4
 
 
 def test_warm_start_on_reversed_labels_ends_with_its_best_weights():
