@@ -104,11 +104,12 @@ def fit_lookups(model, rounds, row_counts, indexes, reference, limits, step_coun
     return fit_series(model.network, *series, reference, limits, step_count)
 
 
-def fit_highest_scores(network, jobs, reference, limits, step_count):
+def fit_highest_scores(network, jobs, class_index, reference, limits, step_count):
     """Return one row per ungrouped member."""
     generator, start = np.random.default_rng(0), UNTRAINED_ROUND_COUNT
     rounds = [item for job in jobs for item in job.rounds[start:]]
-    scores = torch.tensor(np.concatenate([job.highest_scores[start:] for job in jobs])).float()
+    scores = np.concatenate([job.highest_scores[class_index][start:] for job in jobs])
+    scores = torch.tensor(scores).float()
     broadcasts = (decode_broadcast(item.broadcast) for item in rounds)
     errors = [draw_score_errors(network, item, reference, generator) for item in broadcasts]
     variances = torch.tensor(np.var(errors, axis=1, keepdims=True)) + SCORE_NOISE_DEVIATION**2
