@@ -3,19 +3,20 @@
 Honest members' differences cancel in the sum, and such an offset does not. So the random products
 of D correlate with those of b_i only if member i adds an offset. A penalty is the cumulative sum of
 that hypothesis's log likelihood ratios, over the rounds in which the basis misses much of D.
+
+Near the optimum, D is the noise minus the reference gradients. Those are projected out first: their
+sampling error is the same in every round, and would hide the noise. See journal/noise-screen.md.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.screening.cohort import RANDOM, Cohort, Vector, estimate_norms
+from fedauc.screening.cohort import RANDOM, Cohort, Vector
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 38
 PENALTY_GAIN = 16.0
-MAX_PENALTY_DECREASE = 4  # Per round. Without evidence, the decrease is 1.
-MIN_MISSED_RATIO = 0.8  # Of the missed part of |D|^2 to the reference's sampling variance.
 
 
 class NoiseScreen:
@@ -28,11 +29,15 @@ class NoiseScreen:
         multipliers = earlier * PENALTY_FACTOR**penalties
         if comparison := cohort.compare_to_reference(multipliers):
             reference, discrepancy, contributions, norms, counted_norms = comparison
-            variance = float(estimate_norms(discrepancy) ** 2 + TINY)
-            ratio = min(reference.missed_ratio, variance / float(reference.error_norm**2 + TINY))
-            severity = np.log2(max(ratio / MIN_MISSED_RATIO, 1))
-            offsets = contributions * (multipliers * counted_norms / norms)[:, None]
-            evidence = (offsets * (discrepancy - offsets / 2))[:, RANDOM].sum(axis=1) / variance
-            changes = np.rint(PENALTY_GAIN * severity * evidence - 1).clip(-MAX_PENALTY_DECREASE)
+            class_products = np.array(reference.products)[:, RANDOM]
+            null_space = np.linalg.svd(class_products).Vh[len(class_products) :].T
+            noise = discrepancy[RANDOM] @ null_space
+            variance = float(np.square(noise).mean() + TINY)
+            ratio = variance / float(reference.max_noise_norm**2 + TINY)
+            severity = np.log2(max(min(ratio, reference.missed_ratio), 1))
+            offsets = contributions[:, RANDOM] @ null_space
+            offsets *= (multipliers * counted_norms / norms)[:, None]
+            evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
+            changes = np.rint(PENALTY_GAIN * severity * evidence - 1)
             penalties[:] = (penalties + changes * cohort.has_rows).clip(0, MAX_PENALTY)
         return np.asarray(PENALTY_FACTOR**penalties)
