@@ -4,6 +4,7 @@ import asyncio
 import base64
 import socket
 import ssl
+from contextlib import suppress
 from typing import cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
@@ -24,13 +25,7 @@ async def open_tls_stream(
     """Connect `protocol`. Raises `OSError`."""
     loop = asyncio.get_running_loop()
     if proxy is None:
-        await loop.create_connection(
-            lambda: protocol,
-            sock=await _open_socket(host, port),
-            ssl=context,
-            server_hostname=host,
-            ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS,
-        )
+        await _complete_handshake(protocol, await _open_socket(host, port), host, context)
         return
     url = urlsplit(proxy)
     assert url.hostname and url.port
@@ -57,6 +52,29 @@ async def open_tls_stream(
         tunnel.abort()
         raise
     protocol.connection_made(cast(asyncio.Transport, transport))
+
+
+async def _complete_handshake(
+    protocol: asyncio.Protocol, stream: socket.socket, host: str, context: ssl.SSLContext
+) -> None:
+    handshake = asyncio.create_task(
+        asyncio.get_running_loop().create_connection(
+            lambda: protocol,
+            sock=stream,
+            ssl=context,
+            server_hostname=host,
+            ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS,
+        )
+    )
+    try:
+        await asyncio.wait([handshake])
+    except asyncio.CancelledError:
+        # uvloop logs an unretrieved exception if a handshake is cancelled while the peer resets it.
+        with suppress(OSError):
+            stream.shutdown(socket.SHUT_RDWR)
+        await asyncio.gather(handshake, return_exceptions=True)
+        raise
+    handshake.result()
 
 
 async def _open_socket(host: str, port: int) -> socket.socket:
