@@ -6,6 +6,7 @@ and the median and largest of the later ones, and the packets lost in the first 
 
 from statistics import median
 
+from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 
 ROUND_COUNT = 8
@@ -23,6 +24,10 @@ CASES = {
     "1 Gbit/s, 10% slow links": TrafficSettings(slow_link_count=100),
     "1 Gbit/s, compute to 1 s": TrafficSettings(max_compute_seconds=1.0),
     "1 Gbit/s, 6 other downloads": TrafficSettings(foreign_stream_count=6),
+    **{
+        f"1 Gbit/s, 5% {name}": TrafficSettings(hostile_count=50, false_reports=reports)
+        for name, reports in FALSE_REPORTS.items()
+    },
     "10 Gbit/s": TrafficSettings(10_000),
     "100 Mbit/s": TrafficSettings(100, 300),
     "10 Mbit/s": TrafficSettings(10, 30),

@@ -147,6 +147,24 @@ def test_reconnecting_does_not_renew_unused_credit():
         assert measure_credit() == MIN_SLICE_BYTES
 
 
+def test_member_can_send_twice_after_one_model():
+    traffic, deliveries = RoundTraffic(TrafficSettings(member_count=12)), []
+    run_rounds(traffic)
+    for end in traffic.connections:
+        end.peer.send(30_000, partial(deliveries.append, None))
+    traffic.scheduler.run_for(1)
+    assert len(deliveries) == 12
+
+
+def test_link_with_spare_capacity_needs_few_separate_reports(monkeypatch):
+    traffic, reports = RoundTraffic(TrafficSettings(10_000, 100, round_trip_seconds=(1e-3,))), []
+    run_rounds(traffic)
+    send_report = CreditFlow.send_report
+    monkeypatch.setattr(CreditFlow, "send_report", lambda flow: reports.append(send_report(flow)))
+    traffic.run_round()
+    assert len(reports) < 100
+
+
 async def serve_with_link(network):
     descriptor = create_link_memory()
     link = open_link(descriptor, 1)

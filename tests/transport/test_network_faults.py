@@ -2,16 +2,20 @@
 
 import asyncio
 import errno
+import gc
+import select
 import socket
+import struct
 import tempfile
 from contextlib import asynccontextmanager
+from itertools import product
 
 import pytest
 
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, FaultyLink
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
-from fedauc.transport.connection import FRAME_BYTES
+from fedauc.transport.connection import FRAME_BYTES, PAUSE_INTERVAL_COUNT
 from tests.support import wait_until_async
 from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
 
@@ -111,3 +115,39 @@ async def test_server_learns_that_its_bytes_do_not_arrive(network):
     (served,) = network.served.connections
     await wait_until_async(lambda: served.is_stalled or not served.is_open)
     assert served.is_open
+
+
+@run_in_loop
+async def test_idle_connection_pauses_its_pings_and_still_detects_silence(network):
+    async with maintain_connection(network) as link:
+        dialed, served = network.dialed.connections[0], network.served.connections[0]
+        network.server._listener.close()
+        dialed.may_pause_pings = True
+        for connection in (dialed, served):
+            await wait_until_async(
+                lambda c=connection: c._silent_intervals == -PAUSE_INTERVAL_COUNT
+            )
+        link.drop_bytes(*BOTH_DIRECTIONS)
+        await wait_until_async(lambda: dialed.is_stalled and served.is_stalled)
+
+
+@run_in_loop
+async def test_dial_that_is_cancelled_during_a_reset_logs_no_error(network):
+    async def run_iterations(count):
+        for _ in range(count):
+            await asyncio.sleep(0)
+
+    for reset_index, cancel_index in product(range(6), repeat=2):
+        with socket.create_server((HOST, 0)) as server:
+            dial = asyncio.create_task(
+                endpoints.connect(*server.getsockname(), network.member, LIMITS, 0, network.dialed)
+            )
+            while not select.select([server], [], [], 0)[0]:
+                await run_iterations(1)
+            with server.accept()[0] as accepted:
+                accepted.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                await run_iterations(reset_index)
+        await run_iterations(cancel_index)
+        dial.cancel()
+        await asyncio.gather(dial, return_exceptions=True)
+    gc.collect()  # A future reports its unretrieved exception to the handler of `run_in_loop`.

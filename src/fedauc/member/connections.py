@@ -77,6 +77,7 @@ class ReplicaConnections:
                 routes.handle_message(replica_id, connection, message)
 
             def set_silence_timeout(has_fallback: bool) -> None:
+                connection.may_pause_pings = not has_fallback
                 seconds = (
                     TIMEOUTS.short_silence_seconds if has_fallback else TIMEOUTS.silence_seconds
                 )

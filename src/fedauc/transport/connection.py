@@ -9,7 +9,7 @@
   client pings in every interval without an exchange of messages. Its pings queue behind an upload,
   so the server also acknowledges any interval in which it received bytes. The server sends no
   heartbeat otherwise, so a loss in either direction is silence at the client, whose pings then tell
-  the server so.
+  the server so. A client that has long sent nothing may announce a pause in its ping.
 - Silence is counted in timer ticks, not in seconds, so a process that was paused does not
   conclude that its peers are dead.
 """
@@ -43,10 +43,12 @@ FRAME_BYTES = 256 * 1024
 MAX_REASON_LENGTH = 1000
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 REPORT_INTERVAL_COUNT = 8
+# After sending nothing for the first count, a client may skip the second count after each ping.
+IDLE_INTERVAL_COUNT, PAUSE_INTERVAL_COUNT = 4, 2
 
 _PARSE_BYTES = 16 * 1024  # The rate limit is applied after parsing each slice of this size.
 _PING_PAYLOAD = b"p"  # Distinguishes the answer to a ping from the server's acknowledgement.
-_STALLED_PING_PAYLOAD = b"s"
+_STALLED_PING_PAYLOAD, _PAUSE_PING_PAYLOAD = b"s", b"i"
 _TCP_INFO = struct.Struct("52xI")  # Up to `tcpi_last_data_recv`, in milliseconds.
 _KERNEL_TICK_SECONDS = 0.004  # The resolution of that field.
 
@@ -81,6 +83,7 @@ class Connection(asyncio.Protocol):
         self.on_partial_message: Callable[[], None] = lambda: None
         self.receive_time = time.monotonic()  # Of the last received byte.
         self.silence_timeout_seconds = TIMEOUTS.silence_seconds
+        self.may_pause_pings = False  # Requires a long silence timeout at both ends.
         # The monotonic time at which a transfer last delayed a ping or waited for credit.
         self.congestion_time = 0.0
         self._loop = asyncio.get_running_loop()
@@ -101,7 +104,8 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._fragments = bytearray()
         self._has_received = self._has_sent = self._has_message = False  # In the current interval.
-        self._silent_intervals = self._unanswered_ping_count = self._interval_count = 0
+        self._silent_intervals = 0  # Negative during a pause.
+        self._unanswered_ping_count = self._interval_count = self._idle_intervals = 0
         self._is_peer_stalled = self._has_reported_stall = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
@@ -113,6 +117,7 @@ class Connection(asyncio.Protocol):
 
     def send(self, data: bytes) -> None:
         if self._check_writable():
+            self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
             self._flow.send_message(data)
 
     def close(self, reason: str) -> None:
@@ -163,10 +168,11 @@ class Connection(asyncio.Protocol):
         try:
             if was_stalled and not self.is_stalled:
                 self.on_stall_change()
-            for start in range(0, len(data), _PARSE_BYTES):
+            step = _PARSE_BYTES if self._limits.max_messages_per_second else len(data)
+            for start in range(0, len(data), step):
                 if self.closed.done():
                     return
-                websocket.receive_data(data[start : start + _PARSE_BYTES])
+                websocket.receive_data(data[start : start + step])
                 for event in websocket.events_received():
                     if not isinstance(event, Frame):
                         self._complete_handshake(event)
@@ -216,6 +222,8 @@ class Connection(asyncio.Protocol):
         if not self.is_open:
             return
         if frame.opcode is Opcode.PING:
+            if frame.data == _PAUSE_PING_PAYLOAD:
+                self._silent_intervals = -PAUSE_INTERVAL_COUNT
             if self._is_peer_stalled != (frame.data == _STALLED_PING_PAYLOAD):
                 self._is_peer_stalled = not self._is_peer_stalled
                 self.on_stall_change()
@@ -223,9 +231,14 @@ class Connection(asyncio.Protocol):
             self._handle_fragment(frame)
         elif len(frame.data) == REPORT_FORMAT.size:
             report = CreditReport(*REPORT_FORMAT.unpack(frame.data))
-            self._flow.handle_report(report, self._get_arrival_time())
+            is_measured, self._has_message = self._flow.may_precede_sample(report), True
+            self._flow.handle_report(
+                report, self._get_arrival_time() if is_measured else self.receive_time
+            )
         else:
             self._unanswered_ping_count -= bool(frame.data)
+            if frame.data == _PAUSE_PING_PAYLOAD and self._idle_intervals >= IDLE_INTERVAL_COUNT:
+                self._silent_intervals = -PAUSE_INTERVAL_COUNT
 
     def _handle_fragment(self, frame: Frame) -> None:
         self._flow.handle_slice(len(frame.data), frame.fin)
@@ -325,7 +338,7 @@ class Connection(asyncio.Protocol):
                 self.on_stall_change()
 
     def _send_heartbeat(self) -> None:
-        if not self._check_writable():
+        if self._silent_intervals < 0 or not self._check_writable():
             return
         self._interval_count += 1
         if self._interval_count % REPORT_INTERVAL_COUNT == 1:
@@ -333,15 +346,22 @@ class Connection(asyncio.Protocol):
         if isinstance(self._websocket, ClientProtocol):
             if (self._unanswered_ping_count > 0 or self._flow.queued_bytes) and self._has_received:
                 self.congestion_time = time.monotonic()
+            self._idle_intervals += 1
             if not (self._has_message and self._has_sent) or self._has_reported_stall:
-                self._unanswered_ping_count += 1
-                self._has_reported_stall = self.is_stalled
-                self._websocket.send_ping(
-                    _STALLED_PING_PAYLOAD if self.is_stalled else _PING_PAYLOAD
-                )
+                self._send_ping()
         elif self._has_received and not self._has_sent:
             self._websocket.send_pong(b"")
         self._flush_frames()
+
+    def _send_ping(self) -> None:
+        self._unanswered_ping_count += 1
+        self._has_reported_stall = self.is_stalled
+        if self.is_stalled:
+            self._websocket.send_ping(_STALLED_PING_PAYLOAD)
+        elif self.may_pause_pings and self._idle_intervals >= IDLE_INTERVAL_COUNT:
+            self._websocket.send_ping(_PAUSE_PING_PAYLOAD)
+        else:
+            self._websocket.send_ping(_PING_PAYLOAD)
 
     def _disconnect_peer(self, reason: str) -> None:
         if self.closed.done():

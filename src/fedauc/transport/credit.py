@@ -76,7 +76,7 @@ class CreditFlow:
         self._account = link.get_account(member_name) if link and member_name else None
         self._connection_id = self._account.member_id if self._account else connection_id
         self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
-        self._is_open = True
+        self._is_open, self._is_answer_due = True, False
         self._peer = CreditReport(0, 0, 0, 0, 0, 0)
         self._reported = CreditReport(0, 0, 0, 0, 0, 0)
 
@@ -127,6 +127,12 @@ class CreditFlow:
         """Also call this every few seconds, so that an idle connection follows clock drift."""
         self._write_report(self._create_report())
 
+    def may_precede_sample(self, report: CreditReport) -> bool:
+        """Return whether `handle_report` needs the exact arrival time, and not a later one."""
+        if self._link and self._received_bytes < min(report.demand_bytes, self._credit_bytes):
+            return True
+        return self._received_bytes < report.sampled_bytes
+
     def handle_report(self, report: CreditReport, arrival_time: float) -> None:
         previous, self._peer = self._peer, report
         if not previous.received_bytes <= report.received_bytes <= self._sent_bytes:
@@ -144,8 +150,10 @@ class CreditFlow:
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
                 self._record_activity()
             link.inbound.add_transfer(self._inbound)
-        if not previous.send_microseconds:
-            self.send_report()  # The peer learns the transit time of an idle connection.
+        # The answer to the first report gives the peer the transit time of an idle connection.
+        needs_credit = self._reported.credit_bytes < min(report.demand_bytes, self._credit_bytes)
+        if needs_credit or not previous.send_microseconds:
+            self.send_report()
         self._start_sending()
 
     def handle_slice(self, byte_count: int, is_last: bool) -> None:
@@ -172,10 +180,12 @@ class CreditFlow:
                 advance_end = self._received_bytes + self._advance_bytes
                 self._credit_bytes = max(self._credit_bytes, advance_end)
             link.inbound.add_transfer(self._inbound)
+        # A member that answers models needs its advance credit only with the next model.
+        can_credit_wait = self._is_answer_due and self._received_bytes == self._peer.demand_bytes
+        self._is_answer_due &= not is_last
         if (
-            self._credit_bytes > self._reported.credit_bytes
-            or self._reported.received_bytes < self._peer.sampled_bytes <= self._received_bytes
-        ):
+            self._credit_bytes > self._reported.credit_bytes and not can_credit_wait
+        ) or self._reported.received_bytes < self._peer.sampled_bytes <= self._received_bytes:
             self.send_report()
 
     def _record_activity(self) -> None:
@@ -263,6 +273,7 @@ class CreditFlow:
 
     def _record_sent_slice(self, byte_count: int) -> None:
         self._sent_bytes += byte_count
+        self._is_answer_due = self._account is not None
         self._record_activity()
         if self._link and (sample_bytes := self._link.outbound.rate.select_sample(byte_count)):
             self._sampled_bytes = self._sent_bytes
