@@ -91,6 +91,14 @@ def test_fast_link_is_in_use_after_a_few_round_trips(round_trip_seconds):
     assert run_rounds(traffic, 1) < 0.1 + 12 * round_trip_seconds
 
 
+def test_broadcast_that_ends_within_a_round_trip_follows_a_lower_capacity():
+    traffic = RoundTraffic(TrafficSettings(1000, 400, update_bytes=2000, round_trip_seconds=(0.2,)))
+    run_rounds(traffic)
+    traffic.machine.uplink.bytes_per_second /= 3
+    run_rounds(traffic)
+    assert traffic.machine._state.member_rates[1].capacity < 1.5 * 125e6 / 3
+
+
 def test_first_round_on_a_slow_link_loses_few_packets():
     traffic = RoundTraffic(TrafficSettings(10, 200, 12, update_bytes=30_000, jitter_seconds=0.02))
     traffic.run_round()

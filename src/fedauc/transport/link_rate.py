@@ -68,7 +68,9 @@ class RateState(ctypes.Structure):
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
         ("has_delayed", ctypes.c_bool),
         ("has_congested", ctypes.c_bool),
-        ("honest_rate", ctypes.c_double),  # The proven rate when many members were last active.
+        ("activity_time", ctypes.c_double),  # Of the last count of active members.
+        ("honest_end_time", ctypes.c_double),
+        ("honest_rate", ctypes.c_double),  # The capacity that deliveries had confirmed by then.
         ("reserved_bytes", ctypes.c_double),  # A total, as are the next two byte counts.
         ("admitted_bytes", ctypes.c_double),  # At `admission_time`. It grows at the current rate.
         ("admission_time", ctypes.c_double),
@@ -128,6 +130,7 @@ class LinkRate:
         """Return the offset of a new reservation, for `compute_wait`."""
         state = self._state
         self._settle_admissions(now)
+        self._check_honest_traffic(now)
         if now > state.free_time + DRAIN_SECONDS:
             self._start_phase(0)
         opposite = self._opposite_state  # Most links are symmetric.
@@ -248,16 +251,25 @@ class LinkRate:
             self._reduce_rate(delays, waited_seconds, state.wait_time > start_time)
         else:
             self._increase_rate(min(waited_seconds, MIN_MEASURED_SECONDS))
-        self._undo_unconfirmed_reductions()
+        self._undo_unconfirmed_reductions(now)
 
-    def _undo_unconfirmed_reductions(self) -> None:
+    def _check_honest_traffic(self, now: float) -> bool:
+        """Return whether many members are active, or were when the current samples were sent."""
+        state = self._state
+        if self.activity and now >= state.activity_time + INTERVAL_SECONDS:
+            state.activity_time = now
+            if self.activity.includes_honest_members():
+                state.honest_end_time = now + state.round_trip_seconds + MIN_MEASURED_SECONDS
+        return bool(now < state.honest_end_time)
+
+    def _undo_unconfirmed_reductions(self, now: float) -> None:
         state = self._state
         if self.activity is None:
             return
-        if self.activity.includes_honest_members():
+        if self._check_honest_traffic(now):
             if not state.honest_rate:
                 state.has_congested = state.has_delayed = False
-            state.honest_rate = self.get_proven_rate()
+            state.honest_rate = min(state.capacity, state.peak_rate)
         else:
             min_rate = state.honest_rate or INITIAL_BYTES_PER_SECOND
             state.capacity = max(state.capacity, min_rate)
