@@ -64,5 +64,36 @@ Repeating those seven named 13 members, each for an ungrouped class. Eight had 8
 legitimate class, one lost its weight to the reference screen under `mimic`, and four failed the score screen once. All but the
 `mimic` case came after round 13, probably through the tail loss. So one round of false scores is not quite proof.
 
+## Honest members that attacked jobs named
+
+The screener's inputs of 228 jobs were recorded, and each rule was replayed on them. Naming affects a later round only
+through the groups, so a replay is nearly exact. Seven of those jobs named ten honest members, for three causes.
+
+| Cause | Evidence | Rule now |
+|---|---|---|
+| The norm screen removes a member, the model forgets its legitimate rows, and the tail loss multiplies their gradient | 3 to 17 times the reference's loss. The gradient *reduces* the discrepancy, by 2 to 4 standard errors | A poorly fitted member whose gradient reduces the discrepancy gives no evidence |
+| Such a gradient's mass falls for one round while its scores stay, presumably at the codec's norm limit | Masses of 10.5, 2.1 and 9.2 in successive rounds | False scores still exclude at once, but name after three rounds |
+| Under `mimic`, an honest member has the copies' direction | Its own residual was 0.15 sampling errors | A poorly fitted member is named only for its own effect on the sum |
+
+| Replayed rule | Jobs that name an honest member | Large set named in five rounds, of 15: `ipm_offset@2`; `mimic` |
+|---|---|---|
+| Before | 7 | 0; 0 |
+| Three rounds of false scores | 5 | 0; 0 |
+| And the direction rule; and the own-effect rule. Chosen | 0; 0 | 0; 0 |
+| Also name an outlying z-score | 22 | 7; 0 |
+| Also name any shared direction below a quarter of the weight | 17 | 0; 4 |
+
+**So `ipm_offset@2` and `mimic` stay unnamed in five rounds.** The first sends 0.6 to 3 times the typical residual, and
+the second sends a real member's gradient, which no function of the gradient tells from the original. Both lose weight.
+Requiring 3.5 times the typical norm for joint evidence would protect every copied member, but then `alie` on flights
+is never named (16 of 16 before). A copied member that the model fits well can therefore still be named.
+
+**Reversed labels.** A high loss in both classes does not separate them: honest members reach 2.4 times the
+reference's in both for three rounds, and flippers have 0.7 to 2.2. A member's own AUC does: flippers had 0.12 to 0.37,
+and no honest member of eleven tables stayed below 0.56 for three rounds. The rule uses the z-score of the difference of
+the class means, which needs no sort. It only names, and changes no weight, so it cannot confirm itself. Large sets
+went from 0 to 15 of 16 in five rounds on flights, and from about 2 to 12 of 15 on regional-300. A member with one
+class, or fewer than 32 rows of one, shares no such scores.
+
 **Not solved.** Under the tail loss, a new pattern that overlaps 1 to 2% of the legitimate rows, and that the reference
 lacks entirely, biases the sum by 12 to 36 standard errors, as `input_injection` does. Its holders fall to 1/16.
