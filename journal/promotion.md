@@ -112,7 +112,8 @@ was chosen knowing that. A member that screening excludes is not absent, so lyin
 That limit failed on a fresh month (seed 11) in which the holder kept a window of seven days, and so 5% of the fraud rows.
 The job without it was promoted, 0.0018 better on the table, and the pattern's recall fell from 0.517 to 0.363. The limit
 is now 1% and 20 rows, near the least that a job learns a pattern from. More members can thus delay a promotion, so the
-three tables are counted for all of them together. The cost: a day's outage of any such bank keeps yesterday's model.
+three tables are counted for all of them together, except that a member of under half a holder's share does not use up
+the wait for that holder. The cost: a day's outage of any such bank keeps yesterday's model.
 
 ## Significant small losses
 The rule refused a loss only if its whole interval lay below -0.002. Repeated warm starts on unchanged `cards` files

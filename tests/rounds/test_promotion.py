@@ -113,10 +113,11 @@ def test_operator_confirms_that_a_large_holder_has_left(system, action):
 
 def test_absence_ends_after_some_days_but_not_after_reruns(system):
     for day in range(MAX_ABSENT_TABLE_COUNT):
-        present = [index for index in range(10) if index != day]
+        present = [index for index in range(10) if index != day + 1]
         for _ in range(2):
             assert not run_job(system, present, table_digest=str(day)).is_promoted
-    assert run_job(system, range(1, 10), table_digest="next").is_promoted
+    assert not run_job(system, range(1, 10), table_digest="far larger holder").is_promoted
+    assert run_job(system, range(8), table_digest="next").is_promoted
 
 
 def run_job_with_findings(system, directions, is_gross=True):

@@ -44,7 +44,7 @@ MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
-# All absences together delay a promotion by at most this many held-out tables.
+# Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_LISTED_OBJECTIONS = 3
 
@@ -223,15 +223,22 @@ def _find_absent_holders(
     promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
     updates = [*state.accepted.values(), *record.updates]
     shares = compute_fraud_shares(updates, job.row_ceilings, job.plan.start_version, record.version)
-    table_digests = {
-        other.table_digests.get("holdout")
-        for other in state.jobs[promoted_job.job_id :]
-        if other.promotion and other.promotion.absent_members
-    }
-    if len(table_digests - {job.table_digests.get("holdout")}) >= MAX_ABSENT_TABLE_COUNT:
-        return {}
+    holders = promoted_job.large_holders
+
+    def has_waited_for(share: float) -> bool:
+        """Much smaller members' absences do not use up the wait for a holder of `share`."""
+        table_digests = {
+            other.table_digests.get("holdout")
+            for other in state.jobs[promoted_job.job_id :]
+            if other.promotion
+            and any(2 * holders.get(name, 0) >= share for name in other.promotion.absent_members)
+        }
+        return len(table_digests - {job.table_digests.get("holdout")}) >= MAX_ABSENT_TABLE_COUNT
+
     return {
         name: share
-        for name, share in promoted_job.large_holders.items()
-        if name in members and shares[members[name]] < DEPLETED_SHARE * share
+        for name, share in holders.items()
+        if name in members
+        and shares[members[name]] < DEPLETED_SHARE * share
+        and not has_waited_for(share)
     }
