@@ -42,7 +42,6 @@ from fedauc.transport.link import Link
 FRAME_BYTES = 256 * 1024
 MAX_REASON_LENGTH = 1000
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
-REPORT_INTERVAL_COUNT = 8
 # After sending nothing for the first count, a client may skip the second count after each ping.
 IDLE_INTERVAL_COUNT, PAUSE_INTERVAL_COUNT = 4, 2
 
@@ -105,7 +104,7 @@ class Connection(asyncio.Protocol):
         self._fragments = bytearray()
         self._has_received = self._has_sent = self._has_message = False  # In the current interval.
         self._silent_intervals = 0  # Negative during a pause.
-        self._unanswered_ping_count = self._interval_count = self._idle_intervals = 0
+        self._unanswered_ping_count = self._idle_intervals = 0
         self._is_peer_stalled = self._has_reported_stall = False
         self._rate_clock = 0.0  # When the messages so far would have arrived at the maximum rate.
         self._is_throttled = False
@@ -222,6 +221,7 @@ class Connection(asyncio.Protocol):
         if not self.is_open:
             return
         if frame.opcode is Opcode.PING:
+            self._flow.send_report()
             if frame.data == _PAUSE_PING_PAYLOAD:
                 self._silent_intervals = -PAUSE_INTERVAL_COUNT
             if self._is_peer_stalled != (frame.data == _STALLED_PING_PAYLOAD):
@@ -340,9 +340,6 @@ class Connection(asyncio.Protocol):
     def _send_heartbeat(self) -> None:
         if self._silent_intervals < 0 or not self._check_writable():
             return
-        self._interval_count += 1
-        if self._interval_count % REPORT_INTERVAL_COUNT == 1:
-            self._flow.send_report()
         if isinstance(self._websocket, ClientProtocol):
             if (self._unanswered_ping_count > 0 or self._flow.queued_bytes) and self._has_received:
                 self.congestion_time = time.monotonic()
@@ -362,6 +359,7 @@ class Connection(asyncio.Protocol):
             self._websocket.send_ping(_PAUSE_PING_PAYLOAD)
         else:
             self._websocket.send_ping(_PING_PAYLOAD)
+        self._flow.send_report()
 
     def _disconnect_peer(self, reason: str) -> None:
         if self.closed.done():

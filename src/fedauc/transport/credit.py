@@ -26,7 +26,7 @@ UNLIMITED_BYTES = (1 << 64) - 1
 ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
 MAX_CLOCK_DRIFT = 1e-4
 MAX_ROUND_TRIP_SECONDS = 1.0
-REPORT_FORMAT = struct.Struct("<QQQQqq")
+REPORT_FORMAT = struct.Struct("<QQQQqdf")
 
 
 class CreditError(FedaucError):
@@ -41,20 +41,9 @@ class CreditReport(NamedTuple):
     received_bytes: int
     sampled_bytes: int  # The peer sends a report once it has received this many.
     send_microseconds: int
-    transit_microseconds: int  # Of the last report received: arrival time minus send time.
-
-
-class _DelayFilter:
-    """Subtracts the propagation delay and the clocks' offset from transit times."""
-
-    def __init__(self) -> None:
-        self.base_seconds, self._base_time = math.inf, 0.0
-
-    def compute_delay(self, transit_microseconds: int, now: float) -> float:
-        seconds = transit_microseconds / 1e6
-        drift_seconds = MAX_CLOCK_DRIFT * (now - self._base_time)
-        self.base_seconds, self._base_time = min(seconds, self.base_seconds + drift_seconds), now
-        return seconds - self.base_seconds
+    # Of the reports received: the lowest arrival time minus send time, and the last one's excess.
+    base_transit_seconds: float = 0.0
+    delay_seconds: float = 0.0
 
 
 class CreditFlow:
@@ -77,8 +66,8 @@ class CreditFlow:
         self._connection_id = self._account.member_id if self._account else connection_id
         self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
         self._is_open, self._is_answer_due = True, False
-        self._peer = CreditReport(0, 0, 0, 0, 0, 0)
-        self._reported = CreditReport(0, 0, 0, 0, 0, 0)
+        self._peer = CreditReport(0, 0, 0, 0, 0)
+        self._reported = CreditReport(0, 0, 0, 0, 0)
 
         self._messages: deque[bytes] = deque()  # The first one is metered.
         self._offset = 0  # In the first message.
@@ -87,14 +76,12 @@ class CreditFlow:
         # Members connect site by site. In that order, a broadcast would end with the farthest site.
         position = connection_id % 1024 / 1024 if self._account else 1.0
         self._outbound = Transfer(self._count_sendable_bytes, self._send_bytes, position)
-        self._outbound_filter = _DelayFilter()
 
         self._credit_bytes = 0 if link else UNLIMITED_BYTES
         self._received_bytes = self._advance_bytes = self._message_bytes = 0
         self._inbound = Transfer(self._count_grantable_bytes, self._grant_bytes)
-        self._inbound_filter = _DelayFilter()
-        self._transit_microseconds = (1 << 63) - 1
-        self._inbound_delay_seconds = 0.0
+        self._base_transit_seconds = math.inf
+        self._delay_seconds = self._arrival_time = 0.0
 
     def open(self) -> None:
         if self._link and not self._account:
@@ -124,7 +111,7 @@ class CreditFlow:
             self.send_report()
 
     def send_report(self) -> None:
-        """Also call this every few seconds, so that an idle connection follows clock drift."""
+        """Also call this with each ping and its answer, so that some report finds no queue."""
         self._write_report(self._create_report())
 
     def may_precede_sample(self, report: CreditReport) -> bool:
@@ -140,11 +127,14 @@ class CreditFlow:
                 f"the peer acknowledges {report.received_bytes} bytes; "
                 f"expected {previous.received_bytes} to {self._sent_bytes}"
             )
-        if report.send_microseconds < 0:
-            raise CreditError(f"the peer's timestamp {report.send_microseconds} is negative")
-        self._transit_microseconds = int(arrival_time * 1e6) - report.send_microseconds
+        if not 0 <= report.delay_seconds < math.inf or math.isnan(report.base_transit_seconds):
+            raise CreditError(f"the peer reports an invalid delay: {report}")
+        self._measure_delay(arrival_time - report.send_microseconds / 1e6, arrival_time)
         if link := self._link:
-            self._measure_delays(link, report)
+            while self._samples and self._samples[0][0] <= report.received_bytes:
+                self._record_delivery(
+                    link.outbound, self._samples.popleft()[1], report.delay_seconds
+                )
             if self._account and report.demand_bytes > previous.demand_bytes:
                 byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
@@ -175,7 +165,7 @@ class CreditFlow:
             self._record_activity()
         if link := self._link:
             if sample_bytes := link.inbound.rate.select_sample(byte_count):
-                self._record_delivery(link.inbound, sample_bytes, self._inbound_delay_seconds)
+                self._record_delivery(link.inbound, sample_bytes, self._delay_seconds)
             if self._received_bytes == self._peer.demand_bytes:
                 advance_end = self._received_bytes + self._advance_bytes
                 self._credit_bytes = max(self._credit_bytes, advance_end)
@@ -197,18 +187,18 @@ class CreditFlow:
                 if activity := queue.rate.activity:
                     activity.set_active(self._account.member_id, is_active and self._is_open)
 
-    def _measure_delays(self, link: Link, report: CreditReport) -> None:
-        now = self._get_time()
-        self._inbound_delay_seconds = self._inbound_filter.compute_delay(
-            self._transit_microseconds, now
+    def _measure_delay(self, transit_seconds: float, arrival_time: float) -> None:
+        """The lowest transit time is the propagation delay plus the clocks' offset."""
+        drift_seconds = MAX_CLOCK_DRIFT * (arrival_time - self._arrival_time)
+        self._base_transit_seconds = min(
+            transit_seconds, self._base_transit_seconds + drift_seconds
         )
-        delay_seconds = self._outbound_filter.compute_delay(report.transit_microseconds, now)
-        while self._samples and self._samples[0][0] <= report.received_bytes:
-            self._record_delivery(link.outbound, self._samples.popleft()[1], delay_seconds)
+        self._delay_seconds = transit_seconds - self._base_transit_seconds
+        self._arrival_time = arrival_time
 
     def _record_delivery(self, queue: TransferQueue, byte_count: int, delay_seconds: float) -> None:
         # The clocks' offset cancels in the sum.
-        seconds = self._inbound_filter.base_seconds + self._outbound_filter.base_seconds
+        seconds = self._base_transit_seconds + self._peer.base_transit_seconds
         round_trip_seconds = min(max(seconds, 0), MAX_ROUND_TRIP_SECONDS)
         queue.rate.record_delivery(
             self._connection_id, byte_count, delay_seconds, round_trip_seconds, self._get_time()
@@ -221,7 +211,8 @@ class CreditFlow:
             self._received_bytes,
             self._sampled_bytes,
             max(int(self._get_time() * 1e6), 1),
-            self._transit_microseconds,
+            self._base_transit_seconds,
+            self._delay_seconds,
         )
         return self._reported
 

@@ -37,8 +37,7 @@ TARGET_DELAY_SECONDS = 0.012
 DRAIN_SECONDS = 0.15  # A queue is drained within this time, but at no less than half the capacity.
 BURST_SECONDS = 0.01  # Unused time that may be made up for.
 STARTUP_GAIN = 3.0
-DELAYED_STARTUP_GAIN = 2.0  # After a delay that was too short for measuring the capacity.
-MAX_PEAK_GAIN = 1.5
+MAX_PEAK_GAIN = 1.4
 MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.1, 4.0
 WINDOW_ROUND_TRIPS, WINDOW_SECONDS = 2, 0.1  # Their sum bounds the undelivered bytes.
 FULL_WINDOW_SHARE = 0.25  # Of the proven rate, admitted beyond that bound.
@@ -66,7 +65,7 @@ class RateState(ctypes.Structure):
         ("high_sample_count", ctypes.c_int64),  # Consecutive.
         ("last_delay", ctypes.c_double),
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
-        ("has_delayed", ctypes.c_bool),
+        ("has_delayed", ctypes.c_bool),  # Even if too briefly for measuring the capacity.
         ("has_congested", ctypes.c_bool),
         ("activity_time", ctypes.c_double),  # Of the last count of active members.
         ("honest_end_time", ctypes.c_double),
@@ -192,9 +191,9 @@ class LinkRate:
             state.interval_end_time = now + INTERVAL_SECONDS
         state.interval_bytes += byte_count
         if is_low and not (state.has_congested or state.congestion_time):
-            seconds = max(now - state.interval_start_time, INTERVAL_SECONDS)
-            gain = DELAYED_STARTUP_GAIN if state.has_delayed else STARTUP_GAIN
-            state.capacity = max(state.capacity, gain * state.interval_bytes / seconds)
+            rate = state.interval_bytes / max(now - state.interval_start_time, INTERVAL_SECONDS)
+            rate = MAX_PEAK_GAIN * state.delivery_rate if state.has_delayed else STARTUP_GAIN * rate
+            state.capacity = max(state.capacity, rate)
         if now >= state.interval_end_time:
             self._end_interval(now)
 
@@ -313,9 +312,10 @@ class LinkRate:
             return  # The link has spare capacity, so the delay is elsewhere.
         if is_measured or not state.has_congested:
             state.capacity = min(state.capacity, state.peak_rate)
-        if len(self._list_delays(state.congestion_time)) < MIN_CONGESTED_CONNECTIONS:
+        connection_count = len(self._list_delays(state.congestion_time))
+        state.has_delayed |= self.activity is not None and connection_count > 2
+        if connection_count < MIN_CONGESTED_CONNECTIONS:
             return
-        state.has_delayed = True
         state.has_congested |= is_measured
         if not is_waiting:
             state.waited_seconds = 0
