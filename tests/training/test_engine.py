@@ -8,7 +8,6 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.training.engine import (
     MAX_SAMPLE_BYTES,
     MIN_ROW_LIMIT,
-    UNENROLLED_ROW_LIMIT,
     TrainingEngine,
 )
 from fedauc.training.evaluator import collect_report_scores
@@ -55,7 +54,7 @@ def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():
     assert all(positive >= 100 for positive, _ in large)
     assert sum(negative for _, negative in large) * 500 * 4 == pytest.approx(MAX_SAMPLE_BYTES, 1e-3)
     assert small == (MIN_ROW_LIMIT, MIN_ROW_LIMIT)
-    assert unenrolled == (UNENROLLED_ROW_LIMIT, UNENROLLED_ROW_LIMIT)
+    assert unenrolled == (65_536, 65_536)
 
 
 @pytest.mark.parametrize(

@@ -10,10 +10,11 @@ from fedauc.algorithms import hyperparameters
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelSettings
+from fedauc.data.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.settings import TrainingSettings
-from testing.in_process import run_rounds
+from testing.in_process import Consortium, run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 
 SETTINGS = TrainingSettings(
@@ -102,6 +103,44 @@ def test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start(consortium, pare
         positive, negative = compute_pattern_scores(iterate.tobytes())
         margins.append(np.median(positive) - np.quantile(negative, 0.99))
     assert abs(np.diff(margins)).max() < 0.3
+
+
+def test_warm_starts_on_unchanged_rows_keep_the_auc_and_the_weight_norm():
+    generator, input_width = np.random.default_rng(0), 12
+
+    def draw_class_rows(fraud_count):
+        rows = generator.standard_normal((5 * fraud_count, input_width), np.float32)
+        rows[np.arange(fraud_count), generator.integers(3, size=fraud_count)] += 3.2
+        return np.split(rows, [fraud_count])
+
+    consortium = Consortium(
+        [MemberRows(*draw_class_rows(1000), (1000, 4000)) for _ in range(3)],
+        np.concatenate(draw_class_rows(2000)),
+        np.arange(10_000) < 2000,
+        continuous_inputs=tuple(range(input_width)),
+    )
+    settings = msgspec.structs.replace(SETTINGS, model=ModelSettings(), negative_batch_rows=8000)
+    weights, aucs, norms = None, [], []
+    for _ in range(6):
+        *_, final = run_rounds(consortium, settings, initial_weights=weights)
+        weights = final.snapshot.weights
+        aucs.append(final.metrics.auc)
+        norms.append(abs(np.frombuffer(weights, np.float32)).sum())
+    assert aucs[-1] > aucs[0] - 0.0015 and norms[-1] < 1.2 * norms[0]
+
+
+def test_warm_start_removes_a_shift_of_its_parents_scores(consortium, parent_weights):
+    shifted = np.frombuffer(parent_weights, np.float32).copy()
+    shifted[-MODEL.parameter_shapes["output.bias"][0]] += 15
+    weights = train_weights(consortium, shifted.tobytes())
+    assert compute_pattern_scores(shifted.tobytes())[1].mean() > 12
+    assert abs(compute_pattern_scores(weights)[1].mean()) < 3
+    assert compute_learned_share(weights, parent_weights) > 0.95
+
+
+def test_job_without_validation_rows_has_the_shortest_phases(consortium):
+    settings = msgspec.structs.replace(SETTINGS, reference_fraction=0)
+    assert len(list(run_rounds(consortium, settings))) == 20 + 4 + 2
 
 
 def test_warm_start_from_a_poor_parent_reaches_a_cold_starts_auc(other_members):

@@ -1,0 +1,73 @@
+"""A cold start's first steps, which the leader takes on the step rows alone.
+
+These steps are coarse, so a few thousand fraud rows give them as well as all members do, and each
+saves a round. More steps would overfit those rows. See journal/initial-steps.md.
+"""
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.optimizer import OptimizerState
+from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT
+from fedauc.algorithms.sampling import select_window
+from fedauc.algorithms.working_set import WorkingSet, get_basis_network
+from fedauc.training.broadcast import Broadcast
+from fedauc.training.holdout_chunks import ClassRows
+from fedauc.training.interface import TrainingPlan
+from fedauc.training.learner import Learner, LearnerState
+from fedauc.training.local import compute_class_gradient
+from fedauc.training.participation import Participation
+from fedauc.training.planner import ClassGradients
+from fedauc.training.problem import create_round_problem
+from fedauc.training.reference import SHARD_BATCH_ROWS, SHARD_COUNT, CoordinatorRows
+from fedauc.training.term_selection import get_wide_network
+
+FRAUD_ROWS_PER_STEP = 1200  # Of one batch of the step rows.
+
+
+def count_initial_steps(model: Model, step_rows: ClassRows | None) -> int:
+    """A wide table needs its first rounds to test terms, and another model's step can be slow."""
+    if step_rows is None or not get_basis_network(model) or get_wide_network(model):
+        return 0
+    return min(len(step_rows[0]), SHARD_COUNT * SHARD_BATCH_ROWS[0]) // FRAUD_ROWS_PER_STEP
+
+
+def take_initial_steps(
+    plan: TrainingPlan, model: Model, rows: CoordinatorRows, state: LearnerState
+) -> OptimizerState:
+    """Return the optimizer's state for the first round. `state` has the random initial weights."""
+    learner = Learner(plan, model, rows._replace(validation=None), state.iterate, state, {})
+    class_totals = Participation(plan.row_ceilings, b"").compute_class_totals()
+    rare_row_count = float(class_totals.min()) or NOMINAL_ROW_COUNT
+    for index in range(count_initial_steps(model, rows.step)):
+        learner.advance_tables(
+            plan.start_version, np.zeros(0, bool), lambda histograms, *_: histograms
+        )
+        noise, iterate = learner.compute_noise(rare_row_count), learner.optimizer_state.iterate
+        broadcast = Broadcast(index, (0, 0), noise, learner.tables.tables, iterate)
+        problem = create_round_problem(
+            broadcast,
+            WorkingSet(model, None),
+            iterate,
+            rows.unlabelled,
+            learner.tables.histograms,
+            rare_row_count,
+            plan.settings.seed,
+        )
+        assert rows.step
+        values = _compute_class_gradients(model, broadcast, rows.step, plan.settings.seed)
+        gradients = ClassGradients(values, None, False, np.zeros_like(values))
+        step = learner.compute_step(problem, learner.prepare_step(problem), gradients)
+        learner.optimizer_state = step.state
+    return learner.optimizer_state
+
+
+def _compute_class_gradients(
+    model: Model, broadcast: Broadcast, class_rows: ClassRows, seed: int
+) -> FloatArray:
+    generator, gradients = np.random.default_rng([broadcast.round_index, seed, 2]), []
+    for class_index, (rows, size) in enumerate(zip(class_rows, SHARD_BATCH_ROWS, strict=True)):
+        batch = rows[select_window(len(rows), SHARD_COUNT * size, broadcast.round_index)]
+        _, gradient = compute_class_gradient(model, broadcast, class_index, batch, 1, generator)
+        gradients.append(gradient)
+    return np.array(gradients)

@@ -1,0 +1,53 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelSettings
+from fedauc.training import initial_steps
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
+
+SETTINGS = TrainingSettings(positive_batch_rows=4000, negative_batch_rows=4000)
+
+
+def create_consortium_with_holdout(fraud_count):
+    generator = np.random.default_rng(5)
+    class_rows = draw_rows(generator, fraud_count, True), draw_rows(generator, 12_000, False)
+    return replace(
+        create_consortium([(2000, 4000)] * 4),
+        holdout_features=np.concatenate(class_rows),
+        holdout_labels=np.arange(fraud_count + 12_000) < fraud_count,
+    )
+
+
+def test_initial_steps_save_rounds_at_the_same_final_auc(monkeypatch):
+    consortium = create_consortium_with_holdout(12_000)
+    aucs = [result.metrics.auc for result in run_rounds(consortium, SETTINGS)]
+    monkeypatch.setattr(initial_steps, "FRAUD_ROWS_PER_STEP", 10**6)
+    control_aucs = [result.metrics.auc for result in run_rounds(consortium, SETTINGS)]
+    assert aucs[0] > control_aucs[2] and len(aucs) < len(control_aucs)
+    assert aucs[-1] > control_aucs[-1] - 0.001
+
+
+@pytest.mark.parametrize(
+    ("fraud_count", "model_settings", "is_warm_start"),
+    [
+        (2500, ModelSettings(), False),
+        (12_000, ModelSettings(hidden_sizes=(8,)), False),
+        (12_000, ModelSettings(), True),
+    ],
+)
+def test_small_reference_other_model_and_warm_start_take_no_initial_step(
+    fraud_count, model_settings, is_warm_start
+):
+    model = create_model(model_settings, INPUT_WIDTH, range(INPUT_WIDTH))
+    weights = model.initialize_weights(0).tobytes()
+    job = Job(
+        create_consortium_with_holdout(fraud_count),
+        TrainingSettings(model=model_settings),
+        weights=weights if is_warm_start else None,
+    )
+    assert job.snapshots[0].weights == weights
