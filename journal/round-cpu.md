@@ -65,7 +65,7 @@ Cells are the fastest of three runs, in ms. The last three rows include the memb
 | Balancing the simulator's processes with the measured fixed cost of a member (600 rows, not 150) | The computed load of the busiest falls by 1% |
 
 **A wrong guess.** Hard negatives were thought to be the regression since 0.2.0. At the members they are 4% of a round's CPU time, mostly
-in the round in which all rows are scored, which takes 110 ms longer. Transport is 44%: credit reports had tripled the TLS records per update.
+in the round in which all rows are scored, which takes 110 ms longer. Messages and event loops are 44%. By the code, credit reports made an update take about six TLS writes instead of two.
 
 ## Not built
 
