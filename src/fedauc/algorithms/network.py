@@ -40,9 +40,7 @@ MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions.
 _INITIAL_BASIS_SCALE = 0.2
 _INITIAL_OUTPUT_SCALE = 0.85
 # An operation with a Python number takes twice as long on a small batch as one with an array.
-_ZERO, _HALF, _ONE, _SQUARE_SCALE, _COSINE_OFFSET = (
-    np.array(value, np.float32) for value in (0, 0.5, 1, SQUARE_SCALE, COSINE_OFFSET)
-)
+_ZERO, _HALF, _ONE = (np.array(value, np.float32) for value in (0, 0.5, 1))
 _MIN_EXPONENT = np.array(-25, np.float32)  # Avoids subnormal numbers, which are slow.
 
 Terms = NDArray[np.intp]  # Ascending indexes into the full embedding e.
@@ -208,9 +206,9 @@ class BasisNetwork(Model):
         squares = embedding[self._square_start : self._cosine_start]
         squares *= squares
         squares -= _ONE
-        squares *= _SQUARE_SCALE
+        squares *= SQUARE_SCALE
         cosines = embedding[self._cosine_start : -1]
-        cosines += _COSINE_OFFSET
+        cosines += COSINE_OFFSET
         cosines *= self._frequencies
         np.cos(cosines, out=cosines, dtype=np.float32)  # The float64 loop is much slower.
         cosines *= self._amplitudes
