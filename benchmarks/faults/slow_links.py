@@ -45,9 +45,12 @@ def simulate_job(
         for path in sorted((data_directory / "members").iterdir())[:member_count]:
             (directory / "members" / path.name).symlink_to(path.resolve())
         with open_run(directory, ["--scenario", scenario_path, *options]) as run_directory:
-            logs = run_directory.glob(f"{CLUSTER_DIRECTORY}/replica-*.log")
-            epoch_count = 1 + sum(path.read_text().count("new masking epoch") for path in logs)
-            return read_report(run_directory / REPORT_FILE), epoch_count
+            paths = run_directory.glob(f"{CLUSTER_DIRECTORY}/replica-*.log")
+            logs = "".join(path.read_text() for path in paths)
+            report = read_report(run_directory / REPORT_FILE)
+    if report.election_count and not report.faults:
+        print(logs, file=sys.stderr)
+    return report, 1 + logs.count("new masking epoch")
 
 
 def compute_bytes_per_update(report: Report) -> float:

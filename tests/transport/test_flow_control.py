@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
 from fedauc.transport.connection import FRAME_BYTES
 from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
@@ -179,6 +180,28 @@ async def serve_with_link(network):
     os.close(descriptor)
     server = await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
     network.server = close_after_test(server)
+    return link
+
+
+@run_in_loop
+async def test_many_unfinished_handshakes_count_as_overload(network):
+    link = await serve_with_link(network)
+    await network.connect()
+    assert not link.is_overloaded()
+    for _ in range(endpoints.STORM_HANDSHAKE_COUNT):
+        await network.open_socket()
+    await wait_until_async(link.is_overloaded)
+
+
+@run_in_loop
+async def test_pings_correct_a_base_delay_that_included_a_queue(network, monkeypatch):
+    monkeypatch.setattr(TIMEOUTS, "ping_interval_seconds", 0.1)
+    await serve_with_link(network)
+    flows = (await network.connect())._flow, network.served.connections[0]._flow
+    for _ in range(3):  # The reports of the handshake may still arrive in the first.
+        for flow in flows:
+            flow._base_transit_seconds = 1e3
+        await wait_until_async(lambda: all(flow._base_transit_seconds < 1e3 for flow in flows))
 
 
 @run_in_loop

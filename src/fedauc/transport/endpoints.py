@@ -45,6 +45,7 @@ __all__ = [
 ]
 
 MAX_PENDING_HANDSHAKES = 1024
+STORM_HANDSHAKE_COUNT = 8  # Handshakes need no credit, so this many can overflow a slow link.
 # Each connection can hold an unfinished message. A member needs one, and one for `member --check`.
 MAX_CONNECTIONS_PER_IDENTITY = {"member": 2, "replica": 64, "operator": 64, "worker": 2}
 MEMBER_CONNECTIONS_PER_SECOND = 2.0
@@ -100,6 +101,8 @@ class Server:
                 connection.close("the server is shutting down")
 
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
+        if self._link and len(self._listener) >= STORM_HANDSHAKE_COUNT:
+            self._link.inbound.rate.record_overload(time.monotonic())
         connection = Connection(self._limits, self._admit_connection, self._link)
         try:
             async with asyncio.timeout(TIMEOUTS.handshake_seconds):

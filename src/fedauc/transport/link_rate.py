@@ -125,6 +125,9 @@ class LinkRate:
         """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
         return bool(now < self._state.overload_end_time)
 
+    def record_overload(self, now: float) -> None:
+        self._state.overload_end_time = max(self._state.overload_end_time, now + OVERLOAD_SECONDS)
+
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the offset of a new reservation, for `compute_wait`."""
         state = self._state
@@ -220,7 +223,7 @@ class LinkRate:
         if now > state.backlog_time + OVERLOAD_SECONDS:
             state.overload_end_time = now + OVERLOAD_HOLD_SECONDS
         elif not state.has_congested and start_time > state.backlog_time + MIN_MEASURED_SECONDS:
-            state.overload_end_time = max(state.overload_end_time, now + OVERLOAD_SECONDS)
+            self.record_overload(now)
 
     def _end_interval(self, now: float) -> None:
         state = self._state

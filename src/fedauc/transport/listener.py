@@ -54,6 +54,9 @@ class Listener:
         listening_socket.setblocking(False)
         self._resume_accepting()
 
+    def __len__(self) -> int:
+        return len(self._start_times)
+
     def close(self) -> None:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
