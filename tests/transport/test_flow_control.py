@@ -106,6 +106,17 @@ def test_first_round_on_a_slow_link_loses_few_packets():
     assert traffic.count_lost_packets() < 0.05 * 200 * (29_000 + 30_000) / 1500
 
 
+def test_connections_that_opened_at_a_full_queue_do_not_keep_it_full():
+    traffic = RoundTraffic(TrafficSettings(5, 600, 12, 11_000, 100, 1000, (0.001,)))
+    scheduler, initial_count = traffic.scheduler, traffic.count_lost_packets()
+    for end in traffic.connections:
+        end.peer.flow._base_transit_seconds += 0.05
+        for index in range(10):
+            scheduler.call_later(1.5 * (index + scheduler.random.random()), end.flow.send_report)
+    traffic.run_round()
+    assert traffic.count_lost_packets() - initial_count < 0.2 * 600 * 11_000 / 1500
+
+
 def test_rate_falls_while_nothing_is_delivered():
     traffic = RoundTraffic(SETTINGS)
     run_rounds(traffic, 2)

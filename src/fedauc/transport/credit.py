@@ -132,6 +132,7 @@ class CreditFlow:
         self._measure_delay(arrival_time - report.send_microseconds / 1e6, arrival_time)
         if link := self._link:
             while self._samples and self._samples[0][0] <= report.received_bytes:
+                link.outbound.rate.calibrate_after_losses(report.delay_seconds, self._get_time())
                 self._record_delivery(
                     link.outbound, self._samples.popleft()[1], report.delay_seconds
                 )

@@ -24,6 +24,7 @@ state holds only statistics, in which a lost update is noise. See journal/flow-c
 import ctypes
 import math
 
+from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.member_accounts import MemberActivity
 
 INITIAL_BYTES_PER_SECOND = 1.25e5
@@ -42,6 +43,7 @@ MIN_GROWTH_PER_SECOND, MAX_GROWTH_PER_SECOND = 0.1, 4.0
 WINDOW_ROUND_TRIPS, WINDOW_SECONDS = 2, 0.1  # Their sum bounds the undelivered bytes.
 FULL_WINDOW_SHARE = 0.25  # Of the proven rate, admitted beyond that bound.
 UNDELIVERED_LIFETIME_SECONDS = 1.0  # The mean. Some bytes never arrive, as their peer has failed.
+MAX_LATE_SHARE, LATE_SAMPLE_COUNT = 0.2, 32
 MIN_CONGESTED_CONNECTIONS = 5  # More than a replica has peers.
 MIN_MEASURED_SECONDS, MIN_MEASURED_BYTES = 0.04, 16_000  # For a delivery rate.
 MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by other traffic.
@@ -65,6 +67,8 @@ class RateState(ctypes.Structure):
         ("high_sample_count", ctypes.c_int64),  # Consecutive.
         ("last_delay", ctypes.c_double),
         ("jitter", ctypes.c_double),  # The mean difference between consecutive delays.
+        ("late_share", ctypes.c_double),  # Of recent samples, delayed by a retransmission.
+        ("calibration_end_time", ctypes.c_double),
         ("has_delayed", ctypes.c_bool),  # Even if too briefly for measuring the capacity.
         ("has_congested", ctypes.c_bool),
         ("activity_time", ctypes.c_double),  # Of the last count of active members.
@@ -110,7 +114,8 @@ class LinkRate:
         rate: float = (state.capacity or INITIAL_BYTES_PER_SECOND) * (1 - state.drain_share)
         undelivered_bytes = min(state.reserved_bytes, state.admitted_bytes) - state.delivered_bytes
         window_seconds = WINDOW_ROUND_TRIPS * state.round_trip_seconds + WINDOW_SECONDS
-        if undelivered_bytes > self._burst_bytes + window_seconds * proven_rate:
+        is_window_full = undelivered_bytes > self._burst_bytes + window_seconds * proven_rate
+        if is_window_full or state.admission_time < state.calibration_end_time:
             rate = FULL_WINDOW_SHARE * proven_rate
         return max(rate, MIN_BYTES_PER_SECOND)
 
@@ -199,6 +204,21 @@ class LinkRate:
             state.capacity = max(state.capacity, rate)
         if now >= state.interval_end_time:
             self._end_interval(now)
+
+    def calibrate_after_losses(self, delay_seconds: float, now: float) -> None:
+        """Keep the queue empty for one ping interval if a long transfer keeps losing packets.
+
+        A connection that has only ever met a full queue takes that for its base delay, and reports
+        no congestion. Its next ping then corrects that.
+        """
+        state = self._state
+        is_late = delay_seconds > MAX_JITTER_SECONDS + state.tolerated_delay
+        state.late_share += (is_late - state.late_share) / LATE_SAMPLE_COUNT
+        is_backlogged = (
+            state.backlog_time + OVERLOAD_SECONDS < now < state.wait_time + DRAIN_SECONDS
+        )
+        if state.late_share > MAX_LATE_SHARE and is_backlogged and now < state.honest_end_time:
+            state.calibration_end_time = now + TIMEOUTS.ping_interval_seconds
 
     def _settle_admissions(self, now: float) -> None:
         """Call this before the rate changes."""
