@@ -1,6 +1,7 @@
 # Clipping rows, and noise in small sums
 
-It replaces the noise of [sum-noise.md](sum-noise.md). Every count is one run of a fit, and so a lower bound.
+It replaces the noise of [sum-noise.md](sum-noise.md), and [row-hiding-limits.md](row-hiding-limits.md) revises it.
+Every count is one run of a fit, and so a lower bound.
 *Small* is `synth --members 12 --rows 1000000`, with 1,000 member and 1,000 reference fraud rows. Its AUCs are
 means of three tuning seeds, with a standard error near 0.001. It reached 0.9231 with the earlier noise.
 
