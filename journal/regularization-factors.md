@@ -33,3 +33,22 @@ Each remaining factor has a test in `tests/algorithms/test_regularization.py`. T
 
 Removing the saturation looked like a gain on these tables. It then cost mixed-1000 .0034 (standard error .0003), so it stays. A
 saturation that depends on the row count might gain .001-.002 on small tables, and was not tried.
+
+## Fewer constants
+
+A saturated design of eight runs on each of 11 tables with 700 to 13,000 fraud rows. Cells are the mean change of the final AUC, and its range, in units of .0001.
+
+| Change | Mean | Range | Constants |
+|---|---|---|---|
+| **Input noise follows the L1 penalty's exponent, without upper limits** | +1 | -14 to +26 | -3 |
+| **The L1 saturation follows it** (+2 and +9 on the large presets) | -3 | -23 to +14 | 0 |
+| **Curvature rows are sampled in proportion to their weight** | 0 | -11 to +11 | -1 |
+| **A score bin has no prior count** | -1 | -16 to +19 | -1 |
+| Dropout follows that exponent | +7 | -4 to +35 | -1 |
+
+The last looked best, and was wrong: it cost .006 on `mixed` with 1,000 fraud rows and a reference of as many (four seeds), so it was reverted.
+
+Five more constants went with their code. Indicators get the continuous inputs' noise, in the embedding's units. Each step subtracts the mean probe score from the output bias, which
+replaces a feedback on the class scales. A job without validation rows has the shortest phases instead of a length of its own. The row limit of a member without ceilings equalled another limit.
+
+A cost: with 8 units and 16 rounds, the screening tests' honest job fell from .9164 to .9122 (eight seeds). The saturation, the noise and the initial steps each explain about .001.

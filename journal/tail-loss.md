@@ -109,7 +109,7 @@ At a rate of 0.1%, a deployment lost .0005 per job.
 | The pair loss at full weight | .9201 | .9054 |
 | Half; twice the L1 penalty | .9090; .9238 | .9051; .9207 |
 
-That points to overfitting: the same rows recur, and the validation AUC fell by only .002. Twice the L1 penalty is no default, as the next table shows.
+That points to overfitting: the same rows recur, and the validation AUC fell by only .002. Twice the L1 penalty is no default, as the next table shows. The cause and the fix are in [warm-start-drift.md](warm-start-drift.md).
 
 **The month's AUC, and bank-03.** Ten daily jobs average .9095 against LightGBM's .9123. The whole gap is on days 32-35, when the new pattern has few
 labels or none. Cold starts on day 34 of data seed 7, means of two seeds:

@@ -56,3 +56,9 @@ larger table also has ten times the reference rows, so it is easier. With the sm
 end 0.026 below its first version. The likely cause is that it forgets the revoked member's rows, and has too
 few validation rows to notice. The test runs both sizes. [warm-start-anchor.md](warm-start-anchor.md) has the fix, and
 [waiting-schedule.md](waiting-schedule.md) the later rules for stopping and selection.
+
+## A loss must not excuse itself
+
+Selection allowed a loss of 1.5 standard errors. If one or two of 37 fraud rows lose most of their rank, the standard error is as large as the loss.
+A warm start on reversed labels then published up to .014 below its parent (mean .005 over 16 seeds, with more dropout than today's). Between two equally good models, gains mirror
+losses, so selection now estimates the error from the gains alone: at most .004, and .002 on average (12 seeds). Chains of three jobs on the month data, birds and `cards` changed by at most .0002.

@@ -58,3 +58,25 @@ AUC of .90 on it, and a warm start does not. At 200 columns, one seed, `shift` a
 There are three causes. Damped steps fit the pattern so slowly that screening cuts its holders first. The anchor slows them further. And
 the validation rows see only the pattern's cost, .006, so selection discards a version that has learned it. Descent rounds also cost half
 again the rounds, and more forgetting (.21 against .27 of .44). No variant was adopted. A fix needs selection that trusts the members' own loss.
+
+## Only falling scores
+
+The penalties that [stopped the drift](warm-start-drift.md) made both results worse. Forgetting lowers a pattern's scores and learning raises them, so the
+anchor need not be symmetric. Cells are the share of a cold start's pattern AUC above 0.5, on the test's consortium, means of three seeds.
+
+| Weight of falling; rising scores | Kept without the holder | Newly learned |
+|---|---|---|
+| 1; 1, with the earlier penalties | .90 | .88 |
+| 1; 1 | .84 | .84 |
+| 1; 0 | .83 | .94 |
+| 2; 0.5 | .92 | .87 |
+| **2; 0** | .92 | .93 |
+| 3; 0 | .94 | .92 |
+
+With 2 and 0, the mean curvature is still the one that the step assumes. A larger weight would also keep a hostile member's pattern longer.
+
+## The promoted model
+
+`benchmarks.quality.month.absent_holder` runs the promotion rule on a deployment. The rule first covered members with 10% of all fraud rows. With a window
+of seven days, bank-03 has about 5% of them, and still two thirds of the new pattern. Its first absent day was then promoted, because the held-out table lacks
+the pattern, and the recall fell from .517 to .363. A pattern's main holder has at least its rows of that pattern, so the limit is now 1%.
