@@ -117,6 +117,18 @@ def test_connections_that_opened_at_a_full_queue_do_not_keep_it_full():
     assert traffic.count_lost_packets() - initial_count < 0.2 * 600 * 11_000 / 1500
 
 
+def test_short_message_to_all_members_does_not_overflow_a_slow_link():
+    traffic, deliveries = RoundTraffic(TrafficSettings(5, 400, 12, 2000, 15_000, 1000)), []
+    traffic.run_round()
+    initial_count = traffic.count_lost_packets()
+    for end in traffic.connections:
+        end.send(300, partial(deliveries.append, 300))
+    traffic.connections[-1].send(5000, partial(deliveries.append, 5000))
+    traffic.scheduler.run_for(10)
+    assert sorted(deliveries) == [300] * 400 + [5000]
+    assert traffic.count_lost_packets() - initial_count < 40
+
+
 def test_rate_falls_while_nothing_is_delivered():
     traffic = RoundTraffic(SETTINGS)
     run_rounds(traffic, 2)

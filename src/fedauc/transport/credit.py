@@ -1,7 +1,8 @@
 """Flow control for one end of a connection, without I/O. Messages stay in order.
 
 - A sender announces its demand, and sends no byte beyond the receiver's credit. A message of at
-  most `UNMETERED_BYTES` needs none, because asking for credit would cost as much.
+  most `UNMETERED_BYTES` needs none, because asking for credit would cost as much. On a slow link,
+  such a message to a member still waits for its turn, as all members may get one at once.
 - An end with a `Link` grants credit, and uses the credit that it has, at that link's rates. An end
   without one, such as a member, has few connections and grants unlimited credit.
 - Some credit is granted in advance, so that a link with spare capacity adds no round trip: a
@@ -23,6 +24,7 @@ from fedauc.transport.member_accounts import MAX_WINDOW_BYTES
 
 UNMETERED_BYTES = 1024
 UNLIMITED_BYTES = (1 << 64) - 1
+PACKET_OVERHEAD_BYTES = 80
 ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
 MAX_CLOCK_DRIFT = 1e-4
 MAX_ROUND_TRIP_SECONDS = 1.0
@@ -69,7 +71,7 @@ class CreditFlow:
         self._peer = CreditReport(0, 0, 0, 0, 0)
         self._reported = CreditReport(0, 0, 0, 0, 0)
 
-        self._messages: deque[bytes] = deque()  # The first one is metered.
+        self._messages: deque[bytes] = deque()
         self._offset = 0  # In the first message.
         self._demand_bytes = self._sent_bytes = self._sampled_bytes = 0
         self._samples: deque[tuple[int, int]] = deque()  # Unacknowledged: end, represented bytes.
@@ -100,7 +102,7 @@ class CreditFlow:
     def send_message(self, message: bytes) -> None:
         if len(message) > UNMETERED_BYTES:
             self._demand_bytes += len(message)
-        elif not self._messages:
+        elif not (self._messages or self._is_member_link_slow()):
             self._write_slice(None, message, 0, len(message))
             return
         self._messages.append(message)
@@ -235,7 +237,13 @@ class CreditFlow:
             self._account.record_grant(byte_count)
         self.send_report()
 
+    def _is_member_link_slow(self) -> bool:
+        link = self._link
+        return bool(link and self._account and link.inbound.rate.is_slow(self._get_time()))
+
     def _count_sendable_bytes(self) -> int:
+        if self._messages and len(self._messages[0]) <= UNMETERED_BYTES:
+            return len(self._messages[0]) + PACKET_OVERHEAD_BYTES
         end = min(self._demand_bytes, self._peer.credit_bytes)
         return end - self._sent_bytes if self._is_open else 0
 
@@ -247,6 +255,7 @@ class CreditFlow:
 
     def _send_bytes(self, byte_count: int) -> None:
         """Send `byte_count` metered bytes, and the unmetered messages that follow them."""
+        is_first = True
         while self._messages:
             message, start, report = self._messages[0], self._offset, None
             end = len(message)
@@ -257,6 +266,9 @@ class CreditFlow:
                 byte_count -= end - start
                 self._record_sent_slice(end - start)
                 report = self._create_report()
+            elif is_first:
+                byte_count = 0  # It was admitted for this message.
+            is_first = False
             self.queued_bytes -= end - start
             self._offset = end if end < len(message) else 0
             if not self._offset:

@@ -83,6 +83,7 @@ class RateState(ctypes.Structure):
         ("free_time", ctypes.c_double),  # When all reservations are expected to have ended.
         ("backlog_time", ctypes.c_double),  # Since when reservations have had to wait.
         ("overload_end_time", ctypes.c_double),
+        ("slow_end_time", ctypes.c_double),
         ("wait_time", ctypes.c_double),  # The start of the last reservation that had to wait.
         ("waited_seconds", ctypes.c_double),  # Since the delay last crossed the target.
         ("delivery_time", ctypes.c_double),
@@ -129,6 +130,10 @@ class LinkRate:
     def is_overloaded(self, now: float) -> bool:
         """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
         return bool(now < self._state.overload_end_time)
+
+    def is_slow(self, now: float) -> bool:
+        """Return whether transfers have recently waited for several seconds without a break."""
+        return bool(now < self._state.slow_end_time)
 
     def record_overload(self, now: float) -> None:
         self._state.overload_end_time = max(self._state.overload_end_time, now + OVERLOAD_SECONDS)
@@ -240,6 +245,8 @@ class LinkRate:
         if now > state.wait_time + DRAIN_SECONDS:
             state.backlog_time = now
         state.wait_time = start_time
+        if now > state.backlog_time + OVERLOAD_HOLD_SECONDS:
+            state.slow_end_time = now + MEMORY_SECONDS
         if now > state.backlog_time + OVERLOAD_SECONDS:
             state.overload_end_time = now + OVERLOAD_HOLD_SECONDS
         elif not state.has_congested and start_time > state.backlog_time + MIN_MEASURED_SECONDS:
