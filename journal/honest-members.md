@@ -84,7 +84,9 @@ through the groups, so a replay is nearly exact. Seven of those jobs named ten h
 | Also name any shared direction below a quarter of the weight | 17 | 0; 4 |
 
 The fit was first judged in each class with a quarter of the member's weight. Then 1 of 55 further attacked jobs named two
-airports whose legitimate rows have a fifth. It is now judged in the class that has most of the residual.
+airports whose legitimate rows have a fifth. It is now judged in the class that has most of the residual. In 1 of 66
+more, the noise screen blamed a large member whose gradient had 1.3 times the typical norm and reduced the discrepancy. The
+direction rule now covers such a gradient too.
 
 **So `ipm_offset@2` and `mimic` stay unnamed in five rounds.** The first sends 0.6 to 3 times the typical residual, and
 the second sends a real member's gradient, which no function of the gradient tells from the original. Both lose weight.

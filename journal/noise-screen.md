@@ -70,6 +70,10 @@ The two changes were run only together:
 With a reference of about 100 rows in all, the whitening is fitted to those rows, and an honest missed part was 50 of these
 units. That removed 15% of the honest weight, so the threshold now grows below 600 rows.
 
+**A wrong guess:** that only noise leaves a large missed part. So do the first gradients of a slow member that alone holds a
+pattern. In a test with five members, it ended with 1 to 8 sixteenths of its weight. Its gradients lower the whole discrepancy (1.9
+to 1.1), so a round now counts only if that too exceeds the reference's error by the threshold. It then keeps 15 or 16 sixteenths.
+
 **Cost.** census with 250 reference fraud rows converges slowly enough to exceed the threshold until round 8. Its
 largest member then loses most of its weight for 15 rounds, which costs 0.0008. Eight other tables with that reference size
 kept at least 96%.
