@@ -82,6 +82,9 @@ def test_equal_generous_ceilings_do_not_make_small_members_look_depleted(row_cou
     system.send_updates()
     system.send_updates()
     assert system.get_status().job.state == "finished"
+    system.start_job(rounds=1)  # Its noise follows the first job's row counts.
+    system.send_updates()
+    assert system.get_status().job.state == "finished"
 
 
 def test_job_without_a_quorum_fails_at_its_deadline_despite_a_failover():
