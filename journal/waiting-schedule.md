@@ -97,3 +97,39 @@ regional-1000 reached its target in rounds 27-39 instead of 20-24 (three runs).
 The descent is not slower. In process, with slow and hostile members, round 20 has a mean AUC of .9634 over three seeds, and .9630 on aceec95. With the
 hostile members absent it has .9631, with a ramp of 9 steps .9634, and with three quarters of the L1 penalty .9642. The target, .9632, is near the
 best that the prompt members reach alone, so small differences probably move its round a lot. That was not confirmed on a cluster.
+
+A cluster run later confirmed it. With one seed's slow members, the prompt rounds levelled off at .9624-.9630 from round 18, and the first waiting round passed
+the target. With another's, round 15 passed it. In process, 10% slow members lower round 20 by .003, which is six rounds of progress. [Initial steps](initial-steps.md)
+raise that round by .0016. Earlier waiting rounds would cost more than they save, at 5 s each. The final AUC after four waiting rounds, on two seeds:
+
+| | Slow members that matter | Others |
+|---|---|---|
+| A descent of 19 rounds | .9671 | .9681 |
+| A damping gain of 3; 1.5 in the waiting rounds | .9674; .9677 | .9681; .9680 |
+| **A descent of 25 rounds** | .9681 | .9684 |
+
+Six prompt rounds take half as long as one waiting round. So the descent's least gain is halved while members are missing.
+
+## A shorter end
+
+With the initial steps, and six rounds after the descent. Final AUC and recall at 0.1%, means of four seeds with all members:
+
+| Rounds | mixed-1000 | regional-1000 |
+|---|---|---|
+| 22 | .9362; .132 | .9677; .509 |
+| 25 | .9365; .126 | .9687; .507 |
+| 32 | .9373; .134 | .9697; .516 |
+| aceec95 (other seeds) | .9364; .119 | .9687; .396 |
+
+Descent rules, replayed on two to four curves per table that end at round 26. Cells are the range of the last round, and its mean AUC.
+
+| Window; least gain | mixed-1000 | regional-1000 | mixed-12 | wide-1000 |
+|---|---|---|---|---|
+| 5; .0002 | 22-24; .9363 | 21-26; .9689 | 23-25; .9356 | 26; .9344 |
+| 4; .0003 | 15-22; .9357 | 18-22; .9680 | 21-22; .9346 | 19-26; .9329 |
+| **4; .0004** | 15-21; .9355 | 17-21; .9679 | 15-22; .9347 | 18; .9312 |
+| 3; .0005 | 15-19; .9349 | 16-19; .9674 | 15-19; .9347 | 16-17; .9310 |
+| Always 18 rounds | .9357 | .9678 | .9346 | .9312 |
+
+A fixed length is as good as a rule of the same mean length, because the validation AUC's noise decides the round. So the least length rose from 15
+to 20 steps, and to 24 for a wide table, and the rule only extends a descent that still gains quickly. Refinement's window fell from 3 to 2.

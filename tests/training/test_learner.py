@@ -14,6 +14,7 @@ from fedauc.data.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.settings import TrainingSettings
+from fedauc.training.trainer import decode_trainer_state
 from testing.in_process import Consortium, run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 
@@ -77,6 +78,8 @@ def test_job_publishes_the_pattern_of_a_slow_member_after_few_waiting_rounds(
 ):
     results = list(run_rounds(consortium, SETTINGS, slow_members=[HOLDER_INDEX]))
     versions = [result.version for result in results if HOLDER_INDEX in result.member_indexes]
+    states = [decode_trainer_state(results[index].snapshot.state) for index in (0, -1)]
+    assert [state.learner.schedule.has_missing_members for state in states] == [True, False]
     assert len(versions) <= 6 and results[-1].snapshot.validation.selected_version in versions
     assert compute_learned_share(results[-1].snapshot.weights, parent_weights) > 0.9
 
