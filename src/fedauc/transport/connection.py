@@ -16,6 +16,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import socket
 import struct
@@ -319,7 +320,10 @@ class Connection(asyncio.Protocol):
 
     def _schedule_liveness_check(self) -> None:
         delay = min(TIMEOUTS.ping_interval_seconds, self.identity.expires_at - time.time())
-        self._timer = self._loop.call_later(max(delay, 0.1), self._check_liveness)
+        delay = max(delay, 0.1)
+        if isinstance(self._websocket, ServerProtocol):  # Many checks then share one wake-up.
+            delay -= math.remainder(self._loop.time() + delay, TIMEOUTS.ping_interval_seconds / 32)
+        self._timer = self._loop.call_later(delay, self._check_liveness)
 
     def _check_liveness(self) -> None:
         self._silent_intervals += not self._has_received
