@@ -77,7 +77,7 @@ Two faults appeared only in `simulate` with 1,000 members, at 20 and 100 Mbit/s:
 
 ## Failure detectors
 
-`benchmarks/faults/overload_simulation.py`: whole jobs of 60 members, from 1 Gbit/s to 1 Mbit/s.
+`testing/deterministic/overload.py`: whole jobs of 60 members, from 1 Gbit/s to 1 Mbit/s.
 
 | Rule added | Jobs with an election | With a new epoch but no election |
 |---|---|---|
@@ -101,7 +101,7 @@ Longer timeouts add up. In 5 of about 5,600 fault schedules, commits did not res
 | Campaigns used the long timeout too (two schedules) | Only the suspicion of a known leader does |
 | The simulator's second payload was malformed | Fixed in the simulator |
 
-## False credit reports: not fixed
+## False credit reports: the first attempt
 
 On a virtual 1 Gbit/s link, 50 of 1,000 members announce 4 MiB, send 100 bytes every 20 ms with old timestamps, and reconnect
 every second. The others' collection then takes 3.1 to 4.2 s instead of 0.43 s: between rounds only these members deliver, so
@@ -110,7 +110,7 @@ their rate passes for the capacity. False demand alone gives up to 0.9 s.
 I let the capacity fall below half of the peak only if a tenth of the peers were delayed
 (`experiments/upload_pacing/delayed-share.patch`). That gave 2.1 to 2.9 s, with each reconnection counted as a new peer, and
 failed the utilization test for large models, so it was not adopted. The next attempt should charge unused credit to a
-member's name across connections.
+member's name across connections; [slow-links.md](slow-links.md) does.
 
 ## Closing a round
 
@@ -147,3 +147,4 @@ The last row's runs shared the machine with other simulations. Its cause was not
 for TCP's retransmission, or the simulated link for a core. A higher limit on the timeout under overload is untried.
 A fast link now needs three more doublings. On one machine, mixed-1000's first commit took 2.56, 2.71 and 2.60 s,
 against 2.16, 2.52 and 2.44 s, alternating. The cost was not measured on separate machines.
+[slow-links.md](slow-links.md) traces these elections, and recovers that time.
