@@ -17,6 +17,7 @@ class ScoreLookup:
     ("rank_changes", "expected_version"),
     [
         ([-10], 1),  # Within the fixed tolerance.
+        ([-25], 0),
         ([-40, -40], 0),  # No row gains, although the loss is under 1.5 standard errors.
         ([-40] * 6 + [40] * 4, 1),  # The same loss, among changes in both directions.
     ],
