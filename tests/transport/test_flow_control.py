@@ -59,6 +59,13 @@ def test_link_stays_nearly_full(changes):
     assert run_rounds(traffic) < 1.15 * traffic.compute_min_seconds() + 0.25
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_jitter_does_not_collapse_the_rate(seed):
+    traffic = RoundTraffic(replace(SETTINGS, jitter_seconds=0.04), seed)
+    seconds = [traffic.run_round()[-1] for _ in range(7)]
+    assert max(seconds[2:]) < 1.6 * traffic.compute_min_seconds()
+
+
 def test_other_programs_on_the_link_do_not_starve_a_round():
     traffic = RoundTraffic(replace(SETTINGS, foreign_stream_count=6))
     assert run_rounds(traffic) < 7 * traffic.compute_min_seconds()
@@ -182,10 +189,12 @@ def test_reconnecting_does_not_renew_unused_credit():
 def test_member_can_send_twice_after_one_model():
     traffic, deliveries = RoundTraffic(TrafficSettings(member_count=12)), []
     run_rounds(traffic)
-    for end in traffic.connections:
-        end.peer.send(30_000, partial(deliveries.append, None))
-    traffic.scheduler.run_for(1)
-    assert len(deliveries) == 12
+    worker = traffic.machine.create_process(serves_members=True)
+    end = connect_endpoints(traffic.scheduler, worker, Endpoint(member_name="bank"), 0.05)
+    for sender in (end, end.peer, end.peer):
+        sender.send(5000, partial(deliveries.append, None))
+        traffic.scheduler.run_for(3)
+    assert len(deliveries) == 3
 
 
 def test_link_with_spare_capacity_needs_few_separate_reports(monkeypatch):
