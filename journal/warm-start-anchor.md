@@ -80,3 +80,21 @@ With 2 and 0, the mean curvature is still the one that the step assumes. A large
 `benchmarks.quality.month.absent_holder` runs the promotion rule on a deployment. The rule first covered members with 10% of all fraud rows. With a window
 of seven days, bank-03 has about 5% of them, and still two thirds of the new pattern. Its first absent day was then promoted, because the held-out table lacks
 the pattern, and the recall fell from .517 to .363. A pattern's main holder has at least its rows of that pattern, so the limit is now 1%.
+
+## Six rounds are too few
+
+The shorter plateau windows cut a warm start from 8-11 rounds to 6. The test's consortium showed no loss, but on the month data a new pattern's recall after one job fell from
+.36 to .17: the validation rows lack the pattern, so their plateau says nothing about it. Day 38 of the tuning seed from a parent of day 32, means of four seeds. A cold start has .41.
+
+| Change | Rounds | The pattern's recall |
+|---|---|---|
+| None | 7 | .17 |
+| The earlier curvature sampling | 7 | .17 |
+| No screening | 10 | .22 |
+| The earlier penalties | 8 | .25 |
+| No row clipping or sum noise | 8 | .30 |
+| **At least 10 rounds** | 10 | .27 |
+| At least 12 | 14 | .29 |
+| At least 10, with half the damping or a momentum of 0.8 | 10-11 | .30 |
+
+Less damping was not adopted, because its oscillation was not measured.

@@ -141,9 +141,10 @@ def test_warm_start_removes_a_shift_of_its_parents_scores(consortium, parent_wei
     assert compute_learned_share(weights, parent_weights) > 0.95
 
 
-def test_job_without_validation_rows_has_the_shortest_phases(consortium):
+def test_job_without_validation_rows_has_the_shortest_phases(consortium, parent_weights):
     settings = msgspec.structs.replace(SETTINGS, reference_fraction=0)
     assert len(list(run_rounds(consortium, settings))) == 20 + 4 + 2
+    assert len(list(run_rounds(consortium, settings, initial_weights=parent_weights))) == 8 + 2
 
 
 def test_warm_start_from_a_poor_parent_reaches_a_cold_starts_auc(other_members):
