@@ -94,6 +94,14 @@ On ea3aaf0, 7 of the 22 corrupted first tables gave a harmful model that was pro
 | Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Not built: those scores are of noisy inputs, and 5% hostile members outweigh a 0.1% tail |
 | An empty or constant column; a truncated table | AUC 0.909-0.924 | None | The model is weaker, but its recorded metrics are true, and `job submit` prints each unused column |
 
+## A warm start that adapts to a damaged table
+
+With five columns of the table sorted (seed 4, 6c3ccd6), a warm start learned to ignore them. It was 0.038 better on the
+table, lost 0.017 on correct rows, and was promoted: clearly better warm starts were exempt from the rule on falling AUCs,
+because a new pattern lowers both AUCs too. The job's first round tells the two apart, since members score their current
+rows with the promoted weights there. Such a job is now compared with that round. Four of four repeats were refused, with
+the members' AUC falling from 0.934-0.936 to 0.893-0.916. Seed 4 thereby became a tuning seed.
+
 ## Small losses that add up
 
 An independent check promoted four jobs on one table with AUCs of 0.9166, 0.9165, 0.9163 and 0.9150: each loss was within

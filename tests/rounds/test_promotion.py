@@ -1,5 +1,6 @@
 """A job's last version replaces the promoted one only with evidence."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -9,7 +10,11 @@ from fedauc.data.rows import MemberRows
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
-from fedauc.rounds.promotion import MAX_ABSENT_TABLE_COUNT, is_difference_acceptable
+from fedauc.rounds.promotion import (
+    MAX_ABSENT_TABLE_COUNT,
+    is_difference_acceptable,
+    review_promotion,
+)
 from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import select_probe_rows
@@ -81,6 +86,26 @@ def test_tolerated_losses_on_one_table_do_not_add_up(system, monkeypatch):
     assert not promotion.is_promoted
     assert "since version 4, the AUC on this table fell by 0.0024" in promotion.reason
     assert run_job(system, table_digest="next day").is_promoted
+
+
+@pytest.mark.parametrize(("first_member_auc", "is_promoted"), [(0.93, False), (0.89, True)])
+def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
+    system, monkeypatch, first_member_auc, is_promoted
+):
+    """A damaged table lowers that AUC during the job, and a new fraud pattern before it."""
+    assert run_job(system, warm_start_version=4).auc_difference.low > 0
+    state, archive = system.coordinator.state, system.coordinator.archive
+    member_aucs = {
+        archive.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
+        for version, auc in ((4, 0.93), (5, first_member_auc), (8, 0.90))
+    }
+    monkeypatch.setattr("fedauc.rounds.promotion.estimate_member_auc", member_aucs.__getitem__)
+    record = archive.read_version(8)[0]
+    metrics = msgspec.structs.replace(record.metrics, auc=0.7)
+    reviewed = review_promotion(
+        msgspec.structs.replace(record, metrics=metrics), state, archive, []
+    )
+    assert reviewed.promotion.is_promoted == is_promoted
 
 
 def test_operator_keeps_the_promoted_version_by_promoting_it_during_the_job(system):

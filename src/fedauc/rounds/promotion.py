@@ -188,15 +188,21 @@ def _check_recorded_aucs(
     version, difference = promotion.baseline_version, promotion.auc_difference
     if not (promotion.is_promoted and version and difference):
         return
-    if difference.low > 0 and archive.get_job(record.job_id).parent_version == version:
-        return  # A new fraud pattern also lowers both AUCs, and this version is learning it.
     earlier = archive.read_version(version)[0]
     if (
         not isinstance(earlier, VersionCommitted)
         or earlier.metrics.auc - record.metrics.auc <= MAX_AUC_LOSS
     ):
         return
-    old, new = (estimate_member_auc(item.snapshot.pool_entries) for item in (earlier, record))
+    job, scored = archive.get_job(record.job_id), earlier
+    if difference.low > 0 and job.parent_version == version:
+        # A new fraud pattern also lowers both AUCs. But it already does so in the job's first
+        # round, in which members score their current rows with the promoted weights.
+        first_version = job.start_version + 1
+        first = archive.read_version(first_version)[0] if first_version < record.version else record
+        assert isinstance(first, VersionCommitted)
+        scored = first
+    old, new = (estimate_member_auc(item.snapshot.pool_entries) for item in (scored, record))
     if old and new and old[0] - new[0] > MAX_AUC_LOSS:
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
