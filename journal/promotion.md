@@ -100,7 +100,9 @@ With five columns of the table sorted (seed 4, 6c3ccd6), a warm start learned to
 table, lost 0.017 on correct rows, and was promoted: clearly better warm starts were exempt from the rule on falling AUCs,
 because a new pattern lowers both AUCs too. The job's first round tells the two apart, since members score their current
 rows with the promoted weights there. Such a job is now compared with that round. Four of four repeats were refused, with
-the members' AUC falling from 0.934-0.936 to 0.893-0.916. Seed 4 thereby became a tuning seed.
+the members' AUC falling from 0.934-0.936 to 0.893-0.916. Seed 4 thereby became a tuning seed. The first version of the
+rule refused a better model if a slow member, which the first round lacks, held the new pattern. So only the members that
+are in both rounds count.
 
 ## Small losses that add up
 

@@ -6,10 +6,13 @@ import pytest
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.pool import GROUP_DTYPE, Segment
+from fedauc.algorithms.scores import quantize_scores
 from fedauc.data.rows import MemberRows
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, SubmitJob
+from fedauc.rounds.member_evidence import estimate_member_auc
 from fedauc.rounds.promotion import (
     MAX_ABSENT_TABLE_COUNT,
     is_difference_acceptable,
@@ -99,13 +102,28 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
         archive.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
         for version, auc in ((4, 0.93), (5, first_member_auc), (8, 0.90))
     }
-    monkeypatch.setattr("fedauc.rounds.promotion.estimate_member_auc", member_aucs.__getitem__)
+    monkeypatch.setattr(
+        "fedauc.rounds.promotion.estimate_member_auc",
+        lambda entries, paired=None: member_aucs[entries],
+    )
     record = archive.read_version(8)[0]
     metrics = msgspec.structs.replace(record.metrics, auc=0.7)
     reviewed = review_promotion(
         msgspec.structs.replace(record, metrics=metrics), state, archive, []
     )
     assert reviewed.promotion.is_promoted == is_promoted
+
+
+def test_slow_members_new_pattern_does_not_lower_the_paired_auc():
+    def encode_entries(fraud_scores):
+        rows = [(0, index, 1, 1, label) for index in range(len(fraud_scores)) for label in (0, 1)]
+        scores = np.float32([[score, 0] for score in fraud_scores]).reshape(-1, 1)
+        codes = np.concatenate(list(map(quantize_scores, scores)))
+        return Segment(np.array(rows, GROUP_DTYPE), codes).encode_entries()
+
+    first, last = encode_entries([2, 2]), encode_entries([2, 2, -2])
+    assert estimate_member_auc(last)[0] < 0.8
+    assert estimate_member_auc(last, first) == estimate_member_auc(first, last) == (1, 2)
 
 
 def test_operator_keeps_the_promoted_version_by_promoting_it_during_the_job(system):

@@ -57,11 +57,19 @@ def list_majority_findings(reports: Collection[DataReport]) -> list[DataFinding]
     return findings
 
 
-def estimate_member_auc(pool_entries: bytes) -> tuple[float, int] | None:
-    """Return the AUC of one version's pool entries, and the count of their fraud scores."""
+def estimate_member_auc(
+    pool_entries: bytes, paired_entries: bytes | None = None
+) -> tuple[float, int] | None:
+    """Return the AUC of one version's pool entries, and the count of their fraud scores.
+
+    With `paired_entries` of another version, only the members that are in both count.
+    """
     segment = decode_segment(pool_entries)
     groups, scores = segment.groups, dequantize_scores(segment.codes)
     counts, group_weights = groups["score_count"], groups["weight"].astype(np.float64)
+    if paired_entries is not None:
+        paired_members = decode_segment(paired_entries).groups["member_index"]
+        group_weights *= np.isin(groups["member_index"], paired_members)
     means = np.bincount(np.arange(len(groups)).repeat(counts), scores, len(groups)) / counts
     for class_index, sign in enumerate((1, -1)):
         order = np.argsort(sign * means, kind="stable")  # The worst-ranked groups come first.

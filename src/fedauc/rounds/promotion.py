@@ -202,7 +202,8 @@ def _check_recorded_aucs(
         first = archive.read_version(first_version)[0] if first_version < record.version else record
         assert isinstance(first, VersionCommitted)
         scored = first
-    old, new = (estimate_member_auc(item.snapshot.pool_entries) for item in (scored, record))
+    entries = scored.snapshot.pool_entries, record.snapshot.pool_entries
+    old, new = estimate_member_auc(*entries), estimate_member_auc(*reversed(entries))
     if old and new and old[0] - new[0] > MAX_AUC_LOSS:
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
