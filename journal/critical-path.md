@@ -75,3 +75,30 @@ With the links' rate estimates preset to 880 Mbit/s, the first commit came 0.3 a
 | Close a round at 97% of the members and weight | The last 3% take 20 ms, 40 ms with four hosts, and 100-150 ms with 10,000 members | One run with 10,000 members was no faster (1.53 s a round against 1.50), and the same distant members would always be late |
 | Keep freed memory in the heap (`mallopt`) | None on the same machine: a step of 47 ms against 46 | |
 | Load the held-out shards before `JobStarted` | About 0.07 s, and 1 s with 400 columns, by the trace | Not built |
+
+## Result
+
+These figures include the release's other work: fewer rounds, cheaper members and a faster start of the links.
+[results.md](../docs/results.md#the-reference-deployment) has every run. Cells are the median seconds to target and of the job.
+
+| Case | Before | After | Goal |
+|---|---|---|---|
+| 1,000 members | 12.5; 29.7 | 10.8; 21.3 | 10; 20 |
+| With four hosts | 11.3; 24.4 | 8.8; 16.1 | 7; 15 |
+| 10,000 members, eight hosts | 16; 62 | 13.0; 45 | 15; 35 |
+| Collection from one host to eight | 3.9 times | 4.1 times | 6 |
+
+Most of the gain is the round count. A round is only a little shorter: 0.66 s instead of 0.7, 0.56 instead of 0.6, and
+1.22 instead of 1.25, on other machines than before.
+
+- **1,000 members.** The target takes a first commit of 3.5 s and 10 or 11 further rounds. In a collection, both
+  incoming links carry 36 MB, at nearly their full rate for 0.3 of its 0.36 s. Trips between replicas take another 0.15 s.
+- **Four hosts.** The same count of rounds follows a first commit of 2.7 s. Advance credit for every member saved
+  0.04 s per round in one run, but permits a burst of four times the present size, so it was not kept.
+- **Eight hosts.** [worker-hosts.md](worker-hosts.md) blamed the member machines' cores. That was wrong: twice the
+  machines collect in 0.64-0.77 s, against 0.67-0.73 s. Six times would need 0.47 s. In the traces, the first tenth of
+  the answers takes 0.2 s, the next eight tenths 0.35 s, where the links need 0.27 s, and the last tenth 0.15-0.2 s.
+  Only the middle part shrinks with more hosts.
+- **One of three helper kills added 4.3 s.** The failure was detected after 0.35 s. The leader's machine ran its
+  steps four times slower than usual, as it had before the fault, and the repeated collection took 1.8 s. The job's median
+  round, from which the added time is computed, was that of the next, faster leader.
