@@ -72,3 +72,9 @@ in the round in which all rows are scored, which takes 110 ms longer. Messages a
 - **One forward pass for all members of a simulator process.** It would remove most of the gradients' cost, and no deployment would gain.
 - **Masks and noise computed ahead, while the leader steps.** At most 7 ms a round, and on separate machines 0.2 ms.
 - **Validation in the workers.** It runs beside the held-out scoring, so it would gain about 5 ms.
+
+## Result
+
+At 6c3ccd6, which also has fewer credit reports and fewer rounds, five runs alternated with 0.2.0. A round took 270 ms (246-273) against
+242 (231-259), the target 4.5 s against 5.0, and the whole job 8.9 s against 8.2. The goals of 3.5 s and 7 s are missed. The first commit
+takes 2.5 s, so the next eight rounds would have to take 125 ms each, and the serial phases alone take 100.
