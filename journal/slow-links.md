@@ -14,10 +14,10 @@ each heartbeat silence, and the four rate estimates. There were five causes. Eac
 | The simulated network shared a process, and so the GIL, with the memory monitor's thread | Three of three runs had an election. Their loops stalled for 3.6, 4.9 and 4.7 s, and all replicas fell silent at once | The network has its own process. Longest stall: 0.33 s |
 | The rate was an open loop. Stalled streams deliver nothing, so they report no delay; and 12 workers held reservations 60 ms ahead | 4,060 lost packets in a job; one replica stream lost four in a row, which is 3.75 s | Reservations are byte offsets, so they follow the rate. A window bounds undelivered bytes. 1,604 lost, at most two in a row |
 | Connections that open during the storm of 3,000 handshakes take a full queue for their base delay | At 5 Mbit/s: 20 s with 400 losses a second, at a reported delay of 0 | Each ping carries a timestamp. A broadcast that keeps losing packets slows down for one ping interval |
-| The last receipts of all members left at once, as they need no credit | 800 losses in 0.5 s; silences of 1.9 s | They are paced after a slow collection. No half second then lost 100 |
+| The last receipts of all members left at once, as they need no credit | 800 losses in 0.5 s; silences of 1.9 s | They are paced after a slow collection. In one run, no half second after the job's start then lost 100 |
 | The handshakes themselves overflow the link | An election before the job in 2 of 14 runs at 5 Mbit/s | They now count as overload, which gives the long timeout. **One of the two came after that change** |
 
-My first guess, that handshakes delayed heartbeats 30 s into the job, was wrong for the reported runs: the simulator stalled.
+Retransmitted heartbeats were the first suspect, but the reproduced elections coincided with stalls of the simulator.
 The other four causes are in the product.
 
 Lost packets on virtual links, with 300 members, 12 workers and 10 Mbit/s; the mean of two seeds, in the first round and in the next three together:
@@ -72,9 +72,16 @@ With 40 ms of jitter, the worst later round of eight seeds went from 1.95 to 1.2
 | Many tiny slices with old timestamps | Samples are taken in proportion to bytes |
 | Lower the capacity between rounds | It stays at the value that over a tenth of the members measured. Restoring it only when they return left each round's tail open to the attack |
 
+On a virtual 1 Gbit/s link, 50 such members beside 1,000 honest ones now give later collections of 0.97 to 1.03 s, against 0.96 s.
+The first takes up to 5.7 s, against 1.4 s. At 10 Mbit/s, 15 beside 300 that sent real bytes made later rounds up to 24% longer.
+
 The first round is only partly protected, because nothing has been measured yet, and the hostile members are most of the
 traffic at 1 Mbit/s. Keeping the start-up gain until a tenth of the members are delayed should close that (not built), at the price of
 seconds of overflow on a slow link.
+
+## Result
+
+On 6c3ccd6, `benchmarks/faults/slow_links.py` ran 19 jobs in each simulator, with no election, new epoch or repeated upload.
 
 ## Fewer writes
 
