@@ -62,3 +62,9 @@ few validation rows to notice. The test runs both sizes. [warm-start-anchor.md](
 Selection allowed a loss of 1.5 standard errors. If one or two of 37 fraud rows lose most of their rank, the standard error is as large as the loss.
 A warm start on reversed labels then published up to .014 below its parent (mean .005 over 16 seeds, with more dropout than today's). Between two equally good models, gains mirror
 losses, so selection now estimates the error from the gains alone: at most .004, and .002 on average (12 seeds). Chains of three jobs on the month data, birds and `cards` changed by at most .0002.
+
+## Selection discards a pattern that the reference lacks
+
+In `benchmarks.quality.new_column`, the cold starts' median pattern AUC fell from .87 and .77 on commit e2de0f2 to .68 and .51 on a9c6cb2. In two traced jobs the newest weights
+had .87 and .92, and the selected ones .82 and .71. The earlier standard error gave the same medians on the ten jobs, and neither screening nor the stronger penalties caused it.
+Which change made it more frequent was not found. A fix needs selection that also trusts the members' own loss.

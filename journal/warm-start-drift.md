@@ -51,3 +51,13 @@ loss fits label noise; that was not measured. Further attempts at 3%, one seed, 
 | That, and L2 times the ratio's square | .9189 | Month .0025 |
 | That, and a class ratio of 20 | .9179 | Not measured |
 | L1 times the ratio to the power 1.5 | .9180 | Month .004; 0.1% .002 |
+
+The final measurement (commit a9c6cb2, five seeds, ten jobs) was flat on fresh `cards` data at both rates, but lost .0036 on the month's report rows. Tuning had looked only at
+its next-day table, which has a pattern that the report lacks. One seed, from the cold start to the tenth job:
+
+| Month, day 40 | Report AUC | Next-day AUC | Next-day recall |
+|---|---|---|---|
+| Without the ratio | .9333 to .9183 | .9261 to .9244 | .375 to .393 |
+| With it | .9336 to .9304 | .9247 to .9300 | .350 to .399 |
+
+Part of the remaining loss may be what that pattern costs on rows without it. The next-day AUC also peaks, at .9310 in the fourth job.
