@@ -1,6 +1,61 @@
 # Code review
 
-## Release 0.3.0
+## Release 0.3.0, second review
+
+A model that wrote none of the code read all of `src/fedauc` at ea3aaf0 (39,000 lines), except import lines and the
+dashboard's HTML and CSS. It then read each later change to the source, tests and benchmarks up to fe6aa17, as a diff.
+Of the older tests it read about a dozen files. The rest of `tests/`, `testing/` and `benchmarks/` was only searched:
+for repeated lines, vocabulary, and tests without an assertion. Nobody else reviewed its own changes.
+
+### Bugs
+
+Each fix has a test, except the last.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| One member could end every epoch, so that the job stalled | Its headers for the leader and the helper could declare different batch sizes. One key in 256 then passed the range check, and the helper's worker lacked a histogram | The leader compares both holders' term kinds |
+| One round's data reports made a log entry of 40 MB, which failed the job. A job's report could exceed its message limit | Each member's report was bounded, but not their total | Entries are split at 4 MiB. The report keeps the most severe findings within 16 MiB |
+| An oversized `hidden_sizes` allocated 932 MiB at each member before it was refused | The limit was checked after the allocation | It is checked first: 34 MiB |
+| A job could lose its ancestors' sketches (found by reading) | The selection was wrong if a job had more sketches than its parent | They are kept |
+| After three outages of small banks, a job without the largest holder was promoted | One count of held-out tables served all absent members | Much smaller members do not count for a holder |
+| A better warm start met the rule on falling AUCs if only a slow member held a new pattern | The members' AUC of the first round lacked that member, and the last round's had it (.980 and .950) | Both rounds count the same members |
+| A job of one round failed with a false reason under generous row ceilings | The message predated the rule that leaves a sum with too little noise closed | It names that cause |
+
+Afterwards, 1,200 random sequences of contradictory messages to the leader and the helper found nothing else
+(`tests/rounds/test_message_sequences.py` runs a few).
+
+### Tests that changed with the training
+
+| Change | Check | Result |
+|---|---|---|
+| The screening tests run without sum noise | The old fixture on the new code | **Only easier.** 4 of 17 tests fail with the noise. With 6,000 fraud rows and default batches, shared noise costs .0058 to .0113 AUC on four seeds, so the goal of 0.005 is missed there |
+| The warm start on reversed labels has 6,000 held-out fraud rows, not 300 | Three mutations of the selection, on three seeds | Easier: the old form loses up to .0034 against a limit of .002, and the new one missed a tripled tolerance. `test_selection.py` has a case for that now |
+| A rejected step in one of five jobs, not in one given job | 20 seeds: 15 jobs rejected a step before the change, and 12 after | Easier. It now requires four rejections in ten jobs |
+| The slow member's AUC loss is a mean of five seeds | 15 seeds: .0029 before and .0033 after; .024 without the member | The same limit on the mean. Single jobs exceed it on both commits |
+
+### Structure
+
+- `Timeouts` holds the 14 durations that modules share, and asserts their inequalities. 69 lines still define
+  a constant in seconds, from 84. Most have no meaning outside their module.
+- Five class names had a second meaning, and were changed. Row sampling and the control port's limits were written twice.
+  The unmasked payload's codec served only attacks, and moved there. Two jobs' weights stayed equal, bit for bit.
+- `rounds/ingest.py` and `training/holdout.py` are split, and the repeated exports are gone.
+- The review removed one numeric constant of the training. Each other candidate changed a result, or only regrouped values.
+
+### Left as it is
+
+| Finding | Why |
+|---|---|
+| `CreditFlow` keeps a connection's unacknowledged samples without a bound | A member that never acknowledges adds about 100 bytes per sampled slice, until it disconnects. Found by reading |
+| 5% of 20,000 members could send enough scores to exceed a log entry's limit | By calculation. 10,000 members stay within it |
+| Eight unfinished handshakes select the long election timeout, and need no certificate | Only a failover is slower |
+| A cold start's first weights depend only on the operator's step rows, without sum noise | It takes 1,200 fraud rows per step. No fit to them was tried |
+| Rows read after a job's announcement ignore an edit of the consent before its start | At most 300 s |
+| `enroll` does not sync its key files, and a member treats a data history of a newer format as damaged | The command can be repeated, and there is no downgrade |
+| `split_holdout`, `encode_holdout`, `Model.compute_gradient` and the `withheld_columns` of `load_member_rows` have no caller in the package | They are short, and tests or benchmarks use them |
+| Several classes are named `Request`, `Reply`, `Comparison`, `Message`, `Notice` or `AnnounceJob` | Each belongs to another protocol or package |
+
+## Release 0.3.0, first review
 
 A model that wrote none of the code upgraded a running deployment, used it as an operator would, and read
 about a third of the changed source at 695b7b8: promotion, the split, members' checks and cache, masking, worker hosts,
