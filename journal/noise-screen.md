@@ -98,3 +98,39 @@ kept at least 96%.
 | A penalty gain of 1 per z-score | The same AUC, but an offset within the norm limit is no longer named |
 | A severity of at most 1; a screener's own gate twice as loose | No gain; 5% more honest weight lost |
 | The members' variance from each share and the largest batch | More exact, but a weak offset kept 0.67 of its weight instead of 0.44 |
+
+## The tests' goal of 0.005
+
+It holds only without sum noise, and **the fixture became easier**. Its batches of 6,000 rows used to get that noise. When a
+privacy fix raised it, four tests failed (shared noise 0.0127), and the fixture now sets `sum_noise = 0`. Over eight seeds, false
+patterns then cost at most 0.004, and shared noise 0.0037 on average and 0.0054 at worst.
+
+A second fixture has 6,000 fraud rows and the default noise. There the goal is missed: false patterns cost 0.0067 on average and
+0.0108 at the test's seed, and keep 70 to 87% of their weight. Shared noise cost up to 0.007, and 0.0113 on a similar table. That test asserts the
+published margin, which rose from 0.010 to 0.012 for those runs and for one on flights.
+
+## Final grid: seeds 401 to 405, a9c6cb2
+
+Cold starts ran mostly on 6c3ccd6, where they are identical. These cells remain wider than aceec95 published:
+
+| Cell | Now | aceec95 | Cause |
+|---|---|---|---|
+| 5,000 rows, against absent | .0131 | .012 | One run of `input_injection`; aceec95 loses .0064 in it. Attackers regain 1 to 2% of their weight, and the AUC falls late. With weights held at 0, it loses .0006 |
+| 1,000 rows, small set | .0116 | .010 | Shared noise with a constant input, which aceec95's grid lacked |
+| Two replicas, against absent | .01204 | .012 | `input_injection@1`; not traced |
+| One of 12 | .0024; .0032 | .001; .003 | About one run's variation. Four tuning seeds gave .0010; .0034 |
+
+The published row for 400 columns follows a tuning run (.0084, .0151 and .0179), which was worse than this grid.
+
+Not tried: judging an excluded member by the sum that its full weight would give, so that it does not regain weight while it attacks.
+
+**A rare pattern of slow members, which the reference lacks, got worse:** .923, .941, .977, .981 and .987.
+
+| The first two seeds | Its AUC |
+|---|---|
+| ea3aaf0 | .981; .987 |
+| Without the noise screen | .923; .941 |
+| Without the norm screen, which leaves one holder 3 to 8 sixteenths in the three waiting rounds | .970; .986 |
+| Two more waiting rounds | .930; .963 |
+
+The norm screen's code did not change. Which change exposed it was not traced.

@@ -22,10 +22,10 @@ SETTINGS = {
 
 
 class SmallConsortium:
-    def __init__(self, directory):
+    def __init__(self, directory, row_count=150_000):
         settings = SyntheticSettings(
             member_count=MEMBER_COUNT,
-            row_count=150_000,
+            row_count=row_count,
             fraud_rate=0.2,
             holdout_row_counts=(4000, 8000),
         )
@@ -36,7 +36,9 @@ class SmallConsortium:
         # 5% of the members: the three largest that hold both classes and at most 3% of each.
         counts = [rows.row_counts for rows in self.data.members]
         eligible = [
-            i for i, (fraud, other) in enumerate(counts) if 0 < fraud < 900 and 0 < other < 3600
+            i
+            for i, (fraud, other) in enumerate(counts)
+            if 0 < fraud < 0.006 * row_count and 0 < other < 0.024 * row_count
         ]
         self.hostile = sorted(
             eligible, key=lambda index: -min(4 * counts[index][0], counts[index][1])

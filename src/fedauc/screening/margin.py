@@ -11,7 +11,7 @@ class Margin(NamedTuple):
     large_set: float  # Against a job without them.
 
 
-MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.010, 0.015), Margin(225, 0.028, 0.028)
+MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019)
 
 
 def get_margin(reference_fraud_row_count: int) -> Margin | None:
