@@ -285,3 +285,39 @@ baselines and the digest's key.
   machines, and other attacks than `ipm` and `score_shift`. `full_disk` and `member_guards` were not repeated.
 
 `save_history` now syncs the file and its directory. A unit test covers that; the power loss was not repeated.
+
+## The check before release 0.3.0
+
+A model that had written no product code repeated the check. Three promises had no check on real machines:
+
+| Gap | Added |
+|---|---|
+| The recorder buffers, so a member's power loss also erased its history | `distributed_members.py` writes each event before the message is sent |
+| Nothing compared consent and data history across a power loss | Its `audit`. An unsynced control file was lost in 20 of 20 cases |
+| Nothing observed a host without its replica, or a replica without hosts | `distributed_hosts.py` probes each host's port five times a second |
+
+Trying the manual's caveats as a user found three defects, which were fixed and tried again:
+
+| Defect | Evidence |
+|---|---|
+| Generous ceilings, as in the manual's own example, removed clipping and noise from each job's first round | The logged broadcasts of 3 of 3 jobs |
+| Tolerated AUC losses added up over jobs on one held-out table | 0.9166, 0.9165, 0.9163 and 0.9150, all promoted |
+| A code written `5.012` in a file with decimal commas was an unknown value | 99.9% of the scores were wrong, with a warning |
+
+| Commit | Replicas | Faults | Recomputed versions | Result |
+|---|---|---|---|---|
+| b3cd7a1 | 3 | 45 | 354 | No violation |
+| 6c3ccd6 | 3; 5 | 47; 47 | 386; 362 | No violation |
+| a9c6cb2, 70c8ca3 | 3; 5 | | | Each stopped unchecked after five minutes, for a newer fix |
+| fe6aa17 | 3; 5 | 46; 47 | 341; 376 | No violation of the history, promotions, disks or members' files. **One host probe failed** |
+
+**The failed probe.** A host's port was open 5.504 s after its replica was paused, against a limit of 5.5 s. That limit
+was the documented 4.5 s plus 1 s. But silence is counted in whole ticks of 1.5 s, so the timeout is 4.5 to 6 s; the
+host logged it after 5.6 s. No member received a model or a receipt from that replica during the pause. The manual now
+gives the range. The run was not repeated, and its limit was not changed.
+
+- In the other deployment, members processed replies for 0.43 s after their leader's pause, and then none.
+- Each machine selects a fault's targets itself. For one fault, one machine found none while others did.
+- Each job starts in a new process, so 15 of the 93 faults fell between jobs.
+- Copying 26 GB of payloads and recomputing them takes 8 of a campaign's 23 minutes.
+- Not covered: a working set and full disks on separate machines, and other attacks than `ipm` and `score_shift`.
