@@ -318,6 +318,6 @@ gives the range. The run was not repeated, and its limit was not changed.
 
 - In the other deployment, members processed replies for 0.43 s after their leader's pause, and then none.
 - Each machine selects a fault's targets itself. For one fault, one machine found none while others did.
-- Each job starts in a new process, so 15 of the 93 faults fell between jobs.
+- Each job starts in a new process, so 17 of the 93 faults fell between jobs.
 - Copying 26 GB of payloads and recomputing them takes 8 of a campaign's 23 minutes.
 - Not covered: a working set and full disks on separate machines, and other attacks than `ipm` and `score_shift`.
