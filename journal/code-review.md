@@ -3,7 +3,7 @@
 ## Release 0.3.0, second review
 
 A model that wrote none of the code read all of `src/fedauc` at ea3aaf0 (39,000 lines), except import lines and the
-dashboard's HTML and CSS. It then read each later change to the source, tests and benchmarks up to fe6aa17, as a diff.
+dashboard's HTML and CSS. It then read each later change to the source, tests and benchmarks up to d0be4ac, as a diff.
 Of the older tests it read about a dozen files. The rest of `tests/`, `testing/` and `benchmarks/` was only searched:
 for repeated lines, vocabulary, and tests without an assertion. Nobody else reviewed its own changes.
 
@@ -28,7 +28,7 @@ Afterwards, 1,200 random sequences of contradictory messages to the leader and t
 
 | Change | Check | Result |
 |---|---|---|
-| The screening tests run without sum noise | The old fixture on the new code | **Only easier.** 4 of 17 tests fail with the noise. With 6,000 fraud rows and default batches, shared noise costs .0058 to .0113 AUC on four seeds, so the goal of 0.005 is missed there |
+| The screening tests run without sum noise | The old fixture on the new code | **Only easier.** 4 of 17 tests fail with the noise. With 6,000 fraud rows and default batches, shared noise costs .0058 to .0113 AUC on four seeds, so the goal of 0.005 is missed there. Four other attacks are now also tested with the noise, against the published margin |
 | The warm start on reversed labels has 6,000 held-out fraud rows, not 300 | Three mutations of the selection, on three seeds | Easier: the old form loses up to .0034 against a limit of .002, and the new one missed a tripled tolerance. `test_selection.py` has a case for that now |
 | A rejected step in one of five jobs, not in one given job | 20 seeds: 15 jobs rejected a step before the change, and 12 after | Easier. It now requires four rejections in ten jobs |
 | The slow member's AUC loss is a mean of five seeds | 15 seeds: .0029 before and .0033 after; .024 without the member | The same limit on the mean. Single jobs exceed it on both commits |

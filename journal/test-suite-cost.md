@@ -18,8 +18,9 @@ Tuning `malloc` had no effect.
 |---|---|---|---|---|
 | 3607a5a | 1,855 | 16-50 | 17 min 38 s | 27.2 |
 | b5ec70c | 1,971 | 55-129 | 19 min 21 s | 29.3 |
+| 1698395 | 1,974 | 18-66 | 20 min 13 s | 31.1 |
 
-**The goal is missed under this load,** and an idle machine was not measured. Most of the remaining time is in whole jobs,
+**The goal is missed.** New tests used up part of the gain, and an idle machine was not measured. Most of the remaining time is in whole jobs,
 on real replicas or in process. Shorter jobs would weaken those tests.
 
 A change of the protocol makes the stored seeds stale. That costs only time: one such seed added 114 s.
