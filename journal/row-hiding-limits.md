@@ -17,9 +17,10 @@ continuous inputs move by the recovery limit of 0.25. These are 99th percentiles
 | Its change | 2.2 | 3.0 | 4.1 |
 | Rows fitted within 0.5; within 0.3 | 2.3%; 0.2% | 2.0%; 0.7% | Not run |
 
-**The middle sizes were no special case: every size was at the threshold.** The ten best-fitted rows were at or near the
-norm limit in every job, and such a row's signal to noise is `1 / m` whatever the row count and the limit. So a lower limit
-alone was a wrong lead; it only pays for a higher `m`. With 1,000 rows, the stronger input noise blurred the gradient just
+**Both sizes were at the threshold.** The ten best-fitted rows were at or near the
+norm limit in every job, and such a row's signal to noise is `1 / m` whatever the row count and the limit. But the limit grew with the
+row count, so fewer rows were at it, and they stood out from the others. I first guessed that only `m` matters; `c` = 2 below disproves
+that. With 1,000 rows, the stronger input noise blurred the gradient just
 enough: at fixed weights, deviations of 0, 0.09, 0.18 and 0.32 give changes of 3.2, 3.0, 2.5 and 1.7. With many more
 rows, the other rows hide it. Norms from 16 random products added another 14% to each square.
 
@@ -79,17 +80,32 @@ So `c` and `d` are both 1, and three constants are gone. With 4,000 rows, the AU
 
 On these tables the gain only pays for the higher `m`, and birds, with 684 fraud rows and 402 inputs, loses 0.004.
 
+**`c` = 1 has a cost with lookup inputs.** On that synthetic table, a `cards` day, a later optimizer gave .9726 without hiding, .9707 with
+clipping alone, .9699 by default, and .9720 with `c` = 2. With 1,000 rows, `c` = 2 gave .9125 against .9120. **But it gave 77 of 4,000 rows,** so
+`c` stays 1.
+
 ## Sampled sums
 
-With batches of 6,000 of 30,000 rows, the higher `m` doubled the mean loss to `shared_noise`, from 0.004 to 0.008. A row that is
-in the share `r` of the sums gives the same total information under `r` times the variance. That rule replaces the lower
-damping of sampled sums. It raised the honest AUC from .9114 to .9158, and the loss is 0.007. `r` is at least 1/8, because members
-load a limited sample, and 1 for legitimate rows under the tail loss, which repeats the hard ones.
+The screening tests use batches of 6,000 of 30,000 rows, and there the higher `m` doubled the mean loss to `shared_noise`, from 0.004
+to 0.008. A row that is in the share `r` of the sums gives the same total information under `r` times the variance, so I
+committed that rule (fd149f5) before its fit had ended. **It was wrong.** These fits have batches of 1,000 of 4,000 rows:
+
+| Batches | Noise deviation | Recovered (lowest error) |
+|---|---|---|
+| Consecutive windows, which the fit knows | 0.5; 0.7; 1 times the full one | **283**; 111; 14 |
+| Secret samples, 5,000 steps | Full, with d = 1; **d = r** | 0 (0.70); 0 (0.56) |
+
+A quarter of the information gave more rows than whole sums of 4,000 do. So the fit is limited by the other rows of each sum as much
+as by the noise, and known windows remove most of them. No fit tried to infer the secret batches.
+
+The full noise makes the honest AUC of those tests vary by about their limits, and attacks cost up to 0.015. They now run with
+`sum_noise = 0`, which is what a default job on their 30,000 fraud rows gets. Jobs with such small batches can exceed the margin.
 
 ## A round with fewer rows than expected
 
 Six ceilings of 10,000 over 9,000 real fraud rows gave the first round of every job no noise. The leader now leaves a class's
-sum closed if it has under half of the expected rows, which costs such a job one round. Two options were not built. Noise in
+sum closed if it has under half of the expected rows, which costs one round. That was every job's first round, a sixth of a
+warm start, until the first round also used the previous job's row counts. Two options were not built. Noise in
 every first round would add 50 KB to the start of the largest jobs. Noise that the leader and the helper each add afterwards
 needs clipped rows, and so the same bytes.
 
@@ -109,3 +125,24 @@ These fits use simulated scores under recorded weights, for 60 members of each s
 | Neither, every eighth round | 0 (0.77) | 0 (0.58) |
 
 So a member does both if it repeats its rows within eight rounds. Members of a large consortium repeat them after about 16.
+
+## On fresh tables, at a9c6cb2
+
+The long fit gave 0 of 1,000 rows, 4 of 2,000 and **9 of 4,000, which misses the limit by one row.** With m = 0.42 it gave 6 of 4,000,
+and five seeds lost another 0.0007 AUC with both 1,000 and 4,000 rows. One fit cannot tell 6 from 9, so `m` stayed.
+The long fits to 12,000 and 24,000 rows did not finish. At ea3aaf0, 24,000 rows without noise gave 36 (0.15%) in 8,000 steps.
+
+**The limit is too low for a small legitimate class.** hotels has 980 fraud and 9,884 legitimate rows, and was not among my tables.
+
+| Recall at 0.1% on hotels | Two seeds |
+|---|---|
+| `sum_noise = 0` | .38, .42 |
+| Default | .07, .18 |
+| Without the clamp of legitimate scores | .15, .20 |
+| Clipping without noise | .17, .12 |
+| Without the other class's factor | .24, .12 |
+| c = 3; also without that factor | .17, .04; .30, .34 |
+| Only the fraud class clipped and noisy | .44, .46 |
+| Only the legitimate class | .04, .09 |
+
+So clipping the hardest legitimate rows is the cause. A separate limit for that class is the next thing to try, with a fit to those rows.
