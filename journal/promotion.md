@@ -94,6 +94,10 @@ On ea3aaf0, 7 of the 22 corrupted first tables gave a harmful model that was pro
 | Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Not built: those scores are of noisy inputs, and 5% hostile members outweigh a 0.1% tail |
 | An empty or constant column; a truncated table | AUC 0.909-0.924 | None | The model is weaker, but its recorded metrics are true, and `job submit` prints each unused column |
 
+On the fresh seed 6 (fe6aa17), 6 of 22 first tables still gave a harmful promoted model: dropped or emptied columns, a
+filter on a bounded column, unreported fraud, labels from a column, and truncation. With a promoted model, none of 88 did
+(seeds 6 and 5), but an interrupted run of seed 6 on 70c8ca3 promoted one with unreported fraud (recall 0.073).
+
 ## A warm start that adapts to a damaged table
 
 With five columns of the table sorted (seed 4, 6c3ccd6), a warm start learned to ignore them. It was 0.038 better on the
