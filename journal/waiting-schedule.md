@@ -133,3 +133,9 @@ Descent rules, replayed on two to four curves per table that end at round 26. Ce
 
 A fixed length is as good as a rule of the same mean length, because the validation AUC's noise decides the round. So the least length rose from 15
 to 20 steps, and to 24 for a wide table, and the rule only extends a descent that still gains quickly. Refinement's window fell from 3 to 2.
+
+## What remains under real conditions
+
+Three jobs of regional-1000 with the early crash (40e0a70, seeds 311-313, 32 cores beside a test run) took 30.5, 36.0 and 26.0 s.
+Their 3, 4 and 3 rounds with over 950 members took 15.6, 20.7 and 12.4 s, so about half of a job is the wait for slow members.
+The first commit took 2.4-2.8 s, and the other 29 to 37 rounds 11-13 s.
