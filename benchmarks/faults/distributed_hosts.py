@@ -7,7 +7,6 @@ The run needs a replica outage of over `DETECTION_SECONDS`, and one of all hosts
 """
 
 import itertools
-import json
 import socket
 import time
 from collections.abc import Iterable
@@ -18,6 +17,7 @@ import typer
 
 from benchmarks.faults.distributed_check import RunEvents
 from benchmarks.faults.distributed_job import OutputDirectory
+from benchmarks.faults.summaries import exit_with_summary, summarize_violations
 from fedauc.client.cluster import Cluster
 from fedauc.simulation.checker import events
 
@@ -83,8 +83,7 @@ def summarize_probes(
     return {
         "probe_count_without_replica": len(outage_probes),
         "round_count_without_hosts": direct_round_count,
-        "violation_count": len(violations),
-        "first_violations": violations[:10],
+        **summarize_violations(violations),
     }
 
 
@@ -113,8 +112,7 @@ def check_hosts(deployment: Path, output_directory: OutputDirectory) -> None:
         for parent, version in itertools.pairwise(sorted(times))
     ]
     summary = summarize_probes(probes, outages, rounds)
-    print(json.dumps(summary))
-    raise typer.Exit(bool(summary["violation_count"]))
+    exit_with_summary(summary)
 
 
 if __name__ == "__main__":

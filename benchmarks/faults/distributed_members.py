@@ -6,7 +6,6 @@
 Keep DEPLOYMENT on the disk that loses its unsynced writes, and --output on another.
 """
 
-import json
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,6 +16,7 @@ import typer
 
 from benchmarks.faults.distributed_job import OutputDirectory, run_members
 from benchmarks.faults.distributed_promotions import UNREADABLE_VERSION, identify_model
+from benchmarks.faults.summaries import exit_with_summary, summarize_violations
 from fedauc.member.consent import CONSENT_FILE
 from fedauc.member.data_history import HISTORY_FILE, load_history
 from fedauc.member.promoted_model import MODEL_FILE
@@ -105,11 +105,9 @@ def audit_members(deployment: Path, output_directory: OutputDirectory) -> None:
     summary = {
         "member_count": len(current),
         "model_count": sum(files.model_version is not None for files in current.values()),
-        "violation_count": len(violations),
-        "first_violations": violations[:10],
+        **summarize_violations(violations),
     }
-    print(json.dumps(summary))
-    raise typer.Exit(bool(violations))
+    exit_with_summary(summary)
 
 
 if __name__ == "__main__":

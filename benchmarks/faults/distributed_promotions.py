@@ -8,7 +8,6 @@ The history checker takes log indexes from the replicas' answers. This check use
 the committed records and the files on the members' disks.
 """
 
-import json
 import math
 import random
 import signal
@@ -28,6 +27,7 @@ import typer
 
 from benchmarks.faults.distributed_check import read_entries
 from benchmarks.faults.distributed_job import REQUEST_TIMEOUT_SECONDS, OutputDirectory
+from benchmarks.faults.summaries import exit_with_summary, summarize_violations
 from fedauc.client.cluster import Cluster
 from fedauc.client.model_file import load_model
 from fedauc.errors import FedaucError
@@ -215,11 +215,9 @@ def check_promotions(
         "job_promotion_count": len(job_end_times),
         "operator_read_count": len(reads.pop("operator")),
         "file_read_count": sum(map(len, reads.values())),
-        "violation_count": len(violations),
-        "first_violations": violations[:10],
+        **summarize_violations(violations),
     }
-    print(json.dumps(summary))
-    raise typer.Exit(bool(violations))
+    exit_with_summary(summary)
 
 
 if __name__ == "__main__":
