@@ -1,6 +1,7 @@
 """The part of an update that the leader may read: its header, and the scores of large batches."""
 
 import struct
+from bisect import bisect_right
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ HEADER_DTYPE = np.dtype(
     ]
 )
 KEY_FIELDS = struct.Struct(f"<II{KEY_BYTES}s")  # The last three fields.
+MAX_ROUND_SCORE_COUNT = 2**20  # A version's scores then take at most 2 MiB of its log entry.
 _GRID_CODES = (np.arange(len(GRID)) * CODES_PER_POINT - MAX_SCORE_CODE).astype(np.int16)
 
 
@@ -72,3 +74,27 @@ def assign_group_scores(
     codes[is_unmasked.repeat(counts)] = unmasked_codes
     codes[is_opened.repeat(counts)] = _GRID_CODES[np.sort(owners * len(GRID) + opened) % len(GRID)]
     return counts.reshape(-1, 2), codes
+
+
+def subsample_scores(
+    summaries: Summaries, coefficients: NDArray[np.floating], pool_capacity: int
+) -> Summaries:
+    """Limit the scores of the terms with positive `coefficients` to what the pool can hold.
+
+    The terms with the most scores keep the same count of evenly spaced quantiles, and at least one.
+    So no member's scores displace another's.
+    """
+    counts = (summaries.score_counts * (coefficients > 0)).ravel()
+    max_total = min(pool_capacity, MAX_ROUND_SCORE_COUNT)
+    if counts.sum() <= max_total:
+        return summaries
+    limits = range(1, counts.max())
+    limit = bisect_right(limits, max_total, key=lambda limit: counts.clip(max=limit).sum())
+    kept_counts = counts.clip(max=max(limit, 1))
+    terms = np.arange(len(counts)).repeat(kept_counts)
+    ranks = np.arange(len(terms)) - (kept_counts.cumsum() - kept_counts)[terms]
+    starts = summaries.score_counts.cumsum() - summaries.score_counts.ravel()
+    indexes = starts[terms] + (2 * ranks + 1) * counts[terms] // (2 * kept_counts[terms])
+    return summaries._replace(
+        score_counts=kept_counts.reshape(-1, 2), score_codes=summaries.score_codes[indexes]
+    )

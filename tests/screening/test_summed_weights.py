@@ -1,0 +1,66 @@
+"""Screening and the pool use the weights of the sum, whatever counts the members declare."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.pool import decode_segment
+from fedauc.screening.leader import LeaderScreening
+from fedauc.screening.messages import UPDATE_DTYPE, Request
+from fedauc.training.payload import MAX_BATCH_ROWS
+from fedauc.training.settings import TrainingSettings
+from tests.training.support import Job, create_consortium
+
+ROW_COUNTS = [(5000, 30_000)] * 3 + [(300, 3000)] * 8 + [(9, 400)] * 8
+MODEL = ModelSettings(unit_count=4, head_count=1, head_size=4)
+
+
+@pytest.fixture(scope="module")
+def members():
+    return create_consortium(ROW_COUNTS)
+
+
+def declare_counts(update, row_counts, batch_sizes):
+    update.row_counts = tuple(map(int, row_counts))
+    update.batch_sizes = tuple(map(int, np.minimum(row_counts, batch_sizes)))
+    update.score_codes = tuple(
+        np.sort(np.resize(codes, size))
+        for codes, size in zip(update.score_codes, update.batch_sizes, strict=True)
+    )
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_screener_receives_the_coefficients_of_the_sum(members, monkeypatch, seed):
+    requests, create_request = [], LeaderScreening.create_request
+
+    def record_request(*arguments):
+        requests.append(create_request(*arguments))
+        return requests[-1]
+
+    monkeypatch.setattr(LeaderScreening, "create_request", record_request)
+    job, generator = Job(members, TrainingSettings(model=MODEL)), np.random.default_rng(seed)
+    for _ in range(2):
+        updates = job.compute_updates()
+        for index in (0, 3, 4):
+            row_counts = generator.choice([32, 40, 10**6, 10**6], 2)
+            declare_counts(updates[index], row_counts, generator.choice([1, 32, 511, 4096], 2))
+        job.apply_updates(updates)
+        request, plan = msgspec.msgpack.decode(requests[-1], type=Request), job.trace.plan
+        screened = np.frombuffer(request.updates, UPDATE_DTYPE)["class_weights"]
+        summed = plan.base_weights * plan.batch_sizes.clip(max=256)
+        assert summed.any()
+        np.testing.assert_allclose(screened * summed.sum(0), summed * screened.sum(0), rtol=1e-5)
+
+
+def test_scores_beyond_the_pool_capacity_displace_no_member(members):
+    job = Job(members, TrainingSettings(model=MODEL, pool_capacity=9000))
+    updates = job.compute_updates()
+    declare_counts(updates[3], [MAX_BATCH_ROWS] * 2, [MAX_BATCH_ROWS] * 2)
+    snapshot = job.apply_updates(updates)
+    segment = decode_segment(snapshot.pool_entries)
+    assert 9000 - len(segment.groups) <= len(segment.codes) == snapshot.pool_size <= 9000
+    assert len(segment.groups) == np.count_nonzero(job.trace.opened.aggregate.coefficients)
+    pooled, sent = segment.codes[: segment.groups["score_count"][0]], updates[0].score_codes[0]
+    ranks = np.searchsorted(pooled, sent) / len(pooled)
+    assert abs(ranks - np.searchsorted(sent, sent) / len(sent)).max() <= 1 / len(pooled)
