@@ -33,8 +33,8 @@ def read_expected(root):
 
 
 @contextmanager
-def run_fixture(root):
-    """Yield a client, once the job that was running has ended."""
+def run_fixture(root, is_job_resumable=False):
+    """Yield a client, once the job that was running has failed or, if resumable, is cancelled."""
     directory = root / "deployment"
     with ExitStack() as stack:
         port_names = "member_port", "control_port", "dashboard_port"
@@ -47,9 +47,11 @@ def run_fixture(root):
         for replica_directory in (directory / "replicas").iterdir():
             command = [sys.executable, "-m", "fedauc", "coordinator", replica_directory]
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
+        if is_job_resumable:
+            client.cancel_job(JOB_IDS[-1])
         member_files = {path.stem: path for path in (root / "data/members").iterdir()}
         stack.enter_context(run_members(directory, member_files))
-        client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
         with pytest.raises(JobError):
             client.wait_for_job(JOB_IDS[-1])
         yield client

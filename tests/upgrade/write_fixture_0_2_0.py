@@ -45,8 +45,8 @@ def write_day(root, day):
         write_table(root / path, columns | {"merchant": [f"shop {i}" for i in merchants]})
 
 
-def main():
-    with create_fixture("0.2.0", record_format_version=2) as root:
+def write_fixture(release, record_format_version, prepare_last_job=lambda root: None):
+    with create_fixture(release, record_format_version) as root:
         write_day(root, 1)
         with run_deployment(root, "data/members/{name}", LAST_VERSION) as cluster:
             for job_id, round_count in enumerate(ROUND_COUNTS, 1):
@@ -55,6 +55,7 @@ def main():
                 path.write_text(JOB_FILE.format(round_count=round_count))
                 if job_id == len(ROUND_COUNTS):
                     cluster.promote_version(ROLLBACK_VERSION)
+                    prepare_last_job(root)
                 cluster.submit_job(path, f"request-{job_id}")
                 if job_id < len(ROUND_COUNTS):
                     assert cluster.wait_for_job(job_id).promotion.is_promoted
@@ -62,4 +63,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    write_fixture("0.2.0", record_format_version=2)

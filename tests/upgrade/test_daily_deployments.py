@@ -1,29 +1,45 @@
-"""Runs this release on a deployment that fedauc 0.2.0 wrote. See write_fixture_0_2_0.py."""
+"""Runs this release on deployments that 0.2.0 and 0.3.0 wrote. See write_fixture_0_2_0.py."""
 
 import pytest
 
 from fedauc.api import load_model
+from fedauc.rounds.records import RECORD_FORMAT_VERSION
+from fedauc.training import trainer
 from tests.support import wait_until
 from tests.upgrade import support
 from tests.upgrade.fixture_writing import MEMBER_NAMES
-from tests.upgrade.write_fixture_0_2_0 import LAST_VERSION, ROLLBACK_VERSION, write_day
+from tests.upgrade.write_fixture_0_2_0 import (
+    LAST_VERSION,
+    ROLLBACK_VERSION,
+    write_day,
+)
 
-RELEASE = "0.2.0"
+JOB_FORMAT_VERSIONS = {"0.2.0": (2, 3), "0.3.0": (3, 4)}  # Of log records and the trainer's state.
+
+
+@pytest.fixture(scope="module", params=list(JOB_FORMAT_VERSIONS))
+def release(request):
+    return request.param
 
 
 @pytest.fixture(scope="module")
-def root(tmp_path_factory):
-    return support.extract_fixture(RELEASE, tmp_path_factory.mktemp("upgrade"))
+def root(release, tmp_path_factory):
+    return support.extract_fixture(release, tmp_path_factory.mktemp("upgrade"))
 
 
 @pytest.fixture(scope="module")
-def cluster(root):
-    with support.run_fixture(root) as client:
+def is_job_resumable(release):
+    return JOB_FORMAT_VERSIONS[release] == (RECORD_FORMAT_VERSION, trainer.FORMAT_VERSION)
+
+
+@pytest.fixture(scope="module")
+def cluster(root, is_job_resumable):
+    with support.run_fixture(root, is_job_resumable) as client:
         yield client
 
 
-def test_stopped_log_verifies(tmp_path):
-    support.assert_log_verifies(support.extract_fixture(RELEASE, tmp_path))
+def test_stopped_log_verifies(release, tmp_path):
+    support.assert_log_verifies(support.extract_fixture(release, tmp_path))
 
 
 def test_history_is_unchanged(cluster, root):
@@ -34,15 +50,15 @@ def list_member_models(root):
     return [root / "deployment/members" / name / "model.safetensors" for name in MEMBER_NAMES]
 
 
-def test_old_warm_start_has_its_report(cluster):
+def test_old_warm_start_has_its_report(cluster, release):
     report = cluster.get_job_report(2)
-    assert (report.software_version, report.job.parent_version) == (RELEASE, 12)
+    assert (report.software_version, report.job.parent_version) == (release, 12)
     assert (report.job.promotion.is_promoted, report.job.promotion.baseline_version) == (True, 12)
     assert report.reference_fraud_row_count > 500
     assert "merchant" in report.feature_columns
     for member in report.members:
         assert (member.status, sum(member.row_counts)) == ("participated", 1200)
-        assert (member.update_count, member.software_version) == (4, RELEASE)
+        assert (member.update_count, member.software_version) == (4, release)
         assert member.data_digest
 
 
@@ -53,10 +69,13 @@ def test_rollback_and_members_model_files_are_kept(cluster, root):
         support.assert_scores_are_unchanged(root, ROLLBACK_VERSION, path)
 
 
-def test_job_that_was_running_ends_with_a_reason(cluster):
+def test_job_that_was_running_ends_with_a_reason(cluster, is_job_resumable):
     job = cluster.get_job_status(3).job
-    assert (job.state, job.last_version) == ("failed", LAST_VERSION)
-    assert "upgraded during the job" in job.reason
+    if is_job_resumable:
+        assert (job.state, job.last_version) == ("cancelled", LAST_VERSION)
+    else:
+        assert (job.state, job.last_version) == ("failed", LAST_VERSION)
+        assert "upgraded during the job" in job.reason
 
 
 @pytest.mark.parametrize("version", [12, 16, 18])
