@@ -1,5 +1,7 @@
 """Members with odd indexes upload their masked values to the helper."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
 from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
 from fedauc.rounds.role_messages import ScreenGroups
 from fedauc.rounds.worker_messages import SetRoster
+from fedauc.training.masked_payload import Masker
 from fedauc.training.payload import HEADER
 from tests.rounds.harness import System
 from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, restart_member, run_checked_round
@@ -121,3 +124,59 @@ def test_upload_without_the_histogram_that_the_leader_expects_is_refused(system)
     member.upload_to_helper = upload_as_large_batch
     system.send_updates()
     assert member.receipts[-1].status == "malformed" and len(system.list_records()) == 1
+
+
+def test_delayed_upload_does_not_replace_a_newer_one(system):
+    member, uploads = system.members[1], []
+    upload = member.upload_to_helper
+
+    def upload_with_earlier_ones(message):
+        uploads.append(message)
+        for item in reversed(uploads):
+            upload(item)
+
+    member.upload_to_helper = upload_with_earlier_ones
+    for version_count in (2, 3, 4):
+        system.send_updates()
+        assert len(system.list_records()) == version_count
+        assert list_routes(system) == USUAL_ROUTES
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_round_closes_whichever_uploads_reach_the_helper(system, seed):
+    generator = Random(seed)
+
+    def disturb_uploads(member):
+        upload, earlier_uploads = member.upload_to_helper, []
+
+        def upload_random_selection(message):
+            model = member.session.model
+            masker = Masker(message.helper_key, member.index, system.draw_secret)
+            _, values = masker.mask_for_helper(
+                member.compute_update(), model.version, model.gradient_norms
+            )
+            of_second_process = replace(message, payload=values)
+            truncated = replace(message, payload=message.payload[:80])
+            candidates = [message, of_second_process, truncated, *earlier_uploads[-2:]]
+            for item in generator.sample(candidates, generator.randrange(4)):
+                upload(item)
+            earlier_uploads.append(message)
+
+        member.upload_to_helper = upload_random_selection
+
+    for member in system.members[1::2]:
+        disturb_uploads(member)
+    for version_count in range(2, 8):
+        system.send_updates()
+        system.run_until_idle(seconds=11)
+        assert system.list_participants() == [list(range(8))] * version_count
+        record = system.list_records()[-1]
+        assert record.refusals == [] and not record.masking.has_wrapped
+
+
+def test_member_is_not_asked_again_for_an_upload_that_has_arrived(system):
+    system.send_updates(range(7))
+    update_counts = [len(member.updates) for member in system.members]
+    for _ in range(3):
+        system.run_until_idle(seconds=11)
+    assert [len(member.updates) for member in system.members] == update_counts

@@ -118,7 +118,9 @@ class HelperShard:
             self._send_products(holder, holder.add_keys(message.keys))
 
     def hold_upload(self, name: str, upload: HelperUpload) -> None:
-        if self._holder and upload.helper_key == self.get_public_key():
+        """An earlier connection of the member may deliver its upload after a newer one."""
+        is_newest = upload.base_version >= self.uploads.get(name, upload).base_version
+        if self._holder and upload.helper_key == self.get_public_key() and is_newest:
             self.uploads[name] = upload
 
     def flush_uploads(self, member_indexes: Mapping[str, int]) -> None:

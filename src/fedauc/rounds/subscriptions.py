@@ -168,6 +168,11 @@ class Subscriptions:
         if link and link.update and link.update.digest == message.digest:
             self._send_reply(link, _create_receipt(link.update, "malformed", message.reason))
 
+    def request_uploads(self, names: list[str]) -> None:
+        for name in names:
+            if (link := self.links.get(name)) and link.update and self._helper_key:
+                link.send(self._helper_key)
+
     def _add_subscriber(self, link: MemberLink, message: Subscribe) -> None:
         self.links[link.name] = link
         link.is_model_requested, link.announced_spec = True, b""
