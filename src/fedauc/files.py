@@ -1,9 +1,14 @@
-"""Replaces files atomically: a reader sees the old or the new content, also after a failure."""
+"""Atomic replacement of files, and locks on directories.
 
+A reader sees a file's old or new content, also after a failure.
+"""
+
+import fcntl
 import os
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 
@@ -13,6 +18,7 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
 
     `is_private` restricts the file to its owner. `is_durable` syncs the file and its directory.
     """
+    new_directories = list(takewhile(lambda parent: not parent.exists(), path.parents))
     path.parent.mkdir(mode=0o700 if is_private else 0o777, parents=True, exist_ok=True)
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     temporary_path.touch(mode=0o600 if is_private else 0o666, exist_ok=False)
@@ -22,7 +28,8 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
             sync_path(temporary_path)
         temporary_path.replace(path)
         if is_durable:
-            sync_path(path.parent)
+            for entry in (path, *new_directories):
+                sync_path(entry.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -37,5 +44,19 @@ def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def hold_directory_lock(directory: Path, conflict_error: Exception) -> Iterator[None]:
+    """Hold an exclusive lock, or raise `conflict_error`. A process's exit releases its lock."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise conflict_error from None
+        yield
     finally:
         os.close(descriptor)

@@ -23,6 +23,8 @@ def run_member(
     import uvloop
 
     from fedauc.deployment.config import load_member_config
+    from fedauc.errors import FedaucError
+    from fedauc.files import hold_directory_lock
     from fedauc.member.check import check_member
     from fedauc.member.member import Member
     from fedauc.process import run_service
@@ -37,4 +39,6 @@ def run_member(
     if check:
         uvloop.run(check_member(config, label, print))
     else:
-        run_service(Member(config).run())
+        error = FedaucError(f"{directory} is locked by a running member; stop it first")
+        with hold_directory_lock(directory, error):
+            run_service(Member(config).run())

@@ -5,15 +5,15 @@ Reads may come from any thread. All other operations come from one thread at a t
 """
 
 import errno
-import fcntl
 import os
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Protocol
 
 from fedauc.errors import FedaucError
+from fedauc.files import hold_directory_lock
 
 DIRECTORY = "."
 
@@ -180,16 +180,6 @@ def lock_directory(directory: Path) -> Iterator[LocalFileSystem]:
     """Create `directory` if it is missing, and hold an exclusive lock on it."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     LocalFileSystem(directory.parent).sync(DIRECTORY)
-    descriptor = os.open(directory, os.O_RDONLY)
-    filesystem = LocalFileSystem(directory)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise StorageError(
-                f"{directory} is locked by a running replica; stop it first"
-            ) from None
+    error = StorageError(f"{directory} is locked by a running replica; stop it first")
+    with hold_directory_lock(directory, error), closing(LocalFileSystem(directory)) as filesystem:
         yield filesystem
-    finally:
-        filesystem.close()
-        os.close(descriptor)
