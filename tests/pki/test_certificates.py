@@ -66,3 +66,14 @@ def test_signing_request_must_prove_possession_of_its_key():
         verify_signing_request(b"\n".join([first_line, base64.b64encode(altered), last_line]))
     with pytest.raises(CertificateError, match="PEM"):
         verify_signing_request(b"text")
+
+
+@pytest.mark.parametrize("file_name", ["certificate.pem", "key.pem"])
+def test_identity_and_signer_stay_with_the_context_while_the_files_differ(tmp_path, file_name):
+    credentials = issue_credentials(tmp_path / "own", AUTHORITY, "replica", "0")
+    issue_credentials(tmp_path / "other", AUTHORITY, "replica", "1")
+    context, identity = credentials.get_server_context(), credentials.identity
+    (tmp_path / "other" / file_name).replace(tmp_path / "own" / file_name)
+    assert credentials.get_server_context() is context
+    assert credentials.identity == identity
+    assert credentials.verify_key(b"key", credentials.sign_key(b"key")) == 0

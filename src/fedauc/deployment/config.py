@@ -163,7 +163,8 @@ def save_config(config: Config) -> None:
     stored = {
         key: value for key, value in fields.items() if key != "directory" and value is not None
     }
-    write_private_file(config.directory / f"{config.role}.toml", tomli_w.dumps(stored).encode())
+    path = config.directory / f"{config.role}.toml"
+    write_private_file(path, tomli_w.dumps(stored).encode(), is_durable=True)
 
 
 def _load_config(config_type: type[ConfigT], directory: Path) -> ConfigT:

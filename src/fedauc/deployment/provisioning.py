@@ -3,6 +3,7 @@
     operator/          the authority's key, the roster and the first operator's credentials
     replicas/<id>/  workers/<name>/  members/<name>/  operators/<name>/    one for each machine
 
+- A key is on disk before the roster records it, and no certificate is written beside another key.
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
   changes. A revoked key is never certified again.
@@ -107,7 +108,7 @@ def enroll_applicants(
     """Issue a certificate to each applicant, or to none if one is invalid."""
     operator = load_operator_config(directory / "operator")
     authority = _load_authority(operator.directory)
-    outputs = []
+    outputs, key_changes = [], {}
     with edit_roster(operator.directory) as roster:
         names = {*roster.members, *(item.name for item in applicants if item.role == "member")}
         if len(names) > MAX_MEMBER_COUNT:
@@ -120,8 +121,14 @@ def enroll_applicants(
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
-            public_key, files = _select_key(applicant, previous, revoked_keys)
-            host = None
+            if applicant.output_directory is not None:
+                _check_empty(applicant.output_directory)
+            if applicant.output_directory is not None or config.directory == operator.directory:
+                previous = None  # These directories are used as they are, so they need their key.
+            key_path = config.directory / KEY_FILE
+            public_key, changes = _select_key(applicant, key_path, previous, revoked_keys)
+            key_changes.update(changes)
+            host, files = None, {}
             if isinstance(config, ReplicaConfig):
                 host = config.replicas[config.replica_id].host
                 password_path = operator.directory / DASHBOARD_PASSWORD_FILE
@@ -134,9 +141,14 @@ def enroll_applicants(
             outputs.append((config, files))
             issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
             _record_certificate(roster, issued, applicant.row_ceilings)
+        for key_path, key_data in key_changes.items():
+            if key_data is None:
+                key_path.unlink()
+            else:
+                write_private_file(key_path, key_data, is_durable=True)
     for config, files in outputs:
         for file_name, data in files.items():
-            write_private_file(config.directory / file_name, data)
+            write_private_file(config.directory / file_name, data, is_durable=True)
         # A renewed certificate must stay readable by the service when another user installs it.
         (config.directory / CERTIFICATE_FILE).chmod(0o644)
         if not (config.directory / f"{config.role}.toml").exists():
@@ -156,25 +168,43 @@ def create_request(directory: Path) -> Path:
     _check_empty(directory)
     key = generate_key()
     write_private_file(directory / KEY_FILE, encode_key(key), is_durable=True)
-    write_private_file(directory / REQUEST_FILE, create_signing_request(key))
+    write_private_file(directory / REQUEST_FILE, create_signing_request(key), is_durable=True)
     return directory / REQUEST_FILE
 
 
 def _select_key(
-    applicant: Applicant, previous: IssuedCertificate | None, revoked_keys: set[bytes]
-) -> tuple[PublicKey, dict[str, bytes]]:
-    """Return the key to certify, and the key file if the key is generated here."""
-    if applicant.output_directory is not None:
-        _check_empty(applicant.output_directory)
-        previous = None
-    if applicant.public_key is not None:
-        if encode_public_key(applicant.public_key) in revoked_keys:
-            raise ProvisioningError("the signing request's key is revoked; create a new request")
-        return applicant.public_key, {}
-    if previous is not None and previous.public_key not in revoked_keys:
-        return decode_public_key(previous.public_key), {}
+    applicant: Applicant,
+    key_path: Path,
+    previous: IssuedCertificate | None,
+    revoked_keys: set[bytes],
+) -> tuple[PublicKey, dict[Path, bytes | None]]:
+    """Return the key to certify, and any change of `key_path`: its content, or None to delete."""
+    public_key = applicant.public_key
+    if public_key is not None and encode_public_key(public_key) in revoked_keys:
+        raise ProvisioningError("the signing request's key is revoked; create a new request")
+    if public_key is None and previous is not None and previous.public_key not in revoked_keys:
+        public_key = decode_public_key(previous.public_key)
+    stored_key = _read_public_key(key_path)
+    if stored_key is not None and encode_public_key(stored_key) not in revoked_keys:
+        if public_key not in (None, stored_key):
+            raise ProvisioningError(
+                f"{key_path} is not revoked, but {applicant.role} {applicant.name!r} has a newer "
+                "key from --output or --request; delete this file to certify the newer key"
+            )
+        return stored_key, {}
+    if public_key is not None:
+        return public_key, {} if stored_key is None else {key_path: None}
     key = generate_key()
-    return key.public_key(), {KEY_FILE: encode_key(key)}
+    return key.public_key(), {key_path: encode_key(key)}
+
+
+def _read_public_key(key_path: Path) -> PublicKey | None:
+    try:
+        return decode_key(key_path.read_bytes()).public_key()
+    except FileNotFoundError:
+        return None
+    except ValueError as error:
+        raise ProvisioningError(f"{key_path} is not a private key; restore or delete it") from error
 
 
 def _record_certificate(

@@ -10,7 +10,7 @@ import logging
 import ssl
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from cryptography import x509
 
@@ -31,6 +31,12 @@ KEY_FILE = "key.pem"
 logger = logging.getLogger(__name__)
 
 
+class _Signer(NamedTuple):
+    key: PrivateKey
+    certificate: x509.Certificate
+    identity: Identity
+
+
 class Credentials:
     def __init__(self, directory: Path) -> None:
         self.directory = Path(directory)
@@ -38,8 +44,7 @@ class Credentials:
 
     @property
     def identity(self) -> Identity:
-        identity: Identity = self._load_cached("identity", self._read_identity)
-        return identity
+        return self._get_signer().identity
 
     def get_client_context(self) -> ssl.SSLContext:
         return self._get_context(ssl.PROTOCOL_TLS_CLIENT, ssl.CERT_REQUIRED)
@@ -52,8 +57,8 @@ class Credentials:
         return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE)
 
     def sign_key(self, masking_key: bytes) -> bytes:
-        key, certificate = self._load_cached("signer", self._read_signer)
-        return signatures.sign_key(key, certificate, masking_key)
+        signer = self._get_signer()
+        return signatures.sign_key(signer.key, signer.certificate, masking_key)
 
     def verify_key(self, masking_key: bytes, signature: bytes) -> int:
         """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
@@ -61,15 +66,12 @@ class Credentials:
         authority = self._load_cached("authority", lambda: read_certificate(path))
         return signatures.verify_key(authority, masking_key, signature)
 
-    def _read_signer(self) -> tuple[PrivateKey, x509.Certificate]:
-        self._read_identity()
-        key = decode_key((self.directory / KEY_FILE).read_bytes())
-        certificate = read_certificate(self.directory / CERTIFICATE_FILE)
-        if key.public_key() != certificate.public_key():
-            raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
-        return key, certificate
+    def _get_signer(self) -> _Signer:
+        signer: _Signer = self._load_cached("signer", self._read_signer)
+        return signer
 
     def _get_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
+        self._get_signer()  # Caches the identity of the certificate that the context presents.
         context: ssl.SSLContext = self._load_cached(
             f"{protocol} {verify_mode}", lambda: self._create_context(protocol, verify_mode)
         )
@@ -95,17 +97,21 @@ class Credentials:
         self._cache[cache_key] = (stamp, value)
         return value
 
-    def _read_identity(self) -> Identity:
+    def _read_signer(self) -> _Signer:
+        """Every use of the files passes these checks."""
         certificate = read_certificate(self.directory / CERTIFICATE_FILE)
         if not is_issued_by(certificate, read_certificate(self.directory / AUTHORITY_FILE)):
             raise CertificateError(
                 f"{CERTIFICATE_FILE} is from an unknown authority, not the one in {AUTHORITY_FILE}"
             )
-        return read_identity(certificate)
+        check_private(self.directory / KEY_FILE)
+        key = decode_key((self.directory / KEY_FILE).read_bytes())
+        if key.public_key() != certificate.public_key():
+            raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
+        return _Signer(key, certificate, read_identity(certificate))
 
     def _create_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
-        self._read_identity()
-        check_private(self.directory / KEY_FILE)
+        self._read_signer()
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         # The transport checks the replica id in the certificate instead of the host name.
