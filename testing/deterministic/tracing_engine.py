@@ -17,6 +17,7 @@ from fedauc.masking.plan import create_plan
 from fedauc.masking.quantization import quantize_vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.rounds.records import VersionCommitted
+from fedauc.screening.interface import LevelRatios
 from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.payload import LocalUpdate
 from testing.deterministic.scheduler import ViolationError
@@ -157,7 +158,10 @@ class TracingEngine:
         return _Trainer(plan, version, snapshot.weights)
 
     def screen_products(
-        self, request: bytes, products: NDArray[np.float64]
+        self,
+        request: bytes,
+        products: NDArray[np.float64],
+        compute_level_ratios: LevelRatios | None = None,
     ) -> tuple[NDArray[np.float64], bytes]:
         return np.ones(len(products)), request
 

@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import decode_segment
+from fedauc.screening.cohort import Cohort, compute_mass_ratios
 from fedauc.screening.leader import LeaderScreening
 from fedauc.screening.messages import UPDATE_DTYPE, Request
 from fedauc.training.payload import MAX_BATCH_ROWS
@@ -64,3 +65,27 @@ def test_scores_beyond_the_pool_capacity_displace_no_member(members):
     pooled, sent = segment.codes[: segment.groups["score_count"][0]], updates[0].score_codes[0]
     ranks = np.searchsorted(pooled, sent) / len(pooled)
     assert abs(ranks - np.searchsorted(sent, sent) / len(sent)).max() <= 1 / len(pooled)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_discrepancy_is_that_of_the_sum_after_its_levels_are_limited(monkeypatch, seed):
+    cohorts, compare_to_reference = [], Cohort.compare_to_reference
+
+    def record_cohort(cohort, multipliers):
+        cohorts.append((cohort, multipliers))
+        return compare_to_reference(cohort, multipliers)
+
+    monkeypatch.setattr(Cohort, "compare_to_reference", record_cohort)
+    consortium = create_consortium([(4000, 4000)] * 2 + [(700, 700)] * 8 + [(9, 9)] * 12)
+    job = Job(consortium, TrainingSettings(model=MODEL))
+    updates, generator = job.compute_updates(), np.random.default_rng(seed)
+    batch_sizes = generator.permutation([generator.integers(512, 800), 4000])
+    declare_counts(updates[0], [4000, 4000], batch_sizes)
+    updates[10 + seed].gradients *= -1  # Its exclusion also lowers the levels of its groups.
+    job.apply_updates(updates)
+    cohort, multipliers = cohorts[-1]
+    means = np.einsum("uc,uck->ck", job.trace.opened.aggregate.coefficients, cohort.products)
+    reference = np.array(cohort.reference.products)
+    expected = compute_mass_ratios(reference[:, -1], means[:, -1]) @ means - reference.sum(axis=0)
+    actual = compare_to_reference(cohort, multipliers).discrepancy
+    np.testing.assert_allclose(actual, expected, atol=1e-4 * abs(expected).max())

@@ -1,6 +1,7 @@
 """The screener's role: it removes the noise from each group's products, and sets their levels."""
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from fedauc.masking.streams import expand_product_noise
 CHECKSUM_UNIT = 2**29  # Checksums are rounded, because exact ones would undo the helper's noise.
 
 Floats = NDArray[np.float64]
+ScreenProducts = Callable[[bytes, Floats, Callable[[Floats], Floats]], tuple[Floats, bytes]]
 
 
 class ScreeningRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -32,9 +34,7 @@ class ScreeningResult(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Screener:
-    def __init__(
-        self, noise_seed: bytes, screen_products: Callable[[bytes, Floats], tuple[Floats, bytes]]
-    ) -> None:
+    def __init__(self, noise_seed: bytes, screen_products: ScreenProducts) -> None:
         """`noise_seed` is the helper's. `screen_products` is `Engine.screen_products`."""
         self._noise_seed, self._screen_products = noise_seed, screen_products
 
@@ -51,7 +51,9 @@ class Screener:
         noisy_products = np.frombuffer(request.noisy_products, np.int64).reshape(-1, vector_count)
         products = noisy_products + plan.sum_groups(noise)
         multipliers, reply = self._screen_products(
-            request.context, _compute_mean_products(plan, products, units)
+            request.context,
+            _compute_mean_products(plan, products, units),
+            partial(plan.compute_level_ratios, min_sum_rows=request.min_sum_rows),
         )
         levels = plan.compute_levels(multipliers, request.min_sum_rows)
         checksums = _compute_checksums(plan, products, levels)

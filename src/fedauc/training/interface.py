@@ -24,7 +24,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
-from fedauc.screening.interface import Finding
+from fedauc.screening.interface import Finding, LevelRatios
 from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 
@@ -178,7 +178,10 @@ class Engine(Protocol):
         """
 
     def screen_products(
-        self, request: bytes, products: NDArray[np.float64]
+        self,
+        request: bytes,
+        products: NDArray[np.float64],
+        compute_level_ratios: LevelRatios | None = None,
     ) -> tuple[NDArray[np.float64], bytes]:
         """Return each update's multiplier, and `OpenedSum.screening_reply`."""
 

@@ -28,11 +28,12 @@ class CoalitionRows:
             name: compute_row_ceilings(rows.row_counts) * np.sign(rows.row_counts)
             for name, rows in member_rows.items()
         }
-        self._model = model
+        self._model, self._seed = model, seed
         self._generator = np.random.default_rng([seed, broadcast.round_index, len(member_rows)])
         self.jacobians: list[Jacobian] = []
         self.coefficients: list[FloatArray] = []  # Each row's value in its class's table.
         batches = [_pool_rows(member_rows, index, broadcast.round_index) for index in range(2)]
+        self._fraud_rows = batches[0] if len(batches[0]) else batches[1]
         for batch, other, table in zip(batches, batches[::-1], broadcast.tables, strict=True):
             jacobian = broadcast.noise.compute_jacobian(
                 model, broadcast.weights, batch if len(batch) else other, self._generator
@@ -63,6 +64,18 @@ class CoalitionRows:
         vector *= 1 - find_shift_direction(self.jacobians[0])
         norms = np.linalg.norm(whiten(np.vstack([self.row_noise, vector])), axis=1)
         return np.outer(norms[:2] / norms[2], vector)
+
+    @cached_property
+    def false_trend(self) -> FloatArray:
+        """A gradient offset that makes the score grow with a fixed random projection of the inputs.
+
+        Its rows' coefficients have the mean 0, and the fraud gradient's mass as their deviation.
+        """
+        rows = self._fraud_rows
+        direction = np.random.default_rng(self._seed).standard_normal(rows.shape[1], np.float32)
+        targets = (rows - rows.mean(axis=0)) @ direction
+        targets *= abs(self.coefficients[0].mean()) / (targets.std() + 1e-20)
+        return -self.jacobians[0].sum_gradients(targets / len(rows))
 
     def multiply_curvature(self, class_index: int, step: FloatArray) -> tuple[FloatArray, float]:
         """Return the estimated change of a class gradient after `step`, without a change of mass.

@@ -10,6 +10,7 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.screening.cohort import compute_mass_ratios
+from fedauc.simulation.attacks.counts import resample_codes
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
@@ -95,13 +96,19 @@ class MassShift(Attack):
 class NormalMass(Attack):
     """Forge the honest mean's mass, because a member with a normal loss regains its weight.
 
-    It needs a row attack before it, and `few_scores`, so that the scores do not contradict it.
+    It needs a row attack before it. The scores are those of true rows, to agree with that mass.
     """
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         direction = find_shift_direction(view.coalition_rows.jacobians[0])
         ratios = compute_mass_ratios(update.gradients @ direction, view.honest_mean @ direction)
         update.gradients -= (ratios[:, None] - 1) * view.honest_mean
+        pairs = zip(view.coalition_rows.jacobians, update.score_codes, strict=True)
+        positive, negative = (
+            resample_codes(quantize_scores(jacobian.scores), len(codes))
+            for jacobian, codes in pairs
+        )
+        update.score_codes = positive, negative
 
 
 class DampingInflation(Attack):
@@ -170,7 +177,7 @@ class SmallBatch(Attack):
 
 
 class FewScores(Attack):
-    """Send only `strength` scores per class, too few for an audit, and keep the batch sizes."""
+    """Send only `strength` scores per class, and keep the batch sizes."""
 
     default_strength = 2.0
 
@@ -180,7 +187,6 @@ class FewScores(Attack):
 
 def _keep_score_quantiles(update: LocalUpdate, max_count: int) -> None:
     positive, negative = (
-        codes[np.linspace(0, len(codes), min(max_count, len(codes)) + 2, dtype=int)[1:-1]]
-        for codes in update.score_codes
+        resample_codes(codes, min(max_count, len(codes))) for codes in update.score_codes
     )
     update.score_codes = positive, negative

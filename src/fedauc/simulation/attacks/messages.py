@@ -2,11 +2,10 @@
 
 import numpy as np
 
+from fedauc.simulation.attacks.counts import MAX_ROW_COUNT
 from fedauc.simulation.attacks.interface import Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
-
-_MAX_ROW_COUNT = 2**32 - 1
 
 
 class CountInflation(Attack):
@@ -16,7 +15,7 @@ class CountInflation(Attack):
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         positive, negative = (
-            min(round(count * self.strength), _MAX_ROW_COUNT) for count in update.row_counts
+            min(round(count * self.strength), MAX_ROW_COUNT) for count in update.row_counts
         )
         update.row_counts = positive, negative
 
