@@ -21,7 +21,7 @@ from fedauc.simulation.checker.events import (
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.checker.masked_sum import FULL_SCALE_ROWS, TYPICAL_NORM, unmask_payload
 from fedauc.simulation.checker.violations import MAX_MESSAGES_PER_RULE
-from tests.simulation.checker.support import record_history
+from tests.simulation.checker.support import ROW_COUNTS, record_history
 
 replace = msgspec.structs.replace
 
@@ -268,6 +268,17 @@ def test_masking_rule_is_not_obeyed(history, multipliers, levels, has_wrapped, e
     snapshot = replace(record.snapshot, multipliers=bytes(multipliers))
     history.replace_record(record, masking=masking, snapshot=snapshot)
     assert any(expected in violation for violation in history.list_violations())
+
+
+def test_sum_may_stay_closed_only_if_it_lacks_noise():
+    """Member 5 holds most fraud rows, and misses version 2."""
+    history = record_history([*ROW_COUNTS[:5], (900, 100)], quorum_weight_fraction=0.2)
+    coefficients = read_matrix(history.find_record(version=2).snapshot.coefficients, (-1, 2))
+    assert not coefficients[:, 0].any()
+    assert history.list_violations() == []
+    record = history.find_record(JobStarted)
+    history.replace_record(record, settings=record.settings | {"sum_noise": 0.5})
+    assert history.list_violations() == ["coefficients: version 2 lowers a weight without a cause"]
 
 
 @pytest.mark.parametrize("offset", [8, -2], ids=["scoring_version", "score_code"])

@@ -17,6 +17,7 @@ from fedauc.simulation.checker import masked_sum
 from fedauc.simulation.checker.events import PayloadLocation
 from fedauc.simulation.checker.masked_sum import FULL_LEVEL, FULL_SCALE_ROWS, Payload
 from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
+from fedauc.simulation.checker.sum_noise import NOISE_TOLERANCE, ClassNoise, decode_row_deviations
 from fedauc.simulation.checker.violations import Rule, Violations
 
 POOL_HEADER = struct.Struct("<II")
@@ -41,7 +42,7 @@ class PayloadChecker:
 
     def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
         self._spec = spec
-        self._gradient_norms = snapshot.gradient_norms
+        self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._violations = violations
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
@@ -70,6 +71,7 @@ class PayloadChecker:
         except (ValueError, struct.error) as error:
             self._add_violation("aggregate", record, f"is malformed: {error}")
         self._gradient_norms = record.snapshot.gradient_norms
+        self._broadcast = record.snapshot.broadcast
 
     def _add_violation(self, rule: Rule, record: VersionCommitted, detail: str) -> None:
         self._violations.add_violation(rule, f"version {record.version} {detail}")
@@ -88,13 +90,23 @@ class PayloadChecker:
         multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
         if (levels > np.minimum(multipliers, FULL_LEVEL)[:, None]).any():
             self._add_violation("coefficients", record, "has a level above screening's multiplier")
-        for index in (0, 1):
+        declared_row_counts = np.array([update.row_counts for update in record.updates])
+        for index, row_deviation in enumerate(decode_row_deviations(self._broadcast)):
             full, actual = FULL_LEVEL * base_weights[:, index], (levels * base_weights)[:, index]
             rows = class_weights[:, index], batch_sizes[:, index], self._spec.min_sum_rows
             if actual.any() and not masked_sum.is_spread(actual, *rows):
                 self._add_violation("coefficients", record, f"isolates rows of class {index}")
             is_unscreened = (multipliers == FULL_LEVEL).all() and masked_sum.is_spread(full, *rows)
-            if is_unscreened and (actual != full).any():
+            noise = ClassNoise(
+                self._spec.sum_noise,
+                row_deviation,
+                declared_row_counts[:, index],
+                batch_sizes[:, index],
+                class_weights[:, index],
+            )
+            scales = np.minimum(batch_sizes[:, index] / FULL_SCALE_ROWS, 1)
+            lacks_noise = noise.compute_noise_ratio(full * scales) < 1 + NOISE_TOLERANCE
+            if is_unscreened and (actual != full).any() and (actual.any() or not lacks_noise):
                 self._add_violation("coefficients", record, "lowers a weight without a cause")
         return levels * base_weights
 

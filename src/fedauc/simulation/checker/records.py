@@ -46,6 +46,7 @@ class JobSpec(msgspec.Struct):
     quorum_fraction: float
     quorum_weight_fraction: float
     min_sum_rows: int
+    sum_noise: float
     max_score_age: int
     pool_capacity: int
 

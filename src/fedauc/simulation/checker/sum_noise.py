@@ -1,0 +1,54 @@
+"""The checker's own rule for the noise of a class's sum, from docs/formats-training.md."""
+
+import struct
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+BROADCAST_HEADER = struct.Struct("<II2df")
+NOISE_MULTIPLIER = 0.36
+NOISELESS_ROW_COUNT = 24_000
+NOISE_TOLERANCE = 1e-4
+
+
+class _SumNoise(msgspec.Struct, array_like=True):
+    factors: object
+    seed: int
+    mass_indexes: list[int]
+    typical_norm: float
+    loss_scale: float
+    classes: list[tuple[float, float] | None]
+
+
+def decode_row_deviations(broadcast: bytes) -> list[float]:
+    """Return each class's `row_deviation` over its norm limit, or 0 if it is not clipped."""
+    fields = msgspec.msgpack.decode(broadcast[BROADCAST_HEADER.size :])[-1]
+    if fields is None:
+        return [0.0, 0.0]
+    noise = msgspec.convert(fields, _SumNoise)
+    unit_norm = noise.loss_scale * noise.typical_norm
+    return [item[1] / (item[0] * unit_norm) if item else 0.0 for item in noise.classes]
+
+
+@dataclass(frozen=True)
+class ClassNoise:
+    """The arrays have one value per update."""
+
+    strength: float  # The job's `sum_noise`.
+    row_deviation: float
+    declared_row_counts: NDArray[np.int64]
+    batch_sizes: NDArray[np.int64]
+    class_weights: NDArray[np.float64]
+
+    def compute_noise_ratio(self, coefficients: NDArray[np.float64]) -> float:
+        """Return the deviation of the sum's noise over the deviation that its rows require."""
+        row_count = np.minimum(self.batch_sizes, np.ceil(self.class_weights)) @ (coefficients > 0)
+        required_variance = self.strength**2 - (row_count / NOISELESS_ROW_COUNT) ** 2
+        if required_variance <= 0 or not row_count:
+            return np.inf
+        max_row_weight = (coefficients / self.batch_sizes.clip(1)).max()
+        deviations = self.row_deviation * coefficients / np.sqrt(self.declared_row_counts.clip(1))
+        required_deviation = NOISE_MULTIPLIER * required_variance**0.5 * max_row_weight
+        return float(np.linalg.norm(deviations) / required_deviation)
