@@ -13,8 +13,10 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast
+from fedauc.training.schedule import Phase
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.trainer import decode_trainer_state
+from fedauc.training.validation import Validator
 from testing.in_process import Consortium, run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 
@@ -152,6 +154,20 @@ def test_warm_start_from_a_poor_parent_reaches_a_cold_starts_auc(other_members):
     *_, cold = run_rounds(other_members, SETTINGS)
     *_, warm = run_rounds(other_members, SETTINGS, initial_weights=random_weights)
     assert warm.metrics.auc > cold.metrics.auc - 0.001 and warm.version <= cold.version
+
+
+@pytest.mark.parametrize(
+    ("round_index", "expected_phase"), [(3, Phase.DESCENT), (4, Phase.REFINEMENT)]
+)
+def test_only_an_early_gain_makes_a_warm_start_descend(
+    consortium, parent_weights, monkeypatch, round_index, expected_phase
+):
+    gains = iter([False] * round_index + [True])
+    monkeypatch.setattr(Validator, "has_large_gain", lambda _: next(gains))
+    job = Job(consortium, SETTINGS, weights=parent_weights)
+    snapshots = [job.run_round() for _ in range(round_index + 1)]
+    state = decode_trainer_state(snapshots[-1].state).learner
+    assert (state.schedule.phase, state.anchor) == (expected_phase, None)
 
 
 def test_job_keeps_its_recorded_hyperparameters_and_anchor_after_a_failover(

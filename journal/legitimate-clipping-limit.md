@@ -1,0 +1,20 @@
+# Clipping legitimate rows removed most of the recall
+
+- **Found by** the quality benchmark on fresh tables ([row-hiding-limits.md](row-hiding-limits.md)).
+- **Symptom.** hotels' recall at 0.1% false positives was .11, and .40 with `sum_noise = 0`.
+- **Cause.** Both classes were clipped at their mean coefficient, 1/70 of the tail loss's largest. The top of the ranking was hardly trained.
+- **Fix.** The legitimate limit and its noise are multiplied by the sum's legitimate rows per fraud row. A row's largest signal to noise is unchanged.
+
+| Before; after | Seeds | AUC | Recall at 0.1% |
+|---|---|---|---|
+| hotels | 301-306 | .9462; .9479 | .132; .400 |
+| birds | 301-306 | .8701; .8743 | .016; .022 |
+| admissions | 301-306 | .7955; .7915 | .030; .023 |
+| loans | 307-314 | .6456; .6325 | .018; .026 |
+| `synth`, 1,000 fraud and 4,000 legitimate rows | 0-19 | .9178; .9146 | .149; .150 |
+
+Fits of up to 8,000 steps to the last table's legitimate sums recovered 0 rows before and after, and 23 without hiding.
+
+- **Failed attempts.** Removing the other class's factor gave a recall of .13, and .31 with the higher limit.
+- **Test.** `test_limit_and_noise_of_legitimate_rows_follow_the_class_ratio`.
+- **Cost.** Up to .013 AUC on loans (standard error .005), where the low limit acted as regularization.
