@@ -162,3 +162,13 @@ async def test_compressed_body_is_refused_without_the_loop_of_consensus(tmp_path
             "GET", "/healthz", headers={"Content-Encoding": "gzip", "Content-Length": "510000"}
         )
         assert client.getresponse().status == 413
+
+
+@run_in_loop
+async def test_malformed_request_stays_out_of_the_log(tmp_path, caplog):
+    dashboards = Dashboards(tmp_path)
+    context = create_context(dashboards)
+    reader, writer = await asyncio.open_connection("127.0.0.1", dashboards.port, ssl=context)
+    close_after_test(writer).write(b"GET / HTTP/1.1\r\ninvalid \x01 header\r\n\r\n")
+    assert b" 400 " in await reader.readline()
+    assert "invalid" not in caplog.text

@@ -13,11 +13,13 @@ import asyncio
 import base64
 import contextlib
 import hmac
+import logging
 import shutil
 import socket
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedauc.coordinator.dashboard.collector import Collector, Source
@@ -40,6 +42,12 @@ RESPONSE_HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "X-Frame-Options": "DENY",
 }
+
+logger = logging.getLogger(__name__)
+# Anyone can send a malformed request, so it must not fill the log.
+logger.addFilter(
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+)
 
 
 class Dashboard:
@@ -69,7 +77,11 @@ class Dashboard:
 
     async def _serve_requests(self) -> None:
         self._server = web.Server(
-            self._handle_request, access_log=None, auto_decompress=False, lingering_time=0
+            self._handle_request,
+            logger=logger,
+            access_log=None,
+            auto_decompress=False,
+            lingering_time=0,
         )
         self._listener = Listener(self._socket, self._serve_socket, MAX_CONNECTION_COUNT)
         with contextlib.closing(self._listener):
