@@ -2,6 +2,7 @@
 
 import os
 import socket
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -259,3 +260,29 @@ async def test_sender_that_exceeds_its_credit_is_disconnected(network):
 def test_ipv6_wildcard_address_accepts_ipv4():
     with bind_socket("::", 0) as server, socket.socket() as client:
         assert client.connect_ex((HOST, server.getsockname()[1])) == 0
+
+
+def test_link_memory_needs_no_optional_function_of_the_python_build(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    descriptor = None
+    with suppress(AttributeError):
+        descriptor = create_link_memory()
+    assert descriptor is not None and os.fstat(descriptor).st_size > 0
+    assert not os.get_inheritable(descriptor)
+    os.close(descriptor)
+
+
+def test_peer_that_never_acknowledges_leaves_a_bounded_number_of_samples():
+    scheduler = Scheduler(0)
+    worker = Machine(scheduler, 1e6, 1).create_process(serves_members=True)
+    end = connect_endpoints(scheduler, worker, Endpoint(member_name="bank"), 0.01)
+    scheduler.run_for(2)
+    end.peer.flow.send_report = lambda: None
+    sample_counts = []
+    for _ in range(2):
+        for _ in range(1500):
+            end.send(MIN_SLICE_BYTES, lambda: None)
+        scheduler.run_for(600)
+        sample_counts.append(len(end.flow._samples))
+    assert end.sent_bytes == 3000 * MIN_SLICE_BYTES
+    assert sample_counts[1] == sample_counts[0]

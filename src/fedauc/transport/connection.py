@@ -66,7 +66,6 @@ class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
-    path = ""  # On the server: of the client's request.
     _flow: CreditFlow
 
     def __init__(
@@ -77,6 +76,7 @@ class Connection(asyncio.Protocol):
         uri: str | None = None,
     ) -> None:
         """A connection with a `uri` is the client's side. See `CreditFlow` for `link`."""
+        self.path = parse_uri(uri).resource_name if uri else ""  # Of the client's request.
         self.on_message: Callable[[bytes], None] = lambda data: None
         self.on_close: Callable[[str], None] = lambda reason: None
         self.on_stall_change: Callable[[], None] = lambda: None
@@ -119,6 +119,9 @@ class Connection(asyncio.Protocol):
         if self._check_writable():
             self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
             self._flow.send_message(data)
+
+    def count_sent_bytes(self) -> int:
+        return self._flow.count_sent_bytes()
 
     def close(self, reason: str) -> None:
         """Send what has credit, then `reason`. No further message is delivered."""

@@ -21,6 +21,7 @@ from typing import NamedTuple
 from fedauc.errors import FedaucError
 from fedauc.transport.link import MIN_SLICE_BYTES, Link, Transfer, TransferQueue
 from fedauc.transport.member_accounts import MAX_WINDOW_BYTES
+from fedauc.transport.route_delay import RouteDelay
 
 UNMETERED_BYTES = 1024
 UNLIMITED_BYTES = (1 << 64) - 1
@@ -28,6 +29,7 @@ PACKET_OVERHEAD_BYTES = 80
 ADVANCE_MARGIN = 1.125  # A member's next message may be this much longer than its last.
 MAX_CLOCK_DRIFT = 1e-4
 MAX_ROUND_TRIP_SECONDS = 1.0
+MAX_PENDING_SAMPLE_COUNT = 1024  # Further ones are merged, as a peer may never acknowledge.
 REPORT_FORMAT = struct.Struct("<QQQQqdf")
 
 
@@ -84,6 +86,7 @@ class CreditFlow:
         self._inbound = Transfer(self._count_grantable_bytes, self._grant_bytes)
         self._base_transit_seconds = math.inf
         self._delay_seconds = self._arrival_time = 0.0
+        self._inbound_route, self._outbound_route = RouteDelay(), RouteDelay()
 
     def open(self) -> None:
         if self._link and not self._account:
@@ -112,6 +115,10 @@ class CreditFlow:
         if self._demand_bytes > max(self._peer.credit_bytes, self._reported.demand_bytes):
             self.send_report()
 
+    def count_sent_bytes(self) -> int:
+        """Return the bytes of metered messages, which leave only as the peer grants credit."""
+        return self._sent_bytes
+
     def send_report(self) -> None:
         """Also call this with each ping and its answer, so that some report finds no queue."""
         self._write_report(self._create_report())
@@ -133,11 +140,15 @@ class CreditFlow:
             raise CreditError(f"the peer reports an invalid delay: {report}")
         self._measure_delay(arrival_time - report.send_microseconds / 1e6, arrival_time)
         if link := self._link:
+            for route, queue, delay_seconds in (
+                (self._inbound_route, link.inbound, self._delay_seconds),
+                (self._outbound_route, link.outbound, report.delay_seconds),
+            ):
+                route.record_delay(delay_seconds, queue.rate.get_proven_rate(), arrival_time)
             while self._samples and self._samples[0][0] <= report.received_bytes:
-                link.outbound.rate.calibrate_after_losses(report.delay_seconds, self._get_time())
-                self._record_delivery(
-                    link.outbound, self._samples.popleft()[1], report.delay_seconds
-                )
+                delay_seconds = report.delay_seconds - self._outbound_route.added_seconds
+                link.outbound.rate.calibrate_after_losses(delay_seconds, self._get_time())
+                self._record_delivery(link.outbound, self._samples.popleft()[1], delay_seconds)
             if self._account and report.demand_bytes > previous.demand_bytes:
                 byte_count = int(ADVANCE_MARGIN * (report.demand_bytes - previous.demand_bytes))
                 self._advance_bytes = link.exchange_advance_credit(self._advance_bytes, byte_count)
@@ -168,7 +179,8 @@ class CreditFlow:
             self._record_activity()
         if link := self._link:
             if sample_bytes := link.inbound.rate.select_sample(byte_count):
-                self._record_delivery(link.inbound, sample_bytes, self._delay_seconds)
+                delay_seconds = self._delay_seconds - self._inbound_route.added_seconds
+                self._record_delivery(link.inbound, sample_bytes, delay_seconds)
             if self._received_bytes == self._peer.demand_bytes:
                 advance_end = self._received_bytes + self._advance_bytes
                 self._credit_bytes = max(self._credit_bytes, advance_end)
@@ -202,6 +214,7 @@ class CreditFlow:
     def _record_delivery(self, queue: TransferQueue, byte_count: int, delay_seconds: float) -> None:
         # The clocks' offset cancels in the sum.
         seconds = self._base_transit_seconds + self._peer.base_transit_seconds
+        seconds += self._inbound_route.added_seconds + self._outbound_route.added_seconds
         round_trip_seconds = min(max(seconds, 0), MAX_ROUND_TRIP_SECONDS)
         queue.rate.record_delivery(
             self._connection_id, byte_count, delay_seconds, round_trip_seconds, self._get_time()
@@ -281,4 +294,6 @@ class CreditFlow:
         self._record_activity()
         if self._link and (sample_bytes := self._link.outbound.rate.select_sample(byte_count)):
             self._sampled_bytes = self._sent_bytes
+            if len(self._samples) == MAX_PENDING_SAMPLE_COUNT:
+                sample_bytes += self._samples.pop()[1]
             self._samples.append((self._sent_bytes, sample_bytes))
