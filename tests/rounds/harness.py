@@ -188,6 +188,8 @@ def run_task(function):
 class System:
     """Replica 0 leads. Replica 1 is the helper and replica 2 the screener, until one fails."""
 
+    clock_offset_seconds = 0.0  # Of the wall clock.
+
     def __init__(self, row_counts=((50, 200),) * 6, replica_count=3, allow_single_replica=False):
         self.replica_count, self.draw_secret = replica_count, Random(0).randbytes
         self.session_options = {
@@ -243,7 +245,7 @@ class System:
             draw_secret=self.draw_secret,
             sign_key=lambda key: bytes([replica_id]),
             get_monotonic_time=lambda: self.now,
-            get_wall_time=lambda: self.now,
+            get_wall_time=lambda: self.now + self.clock_offset_seconds,
         )
 
     def create_ingest(self, index):

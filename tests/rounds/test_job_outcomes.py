@@ -213,3 +213,17 @@ def test_slow_member_is_named_if_the_job_keeps_weights_from_before_its_rounds(
     assert [item.status for item in outcomes.list_outcomes(False)] == ["participated"] * 5 + [
         status
     ]
+
+
+@pytest.mark.parametrize("jump_seconds", [-1e6, 1e6])
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_clock_jump_does_not_move_the_round_deadline(jump_seconds, round_count):
+    system = System()
+    system.start_job(rounds=3)
+    for _ in range(round_count):
+        system.send_updates()
+    system.clock_offset_seconds = jump_seconds
+    system.run_until_idle(6 * 3600 - 1)
+    assert system.get_status().job.state == "running"
+    system.run_until_idle(1)
+    assert system.get_status().job.state == "failed"

@@ -85,6 +85,9 @@ class Coordinator:
         self._workers = WorkerDirectory(environment, self.state, self.archive)
         self._reports = ReportCollector(0)
         self._elected_term = 0
+        self._startup_index = log.get_status().last_index
+        # When the job's start or newest version was applied. None if it predates this process.
+        self._advance_time: float | None = None
         self._barrier_index = 0  # Rounds wait until this index is applied.
         self._leader: JobLeader | None = None
         self._epochs = Epochs(environment, 0)
@@ -280,6 +283,9 @@ class Coordinator:
         self._workers.observe_record(record, bool(self.serving_term))
         if self._leader and isinstance(record, MembersEnrolled | CertificatesRevoked):
             self._leader.participation.update_members()
+        if isinstance(record, JobStarted | VersionCommitted):
+            is_new = self.state.applied_index > self._startup_index
+            self._advance_time = self._environment.get_monotonic_time() if is_new else None
         is_idle = self.state.get_running_job() is None
         if is_idle and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._roles.end_job(record.job_id)
@@ -361,8 +367,10 @@ class Coordinator:
         now = self._environment.get_monotonic_time()
         if self._get_reports().deadline <= now:
             self._propose_reports()
-        # The wall clock keeps a failover from restarting the round's deadline.
-        open_seconds = self._environment.get_wall_time() - job.advanced_at
+        if self._advance_time is None:  # Only the wall clock spans this replica's restart.
+            open_seconds = self._environment.get_wall_time() - job.advanced_at
+        else:
+            open_seconds = now - self._advance_time
         if open_seconds >= job.round_deadline_seconds:
             raise TrainingError(describe_missed_deadline(self.get_job_status(job)))
         round_deadline = now + max(job.round_deadline_seconds - open_seconds, MIN_TIMER_SECONDS)
