@@ -22,6 +22,8 @@ CHUNK = api.PutChunk(bytes(250_000))
 class StubCluster:
     leader_id = 1
     is_answering = True
+    replicated_bytes = 0
+    remaining_bytes = 0  # Each status reports one more, and then the held requests are answered.
 
     async def connect(self, directory, timeout_seconds, bytes_per_second=None):
         create_deployment(directory, [ReplicaAddress(HOST, i, i + 1, i + 2) for i in (1, 4, 7)])
@@ -35,13 +37,25 @@ class StubCluster:
         return close_after_test(ClusterConnection(config, timeout_seconds))
 
     def _accept_connection(self, replica_id, connection):
+        held_calls = []
+
         def answer_call(data):
             call = msgspec.msgpack.decode(data, type=api.Call)
             is_leader = replica_id == self.leader_id
             outcome, body = ("ok", replica_id) if is_leader else ("unavailable", "it follows")
             if isinstance(call.request, api.GetStatus):
                 log = LogStatus("leader" if is_leader else "follower", 1, self.leader_id, 1, 1)
-                outcome, body = "ok", api.ReplicaStatus(replica_id, log, 0, is_leader, 0, [])
+                status = api.ReplicaStatus(replica_id, log, 0, is_leader, 0, [])
+                if held_calls:
+                    self.replicated_bytes += 1
+                    self.remaining_bytes -= 1
+                while held_calls and not self.remaining_bytes:
+                    answer_call(held_calls.pop())
+                fields = {"replicated_bytes": self.replicated_bytes}
+                outcome, body = "ok", msgspec.structs.asdict(status) | fields
+            elif self.remaining_bytes:
+                held_calls.append(data)
+                return
             elif not self.is_answering:
                 return
             encoded = msgspec.Raw(msgspec.msgpack.encode(body))
@@ -88,3 +102,11 @@ async def test_request_is_repeated_when_connections_drop_bytes(
     for link in cluster.links:
         link.drop_bytes(*BOTH_DIRECTIONS)
     assert await client.call_leader(CHUNK, int) == next_leader_id
+
+
+@run_in_loop
+async def test_request_does_not_time_out_while_the_leader_replicates(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=5)
+    cluster.remaining_bytes = 8
+    results = await asyncio.gather(client.call_leader(CHUNK, int), return_exceptions=True)
+    assert results == [1]

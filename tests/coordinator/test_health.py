@@ -1,23 +1,26 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health, pack_bits
+from fedauc.coordinator.expected_quorum import ExpectedQuorum
+from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health, MemberBits, pack_bits
+from tests.rounds.harness import System
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}
 member_sets = st.sets(st.sampled_from([*ROSTER, "not enrolled"]))
 
 
-def create_replicas():
-    first = Health(lambda report: second.handle_report(0, report))
-    second = Health(lambda report: first.handle_report(1, report))
+def create_replicas(is_quorum=lambda bits: False):
+    first = Health(lambda report: second.handle_report(0, report), is_quorum)
+    second = Health(lambda report: first.handle_report(1, report), is_quorum)
     return first, second
 
 
-def run_intervals(replicas, members, interval_count=UNREACHABLE_INTERVALS + 1):
+def run_intervals(replicas, members, interval_count=UNREACHABLE_INTERVALS + 1, is_sending=True):
     for _ in range(interval_count):
         for replica, names in zip(replicas, members, strict=True):
             bits = None if names is None else pack_bits(map(ROSTER.get, ROSTER.keys() & names))
-            replica.handle_interval(bits, pack_bits(ROSTER.values()))
+            own_bits = None if bits is None else MemberBits(bits, bits * is_sending)
+            replica.handle_interval(own_bits, pack_bits(ROSTER.values()))
     return [bool(replica.describe_unreachability()) for replica in replicas]
 
 
@@ -46,3 +49,34 @@ def test_last_report_of_a_peer_that_falls_silent_causes_no_handover():
     run_intervals(replicas, [ROSTER, ROSTER])
     for _ in range(2 * UNREACHABLE_INTERVALS):
         assert run_intervals(replicas, ["", None], 1) == [False, False]
+
+
+def test_members_that_fall_silent_everywhere_cause_no_handover():
+    """The leader's busy connections stall up to 4.5 s before a follower's idle ones."""
+    replicas = create_replicas()
+    run_intervals(replicas, [ROSTER, ROSTER])
+    run_intervals(replicas, ["", ROSTER], 3)  # Their last bytes are still recent.
+    for _ in range(18):
+        assert run_intervals(replicas, ["", ROSTER], 1, is_sending=False) == [False, False]
+    assert run_intervals(replicas, ["", ROSTER], 2) == [True, False]
+    assert run_intervals(replicas, ["", ROSTER], is_sending=False) == [True, False]
+
+
+def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
+    system = System([(900, 200)] + [(50, 200)] * 9)
+    quorum = ExpectedQuorum(system.coordinator.state, system.coordinator.archive)
+    assert not quorum.is_quorum(pack_bits(ROSTER.values()))
+    system.start_job()
+    absent_sets = st.sets(st.sampled_from(list(ROSTER)), max_size=5)
+
+    @settings(derandomize=True, deadline=None)
+    @given(st.tuples(absent_sets, absent_sets))
+    def check_absences(absences):
+        first, second = (len(names) <= 3 and "a" not in names for names in absences)
+        members = [ROSTER.keys() - names for names in absences]
+        expected = [second and not first, first and not second]
+        assert run_intervals(create_replicas(quorum.is_quorum), members) == expected
+
+    check_absences()
+    system.send_updates()
+    check_absences()

@@ -7,6 +7,7 @@ The others get status probes, which concurrent requests share.
 import asyncio
 import itertools
 import time
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -32,6 +33,7 @@ CONTROL_LIMITS = Limits(
     max_messages_per_second=None,
 )
 RETRY_SECONDS = 0.05
+PROBES_PER_TIMEOUT = 6
 
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
 
@@ -64,11 +66,31 @@ class ClusterConnection:
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """Return the leader's answer. A paused leader adds `TIMEOUTS.hedge_seconds` at most.
 
-        The timeout restarts while the leader's connection is congested by a transfer in progress.
+        The timeout restarts while the leader's connection is congested by a transfer in progress,
+        and while the leader holds the request and sends entries to its followers.
         """
         reasons = dict.fromkeys(range(len(self.config.replicas)), "no response")
         rejecting_replicas: set[int] = set()
         leader_id, leader_failed = self._leader_id, asyncio.Event()
+        progress_time = time.monotonic()
+
+        async def watch_replication(replica_id: int) -> None:
+            nonlocal progress_time
+            previous_bytes = None
+            with suppress(FedaucError):  # The request fails too.
+                while True:
+                    await asyncio.sleep(self._timeout_seconds / PROBES_PER_TIMEOUT)
+                    byte_count = (await self._probe_replica(replica_id)).replicated_bytes
+                    if previous_bytes is not None and byte_count > previous_bytes:
+                        progress_time = time.monotonic()
+                    previous_bytes = byte_count
+
+        async def call_and_watch(replica_id: int) -> Result:
+            watcher = asyncio.create_task(watch_replication(replica_id))
+            try:
+                return await self.call_replica(replica_id, request, result_type)
+            finally:
+                watcher.cancel()
 
         async def call_until_answered(replica_id: int) -> Result:
             if leader_id not in (None, replica_id):
@@ -80,7 +102,7 @@ class ClusterConnection:
                     if not is_leader:
                         await self._require_leadership(replica_id)
                     is_leader, reasons[replica_id] = False, "no response"
-                    result = await self.call_replica(replica_id, request, result_type)
+                    result = await call_and_watch(replica_id)
                 except (UnavailableError, TransportError) as error:
                     reasons[replica_id] = str(error)
                     leader_failed.set()
@@ -96,8 +118,7 @@ class ClusterConnection:
         hedge = asyncio.create_task(leader_failed.wait())
         attempts = [asyncio.create_task(call_until_answered(replica_id)) for replica_id in reasons]
         try:
-            start_time = time.monotonic()
-            while (timeout := self._get_deadline(start_time) - time.monotonic()) > 0:
+            while (timeout := self._get_deadline(progress_time) - time.monotonic()) > 0:
                 done, _ = await asyncio.wait(
                     attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -133,14 +154,17 @@ class ClusterConnection:
             start_time = max(start_time, self._connections[self._leader_id].congestion_time)
         return start_time + self._timeout_seconds
 
-    async def _require_leadership(self, replica_id: int) -> None:
-        """Raise `UnavailableError` unless the replica serves as the leader."""
+    async def _probe_replica(self, replica_id: int) -> api.ReplicaStatus:
         oldest_time = time.monotonic() - RETRY_SECONDS
         async with self._probe_locks[replica_id]:
             if replica_id not in self._probes or self._probes[replica_id][0] < oldest_time:
                 status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
                 self._probes[replica_id] = time.monotonic(), status
-        _, status = self._probes[replica_id]
+        return self._probes[replica_id][1]
+
+    async def _require_leadership(self, replica_id: int) -> None:
+        """Raise `UnavailableError` unless the replica serves as the leader."""
+        status = await self._probe_replica(replica_id)
         if not status.is_serving:
             raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
         self._leader_id = replica_id

@@ -1,31 +1,61 @@
 """Decides whether members can reach this replica, without I/O.
 
 Members hold a connection to every replica. In each interval, a replica whose workers are available
-tells its peers which members it hears. A replica is unreachable if more than half of the roster is
-heard by one peer and not by itself. So a minority of members cannot cause a handover, members that
-are offline count for nothing, and the peer can never be unreachable by the same comparison.
+tells its peers which members it hears. A member is *cut off* if a peer has received bytes from it
+after it fell silent here, so members that are offline or busy count for nothing.
+
+A replica is unreachable if the cut-off members of one peer are more than half of the roster, or if
+that peer has the running job's quorum and this replica does not. So members that a quorum does not
+need cannot cause a handover, and the peer can never be unreachable by the same comparison.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import reduce
+from operator import or_
+from typing import NamedTuple
 
 import numpy as np
 
 # Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
 REPORT_LIFETIME_INTERVALS = 6
 UNREACHABLE_INTERVALS = 8  # Above the lifetime, so that one report never suffices.
+RECENT_INTERVALS = 2
+SILENT_INTERVALS = 5  # Above the age of a peer's recent bytes when its report arrives.
+
+
+class MemberBits(NamedTuple):
+    """Bit i stands for the member with roster index i."""
+
+    heard: int  # Has a connection that is not stalled. An idle one stalls seconds after a busy one.
+    recent: int  # Has sent bytes in the last `RECENT_INTERVALS`.
+
+    def encode_bits(self) -> bytes:
+        length = (max(self).bit_length() + 7) // 8
+        return b"".join(bits.to_bytes(length) for bits in self)
+
+
+def decode_member_bits(data: bytes) -> MemberBits:
+    length = len(data) // 2
+    return MemberBits(int.from_bytes(data[:length]), int.from_bytes(data[length:]))
 
 
 @dataclass
 class _Report:
-    member_bits: int  # Bit i is set if the peer hears the member with roster index i.
+    heard_bits: int = 0
+    cut_off_bits: int = 0
     age_intervals: int = 0
 
 
 class Health:
-    def __init__(self, broadcast: Callable[[bytes], None]) -> None:
-        self._broadcast = broadcast
+    def __init__(
+        self, broadcast: Callable[[bytes], None], is_quorum: Callable[[int], bool]
+    ) -> None:
+        """`is_quorum` takes a bit set of members, and is false if no job runs."""
+        self._broadcast, self._is_quorum = broadcast, is_quorum
         self._reports: dict[int, _Report] = {}
+        self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
         self._reason = ""
 
@@ -33,9 +63,11 @@ class Health:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
 
     def handle_report(self, peer_id: int, data: bytes) -> None:
-        self._reports[peer_id] = _Report(int.from_bytes(data))
+        bits, previous = decode_member_bits(data), self._reports.get(peer_id, _Report())
+        cut_off_bits = previous.cut_off_bits | bits.recent & ~reduce(or_, self._heard_history)
+        self._reports[peer_id] = _Report(bits.heard, cut_off_bits & bits.heard)
 
-    def handle_interval(self, own_bits: int | None, roster_bits: int) -> None:
+    def handle_interval(self, own_bits: MemberBits | None, roster_bits: int) -> None:
         """`own_bits` is None if unknown. `roster_bits` marks the active members."""
         for peer_id, report in list(self._reports.items()):
             report.age_intervals += 1
@@ -43,16 +75,29 @@ class Health:
                 del self._reports[peer_id]
         if own_bits is None:
             return
-        self._broadcast(own_bits.to_bytes((own_bits.bit_length() + 7) // 8))
-        for peer_id, report in sorted(self._reports.items()):
-            if (
-                2 * (report.member_bits & roster_bits & ~own_bits).bit_count()
-                > roster_bits.bit_count()
-            ):
-                self._unreachable_intervals += 1
-                self._reason = f"most members cannot reach it, but reach replica {peer_id}"
-                return
-        self._unreachable_intervals = 0
+        self._broadcast(own_bits.encode_bits())
+        self._heard_history.append(own_bits.heard)
+        heard_bits, is_suspected, self._reason = own_bits.heard & roster_bits, False, ""
+        for peer_id, report in sorted(self._reports.items(), reverse=True):
+            report.cut_off_bits &= ~own_bits.heard
+            peer_bits = report.heard_bits & roster_bits
+            if self._describe_missing_members(heard_bits, peer_bits, roster_bits):
+                is_suspected = True
+                peer_bits &= heard_bits | report.cut_off_bits
+                if members := self._describe_missing_members(heard_bits, peer_bits, roster_bits):
+                    self._reason = f"{members} cannot reach it, but reach replica {peer_id}"
+        self._unreachable_intervals = self._unreachable_intervals + 1 if is_suspected else 0
+
+    def _describe_missing_members(self, own_bits: int, peer_bits: int, roster_bits: int) -> str:
+        """Return an empty text if the members that only the peer has are too few to matter."""
+        missing_count = (peer_bits & ~own_bits).bit_count()
+        if not missing_count or self._is_quorum(own_bits) > self._is_quorum(peer_bits):
+            return ""
+        if 2 * missing_count > roster_bits.bit_count():
+            return "most members"
+        if self._is_quorum(peer_bits) > self._is_quorum(own_bits):
+            return "members that the quorum needs"
+        return ""
 
 
 def pack_bits(indexes: Iterable[int]) -> int:

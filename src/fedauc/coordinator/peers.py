@@ -1,12 +1,14 @@
 """A replica's connections to the other replicas. Delivery is best effort.
 
 Both sides dial, and send on the newest connection, so a restarted peer is reached at once. A
-peer's heartbeat connection only receives.
+peer's heartbeat connection only receives. Only the log uses the default path, so that no other
+topic waits behind the entries of a follower that catches up.
 """
 
 import asyncio
 import enum
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
@@ -17,6 +19,8 @@ from fedauc.transport.endpoints import Accept, Connection, Limits, maintain_conn
 from fedauc.transport.link import Link
 
 logger = logging.getLogger(__name__)
+
+LOG_PATH, MESSAGE_PATH = "/", "/messages"
 
 
 class Topic(enum.IntEnum):
@@ -34,7 +38,8 @@ class Peers:
         self.on_disconnect: Callable[[int], None] = lambda peer_id: None
         self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
         self._config = config
-        self._connections: dict[int, list[Connection]] = {id_: [] for id_ in self.peer_ids}
+        # By peer id and path.
+        self._connections: defaultdict[tuple[int, str], list[Connection]] = defaultdict(list)
         self._logged_errors: dict[int, str] = {}
 
     async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
@@ -51,8 +56,10 @@ class Peers:
                     accept,
                     on_error=partial(self._log_error, peer_id),
                     link=link,
+                    path=path,
                 )
                 for peer_id in self.peer_ids
+                for path in (LOG_PATH, MESSAGE_PATH)
             )
         )
 
@@ -61,24 +68,33 @@ class Peers:
         if connection.path == HEARTBEAT_PATH:
             connection.on_message = partial(self.handlers[Topic.LOG], peer_id)
             return
-        connections = self._connections[peer_id]
+        connections = self._connections[peer_id, connection.path]
 
         def handle_close(reason: str) -> None:
             connections.remove(connection)
-            if not connections:
+            if not connections and connection.path == LOG_PATH:
                 self._log_error(peer_id, reason)
                 self.on_disconnect(peer_id)
 
         connections.append(connection)
         connection.on_message = partial(self._handle_message, peer_id)
         connection.on_close = handle_close
-        connection.on_partial_message = partial(self.on_partial_message, peer_id)
+        if connection.path == LOG_PATH:
+            connection.on_partial_message = partial(self.on_partial_message, peer_id)
         if self._logged_errors.pop(peer_id, None):
             logger.info("connected to replica %d", peer_id)
 
     def send(self, peer_id: int, data: bytes, topic: Topic = Topic.LOG) -> None:
-        if connections := self._connections[peer_id]:
+        path = LOG_PATH if topic == Topic.LOG else MESSAGE_PATH
+        if connections := self._connections[peer_id, path]:
             connections[-1].send(bytes([topic]) + data)
+
+    def count_replicated_bytes(self) -> int:
+        return sum(
+            connection.count_sent_bytes()
+            for peer_id in self.peer_ids
+            for connection in self._connections[peer_id, LOG_PATH]
+        )
 
     def _handle_message(self, peer_id: int, data: bytes) -> None:
         if data and (handler := self.handlers.get(data[0])):

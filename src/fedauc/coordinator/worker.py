@@ -8,11 +8,12 @@ import asyncio
 import logging
 import os
 import socket
+import time
 
 import msgspec
 
 from fedauc.coordinator.channel import Channel
-from fedauc.coordinator.health import pack_bits
+from fedauc.coordinator.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.deployment.config import ServerConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
@@ -47,7 +48,7 @@ class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
     """Sent to the replica in every interval, from the time that the worker listens."""
 
     member_count: int  # Of the members with a connection that is not stalled.
-    member_bits: bytes  # Their roster indexes, as a big-endian bit set.
+    member_bits: bytes  # Encoded `MemberBits`.
 
 
 class Worker:
@@ -82,8 +83,15 @@ class Worker:
     def _create_heartbeat(self) -> WorkerHeartbeat:
         names = {item.identity.name for item in self._connections if not item.is_stalled}
         indexes = self._member_indexes
-        bits = pack_bits(indexes[name] for name in names if name in indexes)
-        return WorkerHeartbeat(len(names), bits.to_bytes((bits.bit_length() + 7) // 8))
+        start_time = time.monotonic() - RECENT_INTERVALS * TIMEOUTS.health_interval_seconds
+        recent_names = {
+            item.identity.name for item in self._connections if item.receive_time > start_time
+        }
+        heard_bits, recent_bits = (
+            pack_bits(indexes[name] for name in group if name in indexes)
+            for group in (names, recent_names)
+        )
+        return WorkerHeartbeat(len(names), MemberBits(heard_bits, recent_bits).encode_bits())
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity

@@ -21,6 +21,7 @@ import psutil
 
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.fork_server import PID, ForkServer
+from fedauc.coordinator.health import MemberBits, decode_member_bits
 from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.coordinator.worker import WorkerHeartbeat
 from fedauc.protocol.member_messages import encode_message
@@ -119,15 +120,17 @@ class WorkerPool:
     def count_members(self) -> int:
         return sum(slot.heartbeat.member_count for slot in self._slots)
 
-    def get_member_bits(self) -> int | None:
-        """Return the bit set of the connected members, or None if a heartbeat is out of date."""
-        member_bits = 0
+    def get_member_bits(self) -> MemberBits | None:
+        """Return the connected members, or None if a heartbeat is out of date."""
+        heard_bits = recent_bits = 0
         for slot in self._slots:
             is_silent = slot.silence.interval_count > TOLERATED_SILENT_INTERVALS
             if is_silent or slot.absence_time or slot.is_in_crash_loop():
                 return None
-            member_bits |= int.from_bytes(slot.heartbeat.member_bits)
-        return member_bits
+            bits = decode_member_bits(slot.heartbeat.member_bits)
+            heard_bits |= bits.heard
+            recent_bits |= bits.recent
+        return MemberBits(heard_bits, recent_bits)
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))

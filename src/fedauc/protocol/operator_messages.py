@@ -137,6 +137,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     connected_member_count: int
     worker_pids: list[int]
     worker_hosts: list[WorkerHostStatus] = []
+    replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
 
 
 class Progress(msgspec.Struct, frozen=True):
