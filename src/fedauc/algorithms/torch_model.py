@@ -9,11 +9,14 @@ import math
 import pkgutil
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import cache, partial
+from typing import Any
 
 import numpy as np
 import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_map_only
 
 from fedauc.algorithms.model import Dropout, FloatArray, Jacobian, Model, ModelError, split_matrices
 
@@ -33,6 +36,16 @@ def _use_one_thread() -> Iterator[None]:
             yield
         finally:
             torch.set_num_threads(thread_count)
+
+
+class _Float64Mode(TorchFunctionMode):
+    """Converts every float32 tensor. `Module.double` would miss a module's constants and casts."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        convert_tensors = partial(
+            tree_map_only, torch.Tensor, lambda x: x.double() if x.dtype == torch.float32 else x
+        )
+        return convert_tensors(func(*convert_tensors(args), **convert_tensors(kwargs or {})))
 
 
 class TorchModel(Model):
@@ -78,7 +91,7 @@ class TorchModel(Model):
     @_use_one_thread()
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         vector, scores = torch.tensor(weights), np.empty(len(rows), np.float32)
-        with torch.no_grad():
+        with torch.no_grad(), _Float64Mode() if vector.dtype == torch.float64 else nullcontext():
             for start in range(0, len(rows), _BLOCK_ROW_COUNT):
                 block = slice(start, start + _BLOCK_ROW_COUNT)
                 scores[block] = self._call_module(vector, rows[block]).numpy()

@@ -10,7 +10,7 @@ from threadpoolctl import threadpool_limits
 
 from fedauc.algorithms.comparison import ClassScores
 from fedauc.algorithms.factory import list_used_columns
-from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.client.holdout_checks import list_column_findings, list_score_findings
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.errors import DataError
@@ -69,7 +69,7 @@ def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> 
     encode_rows = _create_row_encoder(model, holdout)
     blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
     with threadpool_limits(1, "blas"):  # Idle BLAS threads would spin while rows are encoded.
-        parts = [network.compute_scores(weights, encode_rows(block)) for block in blocks]
+        parts = [compute_precise_scores(network, weights, encode_rows(block)) for block in blocks]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")

@@ -1,7 +1,7 @@
 """Runs a model's network on the batches of a table.
 
-A built-in network runs in float64 here and in the ONNX graph, so the two agree to float32 rounding
-whatever order their matrix products sum in.
+Every network runs in float64. So does the ONNX graph of a built-in one, so the two agree to float32
+rounding whatever order their matrix products sum in.
 """
 
 import logging
@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from fedauc.algorithms.column_effects import compute_column_effects
-from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
@@ -37,12 +37,11 @@ class Scorer:
         self.spec = model.feature_spec
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
-        data_type = np.float64 if self._is_built_in else np.float32
-        self._weights: Any = model.get_weights().astype(data_type)
+        self._weights: Any = model.get_weights().astype(np.float64)
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
         inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
-        return self._network.compute_scores(self._weights, inputs)
+        return compute_precise_scores(self._network, self._weights, inputs)
 
     def compute_effects(self, inputs: FloatArray, typical_inputs: FloatArray) -> FloatArray:
         """Return [len(inputs), feature_count]: see `compute_column_effects`."""

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
 from fedauc.training.holdout_chunks import Part, decode_part, get_chunk_index, get_chunk_part
 from fedauc.training.interface import TrainingError
 
@@ -26,7 +26,9 @@ class HoldoutEvaluator:
         vector = np.frombuffer(weights, np.float32)
 
         def score_chunk(index: int) -> list[object]:
-            scores = (self._model.compute_scores(vector, rows) for rows in self._chunks[index])
+            scores = (
+                compute_precise_scores(self._model, vector, rows) for rows in self._chunks[index]
+            )
             return [index, *(values.tobytes() for values in scores)]
 
         return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
