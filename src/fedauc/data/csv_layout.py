@@ -1,8 +1,4 @@
-"""Finds the delimiter and the header row of a CSV file from its first bytes.
-
-The caller knows some column names, so the header is the row that holds the most of them. This is
-what skips title rows; no guess from the shape of the data is needed.
-"""
+"""Finds the delimiter and the header row of a CSV file from its first bytes."""
 
 import codecs
 import csv
@@ -13,13 +9,15 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+from fedauc.data.csv_header import select_header
 from fedauc.data.errors import DataError
-from fedauc.data.sources import open_stream
+from fedauc.data.sources import open_stream, parse_partitions
 from fedauc.data.spec import normalize_column_name
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_ROW_COUNT = 50
 SAMPLE_BYTES = 1 << 20
+SAMPLE_LINE_COUNT = 2 * MAX_TITLE_ROW_COUNT
 NOT_UTF8_REASON = "the text is not UTF-8; export as CSV UTF-8"
 
 
@@ -41,10 +39,11 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
         raise DataError(NOT_UTF8_REASON, path, row=row) from error
     if not text.strip():
         return None
-    lines = list(islice(io.StringIO(text, newline=""), MAX_TITLE_ROW_COUNT + 1))
+    lines = list(islice(io.StringIO(text, newline=""), SAMPLE_LINE_COUNT))
     expected_keys = set(map(normalize_column_name, expected_columns))
-    if (header := _find_header(lines, expected_keys)) is None:
-        raise DataError("the file has no CSV header", path)
+    partition_keys = set(map(normalize_column_name, parse_partitions(path.parts[:-1])))
+    if (header := _find_header(lines, expected_keys, expected_keys - partition_keys)) is None:
+        raise DataError("the file has no CSV header; export it with a row of column names", path)
     delimiter, header_row, line_count, names = header
     data_offset = len("".join(lines[:line_count]).encode())
     data_offset += len(codecs.BOM_UTF8) * sample.startswith(codecs.BOM_UTF8)
@@ -53,17 +52,23 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
 
 
 def _find_header(
-    lines: list[str], expected_keys: set[str]
+    lines: list[str], expected_keys: set[str], required_keys: set[str]
 ) -> tuple[str, int, int, list[str]] | None:
     """Return the delimiter, and the header's row number, last line number and cells."""
-    candidates = []
+    rows: dict[str, dict[int, list[str]]] = {}
     for delimiter in DELIMITERS:
         reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        rows[delimiter] = {}
         with suppress(csv.Error):  # A cell above `csv.field_size_limit` is in a data row.
             for row, cells in enumerate(reader, start=1):
-                keys = {normalize_column_name(cell) for cell in cells} - {""}
-                header = (delimiter, row, reader.line_num, cells)
-                if len(expected_keys) > 1 and expected_keys <= keys:
-                    return header
-                candidates.append(((len(expected_keys & keys), len(keys), -row), header))
-    return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
+                rows[delimiter][reader.line_num] = cells
+                if (
+                    row <= MAX_TITLE_ROW_COUNT + 1
+                    and 1 < len(required_keys) <= len(cells)
+                    and required_keys <= set(map(normalize_column_name, cells))
+                ):
+                    return delimiter, row, reader.line_num, cells
+    if (header := select_header(rows, expected_keys, MAX_TITLE_ROW_COUNT)) is None:
+        return None
+    delimiter, index = header
+    return delimiter, index + 1, *list(rows[delimiter].items())[index]

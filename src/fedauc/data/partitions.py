@@ -79,10 +79,11 @@ class Partition:
             names.pop(normalize_column_name(name), None)
         sources = {name: names.get(normalize_column_name(name)) for name in request.columns}
         absent = {name for name, source in sources.items() if source is None}
-        required_keys = map(normalize_column_name, absent.difference(request.withheld_columns))
+        required_keys = set(map(normalize_column_name, absent.difference(request.withheld_columns)))
         if len(cells) and not self.column_keys.isdisjoint(required_keys):
             return None
-        if request.number_columns != old.number_columns and not self._has_decimal_mark(request):
+        may_differ = required_keys or request.number_columns != old.number_columns
+        if may_differ and not self._has_same_layout(request):
             return None
         untyped = {None, *self.sample.untyped_columns}
         indexes = {name: index for index, name in enumerate([*cells.column_names, None])}
@@ -95,14 +96,15 @@ class Partition:
         )
         return replace(self, request=request, sample=sample)
 
-    def _has_decimal_mark(self, request: ColumnRequest) -> bool:
-        """Whether `request.number_columns` determine the decimal mark that the sample has."""
+    def _has_same_layout(self, request: ColumnRequest) -> bool:
+        """Whether `request` determines the CSV header and the decimal mark that the sample has."""
         if len(self.sample.untyped_columns) < self.sample.cells.num_columns or not len(self.sample):
             return True
         table = open_table(Path(self.path), [request.label, *(request.columns or ())])
         columns = set(request.number_columns or ()) - set(request.withheld_columns)
         return not isinstance(table, CsvTable) or (
-            table.find_decimal_mark(columns) == self.sample.decimal_mark
+            set(table.list_column_keys()) == self.column_keys
+            and table.find_decimal_mark(columns) == self.sample.decimal_mark
         )
 
 

@@ -51,7 +51,7 @@ class _StoredPartition(msgspec.Struct):
     decimal_mark: DecimalMark | None
     untyped_columns: list[str]
     priorities: bytes
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2  # Also raised when the same file would give another sample.
 
 
 _Stored = TypeVar("_Stored", JobRequest, _StoredPartition)

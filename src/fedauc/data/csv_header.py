@@ -1,0 +1,127 @@
+"""Tells the header row of a CSV file from title rows and from data rows.
+
+Column names are published with a job, so a data row must not become the header, even if one of its
+cells equals an expected name, as the label `fraud` can. The evidence for a header is a word above
+a column of numbers. A row without it is a candidate only if it precedes the table's other rows and
+does not look like them.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from fedauc.data.spec import normalize_column_name
+from fedauc.data.spellings import MISSING_SPELLINGS
+
+_WIDTH_SAMPLE_ROW_COUNT = 9  # The last rows, because titles may outnumber a small table's rows.
+_NUMBER = re.compile(r"\W*\d[\W\d]*(e[-+]?\d+)?")  # Also a date, or an amount with a symbol.
+
+
+class _HeaderRank(NamedTuple):
+    """The candidate with the highest rank is the header."""
+
+    match_count: int  # Of the expected names.
+    is_full: bool
+    name_count: int
+    cell_count: int
+
+
+class _RowEvidence(NamedTuple):
+    names: set[str]  # The row's words above columns of numbers.
+    number_count: int
+    repeated_cells: set[str]  # Those that occur again in their columns.
+
+
+def select_header(
+    rows: Mapping[str, Mapping[int, Sequence[str]]], expected_keys: set[str], max_index: int
+) -> tuple[str, int] | None:
+    """Return the delimiter and the header's index. `rows` is by delimiter and last line number."""
+    widths = {delimiter: _find_table_width(rows[delimiter].values()) for delimiter in rows}
+    table_lines = {
+        delimiter: {line for line, row in rows[delimiter].items() if len(row) == width > 1}
+        for delimiter, width in widths.items()
+    }
+    sizes = {delimiter: widths[delimiter] * len(table_lines[delimiter]) for delimiter in rows}
+    candidates = []
+    for delimiter in rows:
+        lines = list(rows[delimiter])
+        for index, rank in _rank_candidates(list(rows[delimiter].values()), expected_keys):
+            # A wrong delimiter can split a data row's text so that a part is an expected name.
+            has_other_delimiter = any(
+                sizes[other] > sizes[delimiter] or not rank.name_count
+                for other in rows.keys() - {delimiter}
+                if lines[index] in table_lines[other]
+            )
+            is_split = rank.cell_count > 1 or delimiter == ","
+            if index <= max_index and is_split and not has_other_delimiter:
+                candidates.append((rank, index, delimiter))
+    confirmed = {delimiter for rank, _, delimiter in candidates if rank.name_count and rank.is_full}
+    if not (candidates := [item for item in candidates if item[2] in (confirmed or rows)]):
+        return None
+    _, index, delimiter = max(candidates, key=lambda item: (item[0], -item[1]))
+    return delimiter, index
+
+
+def _find_table_width(rows: Iterable[Sequence[str]]) -> int:
+    counts = Counter([len(row) for row in rows if any(row)][-_WIDTH_SAMPLE_ROW_COUNT:])
+    return max(counts, key=lambda width: width * counts[width], default=0)
+
+
+def _rank_candidates(
+    rows: Sequence[Sequence[str]], expected_keys: set[str]
+) -> Iterator[tuple[int, _HeaderRank]]:
+    """Yield the index and the rank of each row that may be the header."""
+    rows = [[_normalize_cell(cell) for cell in row] for row in rows]
+    table_width = _find_table_width(rows)
+    filled_counts = [sum(map(bool, row)) * (len(row) == table_width) for row in rows]
+    is_in_table = follows_data = False
+    for index, (row, evidence) in enumerate(zip(rows, _collect_evidence(rows), strict=True)):
+        names, is_full = evidence.names, 2 * filled_counts[index] > max(filled_counts)
+        is_data = not names and bool(
+            evidence.number_count or _compute_keys(evidence.repeated_cells) - expected_keys
+        )
+        if (
+            _compute_keys(names) & expected_keys
+            or (len(names) > evidence.number_count and not follows_data)
+            or (any(row) and not is_in_table and not is_data)
+        ):
+            match_count = len(_compute_keys(set(row)) & expected_keys)
+            yield index, _HeaderRank(match_count, is_full, len(names), len(row))
+        is_in_table, follows_data = is_in_table or is_full, is_full and is_data
+
+
+def _collect_evidence(rows: Sequence[Sequence[str]]) -> list[_RowEvidence]:
+    """Compare each row with the later rows of the same length."""
+    later_cells: defaultdict[tuple[int, int], set[str]] = defaultdict(set)
+    number_surpluses: defaultdict[tuple[int, int], int] = defaultdict(int)  # Numbers minus words.
+    evidence = []
+    for row in reversed(rows):
+        names, numbers, repeated_cells = set(), [], set()
+        for index, cell in enumerate(row):
+            if not cell:
+                continue
+            column = len(row), index
+            if is_number := bool(_NUMBER.fullmatch(cell)):
+                numbers.append(cell)
+            elif number_surpluses[column] > 0:
+                names.add(cell)
+            elif cell in later_cells[column]:
+                repeated_cells.add(cell)
+            later_cells[column].add(cell)
+            number_surpluses[column] += 1 if is_number else -1
+        evidence.append(_RowEvidence(names, len(numbers), repeated_cells))
+    # pandas names the columns of an array 0, 1, 2 and so on, in the file's first row.
+    if rows and len(numbers) > 2 and numbers == list(map(str, range(len(numbers)))):
+        evidence[-1] = evidence[-1]._replace(number_count=0)
+    return evidence[::-1]
+
+
+def _normalize_cell(cell: str) -> str:
+    """Return empty text for a missing value, and for punctuation alone."""
+    cell = cell.strip().lower()
+    return cell if cell not in MISSING_SPELLINGS and any(map(str.isalnum, cell)) else ""
+
+
+def _compute_keys(cells: set[str]) -> set[str]:
+    return set(map(normalize_column_name, cells))

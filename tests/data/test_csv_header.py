@@ -1,0 +1,88 @@
+"""A cell of a data row never becomes a column name."""
+
+import csv
+import random
+
+import pytest
+
+from fedauc.data.csv_layout import detect_layout
+from fedauc.data.errors import DataError
+from fedauc.data.partitions import ColumnRequest, read_partition
+
+CELL_FACTORIES = {
+    "iban": lambda generator: f"XX00{generator.randrange(10**17)}",
+    "customer": lambda generator: f"Person, {generator.randrange(10**6)}",
+    "amount": lambda generator: f"{generator.uniform(1, 900):.2f}",
+    "fee": lambda generator: f"{generator.uniform(1, 9):.2f}".replace(".", ","),
+    "age": lambda generator: generator.choice(["", "NA", ".", *map(str, range(20, 30))]),
+    "day": lambda generator: f"2026-03-{generator.randrange(10, 30)}",
+    "tags": lambda generator: generator.choice(["a|fraud|b", "c;fraud", "d"]),
+}
+
+
+def write_random_table(path, seed, label, has_header=True):
+    """Return the delimiter, and the header's row number and cells."""
+    generator = random.Random(seed)
+    names = [*generator.sample(list(CELL_FACTORIES), generator.randint(2, 7)), "channel", label]
+    names += ["amount"] * (has_header and "amount" not in names)
+    generator.shuffle(names)
+    names = [""] * generator.randrange(3) + names  # The index levels of pandas.
+    rows = []
+    for index in range(generator.choice([6, 30, 150])):
+        cells = {name: create_cell(generator) for name, create_cell in CELL_FACTORIES.items()}
+        cells |= {"": index, "channel": ("chip", "online")[index % 2]}
+        cells[label] = generator.choice(["fraud", "legit", "legit"])
+        rows.append([cells[name] for name in names])
+    titles = generator.choices(
+        [["Export"], [], ["Rows", "150"], ["Bank", "North"]], k=generator.choice([0, 0, 1, 3, 50])
+    )
+    if generator.random() < 0.5:  # A spreadsheet pads each row.
+        titles = [title + [""] * (len(names) - len(title)) for title in titles]
+    delimiter = generator.choice(",;\t|")
+    with path.open("w", newline="") as file:
+        csv.writer(file, delimiter=delimiter).writerows([*titles, names] * has_header + rows)
+    return delimiter, len(titles) + 1, names
+
+
+@pytest.mark.parametrize("label", ["fraud", "is_fraud"])
+@pytest.mark.parametrize("expected_columns", [["fraud"], ["label"], ["fraud", "online", "absent"]])
+def test_header_does_not_depend_on_the_expected_columns(tmp_path, label, expected_columns):
+    for seed in range(300):
+        expected = write_random_table(tmp_path / "rows.csv", seed, label)
+        layout = detect_layout(tmp_path / "rows.csv", expected_columns)
+        assert (layout.delimiter, layout.header_row, layout.column_names) == expected, seed
+
+
+@pytest.mark.parametrize("expected_column", ["fraud", "label"])
+def test_file_without_a_header_is_refused(tmp_path, expected_column):
+    for seed in range(300):
+        write_random_table(tmp_path / "rows.csv", seed, "fraud", has_header=False)
+        with pytest.raises(DataError, match="no CSV header"):
+            print(seed, detect_layout(tmp_path / "rows.csv", [expected_column]))
+
+
+@pytest.mark.parametrize(
+    ("text", "header_row"),
+    [
+        (",0,1,2,fraud\n0,1.5,2.5,3.5,fraud\n1,4.5,5.5,6.5,legit\n", 1),
+        ("2024,2025,fraud\n1.5,2.5,1\n4.5,5.5,0\n", 1),
+        ("payment,payment,outcome\namount,fee,fraud\n1.5,2.5,fraud\n4.5,5.5,legit\n", 2),
+        ("Rows,2\namount,fraud\n1.5,1\n4.5,0\n", 2),
+        ("Fraud\namount,fraud\n1.5,fraud\n4.5,legit\n", 2),
+        ("Fraud,,\ncity,channel,fraud\n", 2),
+        ("name,amount,outcome\nAda,1,legit\nBo,unknown,fraud\nCy,2,legit\nDi,3,legit\n", 1),
+    ],
+)
+def test_unusual_header_is_found(tmp_path, text, header_row):
+    (tmp_path / "rows.csv").write_text(text)
+    assert detect_layout(tmp_path / "rows.csv", ["fraud"]).header_row == header_row
+
+
+def test_sample_is_not_reused_if_a_request_finds_another_header(tmp_path):
+    path = tmp_path / "label=0" / "rows.csv"
+    path.parent.mkdir()
+    path.write_text("Export,March\ncity,channel\nOslo,chip\n")
+    partition = read_partition(path, "", ColumnRequest("label"), (9, 9), lambda counts: counts)
+    assert partition.convert_sample(ColumnRequest("label", columns=("city", "channel"))) is None
+    request = ColumnRequest("label", columns=("city", "channel"))
+    assert read_partition(path, "", request, (9, 9), lambda counts: counts).row_counts == (0, 1)
