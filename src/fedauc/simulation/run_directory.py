@@ -1,15 +1,14 @@
 """The output directory of a simulation.
 
-A run replaces the outputs of the previous run and nothing else. A marker file shows that the
-outputs are ours, and its lock keeps two runs apart.
+A run replaces the outputs of the previous run and nothing else.
 """
 
-import fcntl
-import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from tempfile import mkdtemp
 
+from fedauc.data.owned_outputs import OwnedOutputs
 from fedauc.errors import FedaucError
 
 MARKER_FILE = ".fedauc-run"
@@ -28,21 +27,18 @@ class RunDirectoryError(FedaucError):
 
 @contextmanager
 def claim_run_directory(directory: Path) -> Iterator[None]:
-    directory.mkdir(parents=True, exist_ok=True)
-    outputs = [path for path in directory.iterdir() if path.name in _OUTPUT_NAMES]
-    if outputs and not (directory / MARKER_FILE).exists():
-        raise RunDirectoryError(
-            f"{outputs[0]} was not written by a simulation; move it or choose another --output"
-        )
-    with (directory / MARKER_FILE).open("a") as marker:
+    """Every process that writes to `directory` must have exited when the block ends."""
+    outputs = OwnedOutputs(directory, MARKER_FILE, _OUTPUT_NAMES, "simulate", RunDirectoryError)
+    cluster_directory = directory / CLUSTER_DIRECTORY
+    unfinished_path = cluster_directory / MARKER_FILE  # Exists until the outputs are recorded.
+    with outputs.lock_directory():
+        if unfinished_path.exists():  # A killed run's files cannot be told from a user's.
+            cluster_directory.rename(mkdtemp(prefix="cluster-killed-", dir=directory))
+        outputs.delete_outputs()
+        cluster_directory.mkdir()
+        unfinished_path.touch()
         try:
-            fcntl.flock(marker, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise RunDirectoryError(f"another simulation is writing to {directory}") from None
-        for path in outputs:
-            if path.is_dir() and not path.is_symlink():
-                shutil.rmtree(path)
-            else:
-                path.unlink(missing_ok=True)
-        (directory / CLUSTER_DIRECTORY).mkdir()
-        yield
+            yield
+        finally:
+            unfinished_path.unlink(missing_ok=True)
+            outputs.record_outputs(directory)

@@ -13,12 +13,16 @@ from tempfile import TemporaryFile
 import msgspec
 import uvloop
 
+from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.job_check import check_job
 from fedauc.client.model_file import save_model
 from fedauc.coordinator.dashboard.report import write_report_page
-from fedauc.data.loading import find_holdout, list_member_files, open_holdout
+from fedauc.data.loading import find_holdout, list_member_files
+from fedauc.deployment.config import REPLICA_COUNTS
+from fedauc.pki.identity import validate_name
 from fedauc.protocol.job import JobSpec, load_job_spec
-from fedauc.protocol.operator_messages import Progress, ReplicaStatus
+from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT, Progress, ReplicaStatus
 from fedauc.simulation import report, run_directory
 from fedauc.simulation.checker.events import read_events
 from fedauc.simulation.checker.history import check_history
@@ -54,7 +58,6 @@ def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
     if isinstance(spec.warm_start_version, int):
         raise SimulationError("warm_start_version needs an earlier job; a simulation has none")
     holdout = spec.holdout or str(find_holdout(settings.data_directory))
-    open_holdout(holdout, spec.label)  # A wrong path or label must not cost the previous outputs.
     return msgspec.structs.replace(
         spec,
         holdout=holdout,
@@ -62,6 +65,19 @@ def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
         min_rounds=max(spec.min_rounds, min_rounds),
         seed=spec.seed if settings.seed is None else settings.seed,
     )
+
+
+def _check_input(replica_count: int, member_names: list[str], spec: JobSpec) -> None:
+    """Raise what the deployment or the submission would, before the previous outputs are gone."""
+    if replica_count not in REPLICA_COUNTS:
+        raise SimulationError(f"expected 1, 3 or 5 replicas, got {replica_count}")
+    if len(member_names) > MAX_MEMBER_COUNT:
+        raise SimulationError(f"{len(member_names):,} members; the limit is {MAX_MEMBER_COUNT:,}")
+    for name in member_names:
+        validate_name(name)
+    feature_spec = check_job(spec).feature_spec
+    if spec.model.module:
+        create_spec_model(spec.model, feature_spec)
 
 
 class _EntrySpool:
@@ -101,6 +117,7 @@ class _Simulation:
         self._worker_count = settings.worker_count or compute_worker_count(
             len(files), settings.worker_host_count
         )
+        _check_input(settings.replica_count, list(files), spec)
 
         stack.enter_context(run_directory.claim_run_directory(settings.output_directory))
         self._directory = directory = settings.output_directory / run_directory.CLUSTER_DIRECTORY

@@ -8,6 +8,7 @@ is a separate sample of its day alone.
 import json
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
@@ -28,7 +29,7 @@ from fedauc.data.synthetic.writing import (
     MANIFEST_FORMAT_VERSION,
     MANIFEST_NAME,
     SyntheticSettings,
-    prepare_directory,
+    stage_directory,
     write_chunks,
 )
 
@@ -39,10 +40,12 @@ HOLDOUT_ROW_COUNTS = (2000, 200_000)
 def write_days(directory: Path, settings: SyntheticSettings, day_count: int) -> None:
     """Write the data directories day_01, day_02 and so on."""
     traffic = create_traffic(settings, day_count)
-    with ThreadPoolExecutor(pa.cpu_count()) as executor:
-        for day in range(1, day_count + 1):
-            day_directory = directory / f"day_{day:02d}"
-            prepare_directory(day_directory)
+    with ExitStack() as stack, ThreadPoolExecutor(pa.cpu_count()) as executor:
+        day_directories = [
+            stack.enter_context(stage_directory(directory / f"day_{day:02d}"))
+            for day in range(1, day_count + 1)
+        ]
+        for day, day_directory in enumerate(day_directories, start=1):
             manifest = {
                 "format_version": MANIFEST_FORMAT_VERSION,
                 "settings": asdict(settings),

@@ -5,8 +5,10 @@ threads has no effect. The held-out table is a fresh sample of the members' pool
 """
 
 import json
+import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from itertools import chain
 from pathlib import Path
@@ -18,6 +20,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fedauc.data.errors import DataError
+from fedauc.data.owned_outputs import OwnedOutputs
 from fedauc.data.synthetic.columns import DICTIONARY_COLUMNS, build_category_column, build_columns
 from fedauc.data.synthetic.patterns import LEGITIMATE, PATTERNS, RARE_PATTERNS, draw_latent
 from fedauc.data.synthetic.population import IDENTITY_CARDINALITIES, Population, draw_population
@@ -27,6 +30,9 @@ MANIFEST_FORMAT_VERSION = 1
 MAX_MEMBER_COUNT = 10_000
 MAX_ROW_COUNT = 2_000_000_000
 CHUNK_ROW_COUNT = 1 << 16
+_MARKER_NAME = ".fedauc-synth"
+# `simulate` refuses a directory without a held-out table, so that is deleted first and moved last.
+_OUTPUT_PATTERNS = ("holdout.*", "holdout", "members", MANIFEST_NAME)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -52,7 +58,11 @@ class SyntheticSettings:
 
 def write_consortium(data_directory: Path, settings: SyntheticSettings) -> None:
     """Write members/*.parquet, holdout.parquet and the manifest. Replaces only its own output."""
-    prepare_directory(data_directory)
+    with stage_directory(data_directory) as staging_directory:
+        _write_files(staging_directory, settings)
+
+
+def _write_files(data_directory: Path, settings: SyntheticSettings) -> None:
     seeds = np.random.SeedSequence(settings.seed).spawn(settings.member_count + 2)
     population_generator, holdout_generator, *generators = map(np.random.default_rng, seeds)
     fraud_count = round(settings.row_count * settings.fraud_rate)
@@ -61,7 +71,6 @@ def write_consortium(data_directory: Path, settings: SyntheticSettings) -> None:
     )
     member_ids = [f"member_{index:04d}" for index in range(settings.member_count)]
     holdout_members, holdout_patterns = _draw_holdout_rows(population, settings, holdout_generator)
-    # The manifest comes first: it marks the directory as replaceable if this run is interrupted.
     _write_manifest(data_directory, settings, population, member_ids, holdout_patterns)
 
     def write_member(index: int) -> None:
@@ -81,15 +90,23 @@ def write_consortium(data_directory: Path, settings: SyntheticSettings) -> None:
         list(results)
 
 
-def prepare_directory(data_directory: Path) -> None:
-    existing_paths = [*data_directory.glob("members/*"), *data_directory.glob("holdout.*")]
-    if existing_paths and not (data_directory / MANIFEST_NAME).exists():
-        raise DataError(
-            "holds data that synth did not write; use another directory", data_directory
-        )
-    for path in data_directory.glob("members/member_[0-9][0-9][0-9][0-9].parquet"):
-        path.unlink()
-    (data_directory / "members").mkdir(parents=True, exist_ok=True)
+@contextmanager
+def stage_directory(data_directory: Path) -> Iterator[Path]:
+    """Yield a directory whose files replace the earlier output if the block succeeds."""
+    outputs = OwnedOutputs(data_directory, _MARKER_NAME, _OUTPUT_PATTERNS, "synth", DataError)
+    staging_directory = data_directory / f"{_MARKER_NAME}.tmp"
+    with outputs.lock_directory():
+        outputs.check_ownership()
+        shutil.rmtree(staging_directory, ignore_errors=True)  # Left by a killed process.
+        (staging_directory / "members").mkdir(parents=True)
+        try:
+            yield staging_directory
+            outputs.delete_outputs()
+            outputs.record_outputs(staging_directory)
+            for name in (MANIFEST_NAME, "members", "holdout.parquet"):
+                (staging_directory / name).rename(data_directory / name)
+        finally:
+            shutil.rmtree(staging_directory, ignore_errors=True)
 
 
 def _draw_holdout_rows(
