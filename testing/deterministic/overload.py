@@ -143,6 +143,8 @@ class _LimitedMember(MemberHost):
             Counter(),
         )
         self.update_count = 0
+        self._ends: dict[int, FlowEnd] = {}
+        self.session.is_sending = lambda replica_id: self._ends[replica_id].flow.queued_bytes > 0
         self._has_sent_values = False  # To the helper, so the next `Update` holds only their key.
         self.misbehaviour_probability = self.max_delay_seconds = 0.0
         self._max_compute_seconds = 0.03
@@ -162,7 +164,7 @@ class _LimitedMember(MemberHost):
         worker = self._cluster.workers[replica_id][self._worker_index]
         seconds = scheduler.random.choice(ROUND_TRIP_SECONDS)
         end = connect_endpoints(scheduler, Endpoint(member_name=self.name), worker, seconds)
-        deliver = connection.outbound.send
+        self._ends[replica_id], deliver = end, connection.outbound.send
 
         def send_message(message: object) -> None:
             is_upload = isinstance(message, Update | HelperUpload) and not self._has_sent_values

@@ -53,6 +53,10 @@ class ReplicaConnections:
             for dialer in self._host_dialers.values():
                 dialer.cancel()
 
+    def is_sending(self, replica_id: int) -> bool:
+        connection = self.routes.selected.get(replica_id)
+        return connection is not None and connection.count_queued_bytes() > 0
+
     def _dial_host(self, replica_id: int, host: WorkerHost | None) -> None:
         if dialer := self._host_dialers.pop(replica_id, None):
             dialer.cancel()

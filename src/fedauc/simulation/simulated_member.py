@@ -132,6 +132,7 @@ class SimulatedMember(Member):
         self.session: RecordedSession = _ReceiveRecordingSession(
             self.config, self._send_and_record, context.recorder
         )
+        self.session.is_sending = self.replicas.is_sending
         self.promotion_follower = RecordedFollower(
             self.name, ModelFile(self.config.directory), context.recorder
         )

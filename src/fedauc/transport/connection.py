@@ -120,6 +120,9 @@ class Connection(asyncio.Protocol):
             self._silent_intervals, self._idle_intervals = max(self._silent_intervals, 0), 0
             self._flow.send_message(data)
 
+    def count_queued_bytes(self) -> int:
+        return self._flow.queued_bytes
+
     def count_sent_bytes(self) -> int:
         return self._flow.count_sent_bytes()
 
