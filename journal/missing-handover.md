@@ -1,0 +1,19 @@
+# A leader without a quorum kept its role
+
+**Found by.** A model developer, in the fault campaigns. An independent model tester found that one large holder
+suffices.
+
+**Symptom.** If a third to half of the members lost only the leader, the job waited until its deadline.
+
+**Cause.** The handover rule counted members against half of the roster, and knew nothing of the quorum.
+
+**Fix.** Every replica derives the running job's quorum from committed state, and is unreachable if a peer hears such a
+quorum and it does not. Judging only at the leader was rejected, because the role could then alternate between two
+replicas that both lack those members.
+
+**Tests.** The property test `test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum` in
+tests/coordinator/test_health.py fails its assertion with the rule removed. In the tester's probe, the job continues in
+both cases.
+
+**Cost.** Fewer than half of the members can now cause a handover, but only members that could stop the job by staying
+silent.
