@@ -65,7 +65,6 @@ def test_csv_gives_the_sample_of_parquet(tmp_path, monkeypatch, row_limits):
 @pytest.mark.parametrize(
     ("name", "content"),
     [
-        ("bank.parquet", b""),
         ("bank.parquet", INDEX_TABLE[:0]),
         ("bank.parquet", pa.table({})),
         ("bank.csv", b""),

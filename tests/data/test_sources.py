@@ -1,6 +1,7 @@
 """Every row of a directory or glob is read once, or its file is named."""
 
 import gzip
+import os
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +18,7 @@ from fedauc.data.loading import (
     load_member_rows,
     read_holdout,
 )
+from fedauc.data.sources import scan_source
 from fedauc.data.spec import FeatureSettings
 from tests.data.support import create_table, fit_holdout, write_parquet
 
@@ -110,3 +112,63 @@ def test_file_beside_its_compressed_copy_is_refused(tmp_path):
     (tmp_path / "day.csv.gz").write_bytes(gzip.compress(content))
     with pytest.raises(DataError, match=r"day\.csv: a compressed file of the same name"):
         count_member_rows(tmp_path, "label")
+
+
+@pytest.mark.parametrize(
+    "marker", ["_delta_log/0.json", "metadata/00001-ab.metadata.json", ".hoodie/a"]
+)
+@pytest.mark.parametrize(
+    "source",
+    ["table/data", "table/data/day=1", "table/data/*/*", "table/data/day=1/0.parquet", "links"],
+)
+def test_part_of_a_table_that_keeps_deleted_rows_is_refused(tmp_path, marker, source):
+    write_files(tmp_path / "table", "data/day=1/0.parquet", marker)
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/day=1").symlink_to(tmp_path / "table/data/day=1")
+    with pytest.raises(DataError, match="keeps the files of deleted rows"):
+        count_member_rows(tmp_path / source, "label")
+
+
+@pytest.mark.parametrize(
+    ("names", "error_count", "skipped_count"),
+    [
+        (["day-3.metadata.json"], 0, 1),
+        (["day-1.csv", "day-1.csv.gz"], 1, 0),
+        (["day=1/0.parquet", "day=1/_delta_log/0.json"], 1, 0),
+    ],
+)
+def test_extra_entry_leaves_the_other_files_readable(tmp_path, names, error_count, skipped_count):
+    write_files(tmp_path, "day-3.parquet", *names)
+    try:
+        files = scan_source(tmp_path)
+    except DataError as error:
+        pytest.fail(f"the whole source is refused: {error}")
+    assert files.paths == [tmp_path / "day-3.parquet"]
+    assert (len(files.errors), len(files.skipped_paths)) == (error_count, skipped_count)
+
+
+@pytest.mark.parametrize("name", ["current.parquet", "latest.parquet"])
+def test_hard_link_does_not_repeat_rows(tmp_path, name):
+    write_files(tmp_path, "day-3.parquet")
+    (tmp_path / name).hardlink_to(tmp_path / "day-3.parquet")
+    assert scan_source(tmp_path).paths == [tmp_path / "day-3.parquet"]
+
+
+@pytest.mark.parametrize("name", ["1.parquet", "1.csv.gz"])
+def test_file_that_was_truncated_to_nothing_is_refused(tmp_path, name):
+    write_files(tmp_path, "0.parquet")
+    (tmp_path / name).touch()
+    with pytest.raises(DataError, match=f"{name}: the file has 0 bytes"):
+        count_member_rows(tmp_path, "label")
+
+
+def test_named_pipe_is_refused(tmp_path):
+    os.mkfifo(tmp_path / "rows.csv")
+    with pytest.raises(DataError, match="regular file"):
+        count_member_rows(tmp_path / "rows.csv", "label")
+
+
+def test_codec_suffix_may_be_upper_case(tmp_path):
+    write_files(tmp_path, "0.parquet")
+    (tmp_path / "DAY.CSV.GZ").write_bytes(gzip.compress(b"x,label\n1,0\n"))
+    assert count_member_rows(tmp_path, "label") == (1, 2)

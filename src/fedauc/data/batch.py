@@ -6,6 +6,7 @@
 """
 
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Literal, Self
 
@@ -62,6 +63,20 @@ class Batch:
             return self
         cells = self.parse_lines(self.get_column(UNPARSED_COLUMN))
         return replace(self, cells=cells, parse_lines=None)
+
+    def validate_text(self) -> Self:
+        """Raise for a string that is not UTF-8, which Arrow's Parquet reader does not check."""
+        cells = self.cells
+        for index, (column, values) in enumerate(
+            zip(cells.column_names, cells.columns, strict=True)
+        ):
+            if getattr(values.type, "value_type", values.type) == pa.string():
+                try:
+                    values.validate(full=True)
+                except pa.ArrowInvalid:  # A dictionary's invalid value may be another batch's.
+                    text = self._cast_to_text(column, self.get_column(column).cast(pa.binary()))
+                    cells = cells.set_column(index, column, text)
+        return replace(self, cells=cells)
 
     def get_column(self, column: str) -> pa.Array:
         values = self.cells.column(column)
@@ -151,7 +166,12 @@ class Batch:
         return spellings.fill_null("") if spellings.null_count else spellings, indexes.to_numpy()
 
     def create_cell_error(self, reason: str, column: str, index: int) -> DataError:
-        value = self.get_column(column)[index].as_py()
+        try:
+            value = self.get_column(column)[index].as_py()
+        except UnicodeDecodeError as error:
+            value = error.object
+        except (OverflowError, ValueError):  # Python's types hold fewer dates than Arrow's.
+            value = self.get_column(column).type
         detail = "the cell is empty" if value is None else f"found {value!r:.80}"
         row = int(self.row_numbers[index])
         path = self.path if self.row_paths is None else self.row_paths[index]
@@ -162,7 +182,21 @@ class Batch:
             return values if isinstance(values, pa.StringArray) else values.cast(pa.string())
         except pa.ArrowException as error:
             reason = f"type {values.type} is neither numeric nor UTF-8 text"
-            raise DataError(reason, self.path, column=column) from error
+            if (index := _find_invalid_text(self.get_column(column))) is not None:
+                raise self.create_cell_error("the text is not UTF-8", column, index) from error
+            path = self.path if self.row_paths is None or not len(self) else self.row_paths[0]
+            raise DataError(reason, path, column=column) from error
+
+
+def _find_invalid_text(values: pa.Array) -> int | None:
+    """Return the index of the first cell of bytes that is not UTF-8."""
+    with suppress(pa.ArrowException):  # The type holds no bytes.
+        for index, cell in enumerate(convert_to_plain_type(values).cast(pa.binary())):
+            try:
+                (cell.as_py() or b"").decode()
+            except UnicodeDecodeError:
+                return index
+    return None
 
 
 def convert_to_plain_type(values: pa.Array) -> pa.Array:
@@ -171,6 +205,10 @@ def convert_to_plain_type(values: pa.Array) -> pa.Array:
         return convert_to_plain_type(values.storage)
     if isinstance(values, pa.RunEndEncodedArray):
         return convert_to_plain_type(pc.run_end_decode(values))
+    if isinstance(values, pa.DictionaryArray):
+        dictionary = convert_to_plain_type(values.dictionary)
+        if dictionary.type != values.dictionary.type:
+            return pa.DictionaryArray.from_arrays(values.indices, dictionary)
     if isinstance(values, pa.StringViewArray | pa.LargeStringArray):
         return values.cast(pa.string())
     return values.cast(pa.binary()) if isinstance(values, pa.BinaryViewArray) else values

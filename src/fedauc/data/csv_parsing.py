@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import UNPARSED_COLUMN
 from fedauc.data.csv_layout import NOT_UTF8_REASON, CsvLayout
-from fedauc.data.csv_quotes import find_stray_quote
+from fedauc.data.csv_quotes import convert_backslash_escapes, find_stray_quote
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.sources import open_stream
@@ -122,6 +122,7 @@ class CsvParser:
     def _parse_chunk(self, data: bytes) -> _ParsedChunk:
         if not data.isascii():
             data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
+        data = convert_backslash_escapes(data, self.layout.delimiter.encode())
         offsets = _find_line_starts(data)
         line_count = len(offsets) - 1  # The last line is the sentinel.
         # Most rows of a small file are sampled, and would be parsed twice.

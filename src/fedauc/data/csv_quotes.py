@@ -1,4 +1,4 @@
-"""Finds a stray quote that makes a CSV parser join several rows into one.
+"""Handles the quotes of CSV files that do not follow RFC 4180.
 
 An export that does not escape quotes may start a cell with one, as in `"Blue Door Ca`. The parser
 then reads up to the next quote as one cell. If that quote is in the same column of a later row,
@@ -8,6 +8,25 @@ the joined row has the expected length, and the rows between are lost without an
 import re
 
 _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
+
+
+def convert_backslash_escapes(data: bytes, delimiter: bytes) -> bytes:
+    """Double the quotes in each cell that escapes them with a backslash, as Spark does.
+
+    Such a cell has one reading: under RFC 4180, text would follow its closing quote.
+    """
+    if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
+        return data
+    boundaries = re.escape(delimiter) + b"\r\n"
+    escaped_text = rb'(?:[^"\\\r\n]|\\[^"\r\n])*+\\"(?![%b"])(?:[^"\\\r\n]|\\.)*+' % boundaries
+    pattern = rb'"(?<![^%b]")(?:(%b)"(?=[%b])|[^"]*(?:""[^"]*)*")'
+
+    def convert_cell(match: re.Match[bytes]) -> bytes:
+        if match[1] is None:
+            return match[0]
+        return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", match[1]).replace(b'"', b'""')
+
+    return re.sub(pattern % (boundaries, escaped_text, boundaries), convert_cell, data)
 
 
 def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:

@@ -51,8 +51,11 @@ _MONTH_NAME = (
     r"(jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[yig]|mei|ju[nil]|giu|lug|aug|aoû|ago|se[pt]"
     r"|o[cktu]t|nov|d[eéi][cz])[^\W\d]*"
 )
+_WEEKDAY = r"((mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?|[^\W\d]+\.?,) +"
 _TIME_TEXT = re.compile(
-    rf"(\d{{4}}[-/.]{_MONTH}[-/.]{_DAY}|0000-00-00|([01]?\d|2[0-4]):[0-5]\d"
+    rf"({_WEEKDAY})?(\d{{4}}[-/.]({_MONTH}|{_MONTH_NAME})[-/.]{_DAY}|0000-00-00"
+    rf"|([01]?\d|2[0-4]):[0-5]\d|(19|20)\d\d[01]\d[0-3]\d(?=T\d{{4}})"
+    rf"|{_DAY}(?=[^\W\d]{{3}}\d){_MONTH_NAME}(19|20)?\d\d"  # DATE7 and DATE9 of SAS.
     rf"|({_DAY}[-/. ]+({_MONTH}|{_MONTH_NAME})|({_MONTH}|{_MONTH_NAME})[-/. ]+{_DAY},?)"
     r"[-/. ]+(\d\d){1,2})([ T,:+Z_]|[ap]m|$)",
     re.IGNORECASE,
@@ -208,7 +211,9 @@ def _is_spelled_as_code(column: Column, present: NDArray[np.floating]) -> bool:
     values = {value.strip().lower() for value in column.spelling_counts} - set(MISSING_SPELLINGS)
     if words := [value for value in values if value.isalpha()]:
         # `F` and `N` in one column are not both false, but `false` and `no` are.
-        return sum(len(word) == 1 for word in words) > value_count
+        # `Y` beside `1` and `2` is not true.
+        is_boolean = bool((present.clip(0, 1) == present).all())
+        return sum(len(word) == 1 for word in words) > (value_count if is_boolean else 0)
     is_declared = any(column.name not in batch.untyped_columns for batch in text_batches)
     is_padded = any(re.fullmatch(r"0\d+", value) for value in values)
     is_code = (is_declared or is_padded) and value_count > 2

@@ -13,6 +13,34 @@ AMBIGUOUS_LABEL_REASON = (
 )
 
 
+class LabelReader:
+    """Reads the labels of one table. Call `check_spellings` after its last batch."""
+
+    def __init__(self, column: str, values: LabelValues) -> None:
+        self._column, self._values = column, values
+        self._spellings: set[str] = set()
+        self._error: DataError | None = None  # Names the first `F`.
+
+    def select_rows(self, batch: Batch) -> tuple[Batch, NDArray[np.bool_]]:
+        batch, labels = select_labelled_rows(batch, self._column, self._values)
+        spellings = list_label_spellings(batch, self._column)
+        if "f" in spellings - self._spellings and not lists_label_f(self._values):
+            texts, indexes = batch.read_categories(self._column)
+            index = np.array([compute_key(text) == "f" for text in texts])[indexes].argmax()
+            self._error = batch.create_cell_error(AMBIGUOUS_LABEL_REASON, self._column, int(index))
+        self._spellings |= spellings or {f"{label:d}" for label in labels[:1]}
+        return batch, labels
+
+    def check_spellings(self) -> None:
+        if self._error and "t" not in self._spellings and len(self._spellings) > 1:
+            raise self._error
+
+
+def lists_label_f(values: LabelValues) -> bool:
+    listed_values = (*values.positive, *values.negative, *values.skip)
+    return any(compute_key(str(value)) == "f" for value in listed_values)
+
+
 def select_labelled_rows(
     batch: Batch, column: str, values: LabelValues
 ) -> tuple[Batch, NDArray[np.bool_]]:
@@ -20,9 +48,6 @@ def select_labelled_rows(
     if not values.positive:
         numbers, _ = batch.parse_numbers(column)
         if ((is_one := numbers == 1) | (numbers == 0)).all():
-            spellings = list_label_spellings(batch, column)
-            if "f" in spellings and "t" not in spellings and len(spellings) > 1:
-                raise DataError(AMBIGUOUS_LABEL_REASON, batch.path, column=column)
             return batch, is_one
     groups = values.list_groups()
     matcher = CategoryMatcher([value for group in groups for value in group])

@@ -14,7 +14,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.holdout import open_holdout, read_holdout
-from fedauc.data.labels import select_labelled_rows
+from fedauc.data.labels import LabelReader
 from fedauc.data.rows import Holdout, MemberRows
 from fedauc.data.sampling import RowSampler
 from fedauc.data.selection import Selection, select_features
@@ -84,10 +84,12 @@ def check_member_rows(source: str | Path, label: str, spec: FeatureSpec | None) 
 def _read_source(
     source: str | Path, selection: Selection, label: str, label_values: LabelValues
 ) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
+    reader = LabelReader(label, label_values)
     for batch in Dataset(source, selection.columns).read_batches(selection):
-        batch, labels = select_labelled_rows(batch, label, label_values)
+        batch, labels = reader.select_rows(batch)
         if len(batch):
             yield batch, labels
+    reader.check_spellings()
 
 
 def _count_classes(label_batches: Iterator[NDArray[np.bool_]]) -> tuple[int, int]:

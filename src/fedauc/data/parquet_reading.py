@@ -23,6 +23,8 @@ class ParquetReader:
             self.metadata, self.schema = file.metadata, file.schema_arrow
             self._leaf_indexes = {tuple(p): i for i, p in enumerate(file.reader.column_paths)}
         self._copied_types: dict[str, pa.DataType] = {}
+        row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
+        self._check_row_count(sum(row_group.num_rows for row_group in row_groups))
 
     def read_cells(self, selection: Selection, batch_row_count: int) -> Iterator[pa.RecordBatch]:
         # A reader has one unit for all INT96 columns, so those in microseconds need a second one.
@@ -36,17 +38,22 @@ class ParquetReader:
         dictionary_columns = []
         if self.metadata.num_rows >= min_row_count:
             names = (name for name in selection.columns if name not in selection.copied_columns)
-            dictionary_columns = list(filter(self._has_dictionary_text, names))
+            dictionary_columns = list(filter(self._is_text, names))
         extra_columns = {
             name: pa.chunked_array(c[name] for c in self._read_columns([name], int96_unit="us"))
             for name in extra_names
         }
-        for cells in self._read_columns(selection.columns, batch_row_count, dictionary_columns):
+        row_count = 0
+        for cells in self._read_dictionaries(
+            selection.columns, batch_row_count, dictionary_columns
+        ):
             for name, values in extra_columns.items():
                 index = cells.column_names.index(name)
                 cells = cells.set_column(index, name, values[: len(cells)].combine_chunks())
                 extra_columns[name] = values[len(cells) :]
+            row_count += len(cells)
             yield cells
+        self._check_row_count(row_count)
 
     def get_copied_type(self, name: str) -> pa.DataType:
         """Return a type that holds the column's values exactly."""
@@ -56,6 +63,33 @@ class ParquetReader:
                 data_type = pa.timestamp(self._select_int96_unit(name), data_type.tz)
             self._copied_types[name] = data_type
         return self._copied_types[name]
+
+    def _check_row_count(self, row_count: int) -> None:
+        """Arrow omits rows without an error if a count in the footer is too low."""
+        if row_count != self.metadata.num_rows:
+            detail = f"{row_count:,} and {self.metadata.num_rows:,} rows"
+            raise DataError("the file is damaged: its row counts differ", self._path, detail=detail)
+
+    def _read_dictionaries(
+        self, names: Sequence[str], batch_row_count: int, dictionary_columns: Collection[str]
+    ) -> Iterator[pa.RecordBatch]:
+        """Continue with plain text at a DELTA encoding, which Arrow cannot read as a dictionary.
+
+        The encodings are not looked up: `RowGroupMetaData.column` aborts the process if the footer
+        is damaged.
+        """
+        row_count = 0
+        try:
+            for cells in self._read_columns(names, batch_row_count, dictionary_columns):
+                row_count += len(cells)
+                yield cells
+        except (OSError, pa.ArrowException):
+            if not dictionary_columns:
+                raise
+            for cells in self._read_columns(names, batch_row_count):
+                if row_count < len(cells):
+                    yield cells[max(row_count, 0) :]
+                row_count -= len(cells)
 
     def _read_columns(
         self,
@@ -79,16 +113,8 @@ class ParquetReader:
             is_large = self.metadata.num_rows >= _MIN_THREADED_ROWS
             yield from file.iter_batches(batch_row_count, columns=names, use_threads=is_large)
 
-    def _has_dictionary_text(self, name: str) -> bool:
-        """Arrow cannot read the DELTA encodings into a dictionary."""
-        if self.schema.field(name).type.id not in _TEXT_TYPE_IDS:
-            return False
-        row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
-        chunks = (row_group.column(self._leaf_indexes[name,]) for row_group in row_groups)
-        return all(
-            chunk.has_dictionary_page and "DELTA" not in "".join(chunk.encodings)
-            for chunk in chunks
-        )
+    def _is_text(self, name: str) -> bool:
+        return self.schema.field(name).type.id in _TEXT_TYPE_IDS
 
     def _is_int96(self, name: str) -> bool:
         index = self._leaf_indexes.get((name,))

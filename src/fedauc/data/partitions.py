@@ -18,7 +18,7 @@ from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
-from fedauc.data.labels import list_label_spellings, select_labelled_rows
+from fedauc.data.labels import LabelReader, list_label_spellings
 from fedauc.data.merging import merge_small_batches
 from fedauc.data.rows import MemberRows
 from fedauc.data.sampling import RowSampler
@@ -130,9 +130,11 @@ def read_partition(
     )
     sampler = RowSampler(max_sizes, xxh3_64_intdigest(bytes(path) + checksum.encode()))
     spellings: set[str] = set()
+    reader = LabelReader(label, request.label_values)
     for batch in table.read_batches(selection):
         spellings |= list_label_spellings(batch, label)
-        sampler.add_batch(*select_labelled_rows(batch, label, request.label_values))
+        sampler.add_batch(*reader.select_rows(batch))
+    reader.check_spellings()
     if result := sampler.take_sample(compute_sizes(sampler.row_counts)):
         sample, priorities = result
         cells = sample.cells.select(columns)

@@ -6,7 +6,8 @@ The directories are walked here because `glob` and PyArrow omit unreadable entri
 
 import glob
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from fnmatch import fnmatchcase
 from itertools import takewhile
 from pathlib import Path
@@ -19,6 +20,11 @@ from fedauc.data.errors import DataError
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+_VERSIONED_TABLE_MARKERS = ("_delta_log", ".hoodie", "metadata/[v0-9][0-9]*.metadata.json*")
+_VERSIONED_TABLE_REASON = (
+    "a Delta, Iceberg or Hudi table keeps the files of deleted rows; "
+    "export its current rows to a directory of Parquet files"
+)
 
 
 class SourceFiles(NamedTuple):
@@ -48,6 +54,8 @@ def scan_source(source: str | Path) -> SourceFiles:
     pattern: tuple[str, ...] = ("*",)
     if not root.is_dir():
         if root.exists():
+            if _is_in_versioned_table(root.resolve().parent, {}):
+                return SourceFiles([], [], [DataError(_VERSIONED_TABLE_REASON, root)])
             return SourceFiles([root], [], [])
         root = Path(*takewhile(lambda part: glob.escape(part) == part, root.parts))
         pattern = Path(source).parts[len(root.parts) :]
@@ -61,11 +69,9 @@ def scan_source(source: str | Path) -> SourceFiles:
         # Beside today's files, a subdirectory that is no partition is usually an archive.
         tables = [entry for entry in tables if entry.path in direct_paths or _is_partitioned(entry)]
     paths = {entry.path for entry in tables}
-    for path in {path.with_suffix("") for path in paths if path.suffix in _CODECS} & paths:
-        raise DataError("a compressed file of the same name would repeat its rows", path)
-    # A link such as `latest` is a second path to the same rows.
-    tables.sort(key=lambda entry: (not entry.is_linked, entry.path))
-    tables = sorted({entry.real_paths[-1]: entry for entry in tables}.values())
+    # A link such as `latest` is a second path to the same rows. The last path in this order stays.
+    tables.sort(key=lambda entry: (not entry.is_linked, _count_digits(entry.path), entry.path))
+    tables = sorted(_mark_repeated_rows({_get_file_id(entry): entry for entry in tables}.values()))
     return SourceFiles(
         [entry.path for entry in tables if not entry.error],
         sorted({entry.path for entry in entries} - paths),
@@ -100,9 +106,13 @@ def detect_format(path: Path) -> Literal["parquet", "csv"] | None:
     return None
 
 
+def is_compressed(path: Path) -> bool:
+    return path.suffix.lower() in _CODECS
+
+
 def open_stream(path: Path) -> pa.NativeFile:
     """Return the decompressed content. Arrow accepts a name that is not UTF-8 only as bytes."""
-    return pa.input_stream(pa.OSFile(bytes(path)), _CODECS.get(path.suffix))
+    return pa.input_stream(pa.OSFile(bytes(path)), _CODECS.get(path.suffix.lower()))
 
 
 def parse_partitions(directory_names: Iterable[str]) -> dict[str, str | None]:
@@ -149,9 +159,45 @@ def _get_table_name(path: Path) -> str | None:
 def _split_name(path: Path) -> tuple[str, str]:
     """Return the stem and the lower-case suffix, without the name of a compression codec."""
     is_parquet = path.stem.endswith(".parquet") and path.suffix in (".gzip", ".snappy", ".zstd")
-    if is_parquet or path.suffix in _CODECS:
+    if is_parquet or is_compressed(path):
         path = path.with_suffix("")
     return path.stem, path.suffix.lower()
+
+
+def _count_digits(path: Path) -> int:
+    return sum(map(str.isdigit, str(path)))
+
+
+def _get_file_id(entry: _Entry) -> str | tuple[int, int]:
+    """Return one value for all symbolic and hard links to a file."""
+    with suppress(OSError):  # Reading the file reports the error.
+        if (status := entry.path.stat()).st_nlink > 1:
+            return status.st_dev, status.st_ino
+    return entry.real_paths[-1]
+
+
+def _mark_repeated_rows(tables: Collection[_Entry]) -> Iterator[_Entry]:
+    """Set the error of each file that may hold a second version of some rows."""
+    paths = {entry.path for entry in tables}
+    copies = {path for path in paths if is_compressed(path) and path.with_suffix("") in paths}
+    originals = {path.with_suffix("") for path in copies}
+    known_directories: dict[Path, bool] = {}
+    for entry in tables:
+        if _is_in_versioned_table(Path(entry.real_paths[-1]).parent, known_directories):
+            yield entry._replace(error=_VERSIONED_TABLE_REASON)
+        elif entry.path in originals:  # Either file may be incomplete, so neither is read.
+            yield entry._replace(error="a compressed file of the same name would repeat its rows")
+        elif entry.path not in copies:
+            yield entry
+
+
+def _is_in_versioned_table(directory: Path, known_directories: dict[Path, bool]) -> bool:
+    if directory not in known_directories:
+        parent = directory.parent
+        known_directories[directory] = any(
+            any(directory.glob(marker)) for marker in _VERSIONED_TABLE_MARKERS
+        ) or (parent != directory and _is_in_versioned_table(parent, known_directories))
+    return known_directories[directory]
 
 
 def _identify_table(entry: _Entry) -> _Entry | None:
@@ -197,12 +243,6 @@ def _list_children(directory: _Entry) -> list[_Entry]:
         return [directory._replace(error=f"the directory cannot be listed: {error.strerror}")]
     children = []
     for item in items:
-        if item.name in (".hoodie", "_delta_log") or item.name.endswith(".metadata.json"):
-            reason = (
-                "a Delta, Iceberg or Hudi table keeps the files of deleted rows; "
-                "export its current rows to a directory of Parquet files"
-            )
-            raise DataError(reason, directory.path)
         path, is_link, reason = directory.path / item.name, item.is_symlink(), ""
         real_path = os.path.realpath(path) if is_link else f"{directory.real_paths[-1]}/{item.name}"
         if is_link and not os.access(path, os.F_OK):

@@ -5,6 +5,7 @@
   of one table may differ in format, column order and types.
 """
 
+import stat
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
@@ -25,6 +26,7 @@ from fedauc.data.selection import Selection
 from fedauc.data.sources import (
     create_empty_source_error,
     detect_format,
+    is_compressed,
     list_source_files,
     parse_partitions,
 )
@@ -98,12 +100,14 @@ class Table(ABC):
                     cells = batch.cells.rename_columns([selection.eager_column, UNPARSED_COLUMN])
                 else:
                     cells = select_cells(batch.cells)
-                yield replace(
+                selected_batch = replace(
                     batch,
                     cells=cells,
                     untyped_columns=columns if batch.untyped_columns else added_columns,
                     parse_lines=batch.parse_lines and wrap_parser(batch.parse_lines),
                 )
+                # The CSV parser has validated its text.
+                yield selected_batch if batch.untyped_columns else selected_batch.validate_text()
 
     def list_column_keys(self) -> list[str]:
         """Return the normalized names of the file's columns and of its partition columns."""
@@ -213,8 +217,10 @@ def open_table(path: Path, expected_columns: Collection[str]) -> Table:
     with report_read_errors(str(path)):
         if (file_format := detect_format(path)) is None:
             raise DataError("the file name must end in one of .parquet, .csv, .tsv", path)
-        if not path.stat().st_size:
-            return MemoryTable(pa.table({}), str(path))
+        if not stat.S_ISREG((status := path.stat()).st_mode):
+            raise DataError("a table must be a regular file, not a pipe or a device", path)
+        if not status.st_size and (file_format == "parquet" or is_compressed(path)):
+            raise DataError("the file has 0 bytes, which its format does not allow", path)
         if file_format == "parquet":
             return ParquetTable(path)
         layout = detect_layout(path, expected_columns)

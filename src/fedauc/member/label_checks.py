@@ -7,7 +7,7 @@ from itertools import dropwhile, takewhile
 import numpy as np
 
 from fedauc.data.column_statistics import MIN_ROW_COUNT, Values
-from fedauc.data.labels import AMBIGUOUS_LABEL_REASON
+from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
 from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
@@ -24,7 +24,7 @@ MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 def check_label_spellings(window: PartitionWindow, spec: FeatureSpec) -> Iterator[PartitionFinding]:
     """`F` means false only if the member also writes `T`, or the held-out table writes `F`."""
-    if spec.labels.positive or (spec.statistics and spec.statistics.has_label_f):
+    if lists_label_f(spec.labels) or (spec.statistics and spec.statistics.has_label_f):
         return
 
     def list_profiles(spelling: str) -> list[PartitionProfile]:
