@@ -1,5 +1,12 @@
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.member_messages import Update
+from fedauc.rounds.quorum import Quorum
+from fedauc.simulation.checker.weights import ClassWeights
 from tests.rounds.harness import System
 
 ALL_MEMBERS = list(range(6))
@@ -141,3 +148,54 @@ def test_new_leader_waits_only_the_straggler_timeout_after_a_slow_quorum():
     assert len(system.list_records()) == 1
     system.run_until_idle(0.02)
     assert system.list_participants()[1] == [0, 1, 2, 3]
+
+
+def create_quorum(row_ceilings, row_counts, has_declared, **settings):
+    indexes = list(range(len(row_ceilings)))
+    quorum = Quorum(JobSpec(**settings), row_ceilings, {f"bank_{i}": i for i in indexes}, {})
+    quorum.set_members(indexes)
+    quorum.declare_row_counts(np.flatnonzero(has_declared), row_counts[has_declared])
+    return quorum
+
+
+def test_all_members_hold_the_full_weight_despite_rounding():
+    for seed in range(300):
+        generator, has_reported = np.random.default_rng(seed), np.ones(20, bool)
+        row_counts = generator.integers(1, 100_000, (20, 2))
+        ceilings = [tuple(2 * pair) if generator.random() < 0.7 else None for pair in row_counts]
+        quorum = create_quorum(ceilings, row_counts, has_reported, quorum_weight_fraction=1)
+        assert quorum.find_shortfall(has_reported) is None
+
+
+def test_declaration_of_a_missing_member_with_ceilings_never_removes_a_quorum():
+    quorum_count = 0
+    for seed in range(200):
+        generator, has_reported = np.random.default_rng(seed), np.arange(40) >= 2
+        row_counts = generator.integers(50, 150, (40, 2))
+        row_counts[:2] = generator.integers(1200, 2200, (2, 2))
+        ceilings = list(map(tuple, (generator.uniform(1.4, 1.6, (40, 2)) * row_counts).astype(int)))
+        quorum = create_quorum(ceilings, row_counts, has_reported)
+        had_quorum = quorum.find_shortfall(has_reported) is None
+        row_counts[:2] = generator.choice([0, 1, 1000, 2**32 - 1, 2**32 - 1], (2, 2))
+        quorum.declare_row_counts(np.arange(2), row_counts[:2])
+        has_quorum = quorum.find_shortfall(has_reported) is None
+        assert has_quorum >= had_quorum
+        quorum_count += had_quorum
+
+        checker = ClassWeights(ceilings)
+        updates = [SimpleNamespace(member_index=i, row_counts=row_counts[i]) for i in range(40)]
+        checker.declare_row_counts(updates)
+        shortfall = checker.find_quorum_shortfall(JobSpec(), set(range(40)), updates[2:])
+        assert (shortfall is None) == has_quorum
+    assert 50 < quorum_count < 180
+
+
+def test_expired_updates_do_not_hide_a_round_without_a_quorum():
+    system = System()
+    system.start_job()
+    system.send_updates([1, 2])
+    for _ in range(5):
+        system.run_until_idle(0.4)
+        system.members[0].send(Update(0, 0, b""))
+        system.run_until_idle()
+    assert system.get_status().missing_members == ["bank_0", "bank_3", "bank_4", "bank_5"]

@@ -136,3 +136,11 @@ def test_deferred_member_that_reconnects_gets_a_whole_waiting_round():
 def test_only_a_prompt_round_leaves_out_a_tail(monkeypatch, is_waiting_round, expected_time):
     monkeypatch.setattr("fedauc.rounds.timing.TAIL_SHARE", 0.2)
     assert reach_quorum(create_timer(is_waiting_round=is_waiting_round), 40) == expected_time
+
+
+def test_one_members_repeated_answers_do_not_shorten_the_round():
+    timer = create_timer()
+    for _ in range(20):
+        timer.record_answers([1], 0)
+        timer.record_model_requests([1], 0)
+    assert reach_quorum(timer, 10) == 20

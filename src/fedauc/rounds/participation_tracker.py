@@ -17,7 +17,7 @@ from fedauc.rounds.worker_messages import SendDeferredModels
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import TrainingError
 
-OVERDUE_SECONDS = 1.0  # The status explains a round that has received no update for longer.
+OVERDUE_SECONDS = 1.0  # The status explains a round that has counted no update for longer.
 
 
 class ParticipationTracker:
@@ -33,7 +33,7 @@ class ParticipationTracker:
         self._is_connected = np.zeros(len(job.plan.row_ceilings), np.bool_)
         self._is_excluded = np.zeros_like(self._is_connected)
         self._has_reported = np.zeros_like(self._is_connected)
-        self._progress_time = now  # Of the open round's start or its newest update.
+        self._progress_time = now  # Of the open round's start or its newest report.
         self._declines: dict[int, str] = {}
         self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
         self.update_members()
@@ -76,14 +76,15 @@ class ParticipationTracker:
 
     def record_answers(self, member_indexes: list[int]) -> None:
         """The members have sent updates, whether or not these will count."""
-        self._progress_time = self._get_time()
-        self._timer.record_answers(member_indexes, self._progress_time)
+        self._timer.record_answers(member_indexes, self._get_time())
 
     def record_model_request(self, member_index: int) -> None:
         self._timer.record_model_requests([member_index], self._get_time())
 
     def record_reports(self, member_indexes: Integers, row_counts: Integers) -> None:
         """The members' updates count for the open round's quorum. `row_counts` is [count, 2]."""
+        if not self._has_reported[member_indexes].all():
+            self._progress_time = self._get_time()
         self._has_reported[member_indexes] = True
         self.quorum.declare_row_counts(member_indexes, row_counts)
 

@@ -2,6 +2,9 @@
 
 A member is *depleted* in a class if it declares a small part of its expected rows, as with an empty
 or truncated file. Its expected weight then counts as missing, whether or not it reports.
+
+A missing member's declaration cannot be verified. So if it has ceilings, the others are also a
+quorum whenever they would be one without that declaration.
 """
 
 import math
@@ -22,6 +25,7 @@ from fedauc.screening.admission import (
 CLASS_NAMES = ("fraud", "legitimate")
 DEPLETED_SHARE = 0.25  # Of the expected rows. It allows for varying volumes and inexact ceilings.
 MAX_NAMED_MEMBERS = 10
+ROUNDING_TOLERANCE = 1e-9  # Keeps 2/3 of 300 members at 200, and all members' share at 1.
 
 
 class Quorum:
@@ -57,8 +61,7 @@ class Quorum:
         self.is_member[:] = False
         self.is_member[member_indexes] = True
         self.member_count = len(member_indexes)
-        # The tolerance keeps 2/3 of 300 at 200 despite floating-point rounding.
-        fraction = self._spec.quorum_fraction - 1e-9
+        fraction = self._spec.quorum_fraction - ROUNDING_TOLERANCE
         self.required_count = max(1, math.ceil(fraction * self.member_count))
         self._clear_caches()
 
@@ -76,21 +79,23 @@ class Quorum:
         count = int(np.count_nonzero(has_reported & self.is_member))
         if count < self.required_count:
             return f"{count} of {self.member_count} members; {self.required_count} are required"
-        weights = self._get_weights()
+        weights, depleted_weights = self._get_weights(), self._get_depleted_weights()
         required = self._spec.quorum_weight_fraction
-        depleted_weights = self._get_depleted_weights() * self.is_member[:, None]
-        totals = np.maximum(weights, depleted_weights).sum(axis=0)
-        for name, class_weights, depleted, total in zip(
-            CLASS_NAMES, weights.T, depleted_weights.T, totals, strict=True
+        shares = _compute_reported_shares(weights, depleted_weights, has_reported)
+        if shares.all() and shares.min() >= required - ROUNDING_TOLERANCE:
+            self._known_quorum = has_reported.copy()
+            return None
+        shares = np.maximum(shares, self._compute_shares_by_ceilings(has_reported))
+        for name, class_weights, depleted, share in zip(
+            CLASS_NAMES, weights.T, depleted_weights.T, shares, strict=True
         ):
             if not class_weights[has_reported].any():
                 return f"no member with {name} rows (a member sends none below its min_class_rows)"
-            if (share := class_weights[has_reported & (depleted == 0)].sum() / total) < required:
+            if share < required - ROUNDING_TOLERANCE:
                 return (
                     f"members with {share:.1%} of the {name} rows; {required:.0%} is required"
                     + self._describe_depletion(depleted * self._has_declared)
                 )
-        self._known_quorum = has_reported.copy()
         return None
 
     def compute_share(self, is_selected: NDArray[np.bool_]) -> float:
@@ -104,6 +109,14 @@ class Quorum:
     def _clear_caches(self) -> None:
         self._weights = self._depleted_weights = self._shares = self._known_quorum = None
 
+    def _compute_shares_by_ceilings(self, has_reported: NDArray[np.bool_]) -> NDArray[np.float64]:
+        """Return the shares as if the missing members with ceilings had never declared rows."""
+        has_declared = self._has_declared & (has_reported | ~self._has_ceilings)
+        row_counts = self._row_counts * has_declared[:, None]
+        weights = self._compute_weights(row_counts, has_declared)
+        depleted_weights = self._compute_depleted_weights(row_counts)
+        return _compute_reported_shares(weights, depleted_weights, has_reported)
+
     def _describe_depletion(self, weights: NDArray[np.float64]) -> str:
         indexes = np.argsort(-weights, kind="stable")[: np.count_nonzero(weights)]
         if not len(indexes):
@@ -114,28 +127,43 @@ class Quorum:
         )
 
     def _get_depleted_weights(self) -> NDArray[np.float64]:
-        """Return the expected weight of a member that is depleted or has not declared, else 0."""
         if self._depleted_weights is None:
-            # Ceilings are generous and volumes vary, so the median member's fill sets the scale.
-            fills, has_rows = np.ones_like(self._usual_rows), self._row_counts.any(axis=1)
-            for is_in_group in (self._has_ceilings, ~self._has_ceilings):
-                for fill, usual, declared in zip(
-                    fills.T, self._usual_rows.T, self._row_counts.T, strict=True
-                ):
-                    if (is_known := is_in_group & has_rows & (usual > 0)).any():
-                        fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
-            is_depleted = self._row_counts < DEPLETED_SHARE * fills * self._usual_rows
-            usual_weights = compute_class_weights(self._usual_rows, self._row_ceilings)
-            self._depleted_weights = is_depleted * fills * usual_weights
+            self._depleted_weights = self._compute_depleted_weights(self._row_counts)
         return self._depleted_weights
+
+    def _compute_depleted_weights(self, row_counts: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return the expected weight of a member that is depleted or has not declared, else 0."""
+        # Ceilings are generous and volumes vary, so the median member's fill sets the scale.
+        fills, has_rows = np.ones_like(self._usual_rows), row_counts.any(axis=1)
+        for is_in_group in (self._has_ceilings, ~self._has_ceilings):
+            for fill, usual, declared in zip(
+                fills.T, self._usual_rows.T, row_counts.T, strict=True
+            ):
+                if (is_known := is_in_group & has_rows & (usual > 0)).any():
+                    fill[is_in_group] = min(1, np.median(declared[is_known] / usual[is_known]))
+        is_depleted = row_counts < DEPLETED_SHARE * fills * self._usual_rows
+        usual_weights = compute_class_weights(self._usual_rows, self._row_ceilings)
+        return np.asarray(is_depleted * fills * usual_weights * self.is_member[:, None])
 
     def _get_weights(self) -> NDArray[np.float64]:
         if self._weights is None:
-            weights = estimate_class_weights(
-                self._row_counts, self._row_ceilings, self._has_declared
-            )
-            self._weights = weights * self.is_member[:, None]
+            self._weights = self._compute_weights(self._row_counts, self._has_declared)
         return self._weights
+
+    def _compute_weights(
+        self, row_counts: NDArray[np.float64], has_declared: NDArray[np.bool_]
+    ) -> NDArray[np.float64]:
+        weights = estimate_class_weights(row_counts, self._row_ceilings, has_declared)
+        return weights * self.is_member[:, None]
+
+
+def _compute_reported_shares(
+    weights: NDArray[np.float64],
+    depleted_weights: NDArray[np.float64],
+    has_reported: NDArray[np.bool_],
+) -> NDArray[np.float64]:
+    totals = np.maximum(weights, depleted_weights).sum(axis=0)
+    return np.asarray(has_reported @ (weights * (depleted_weights == 0)) / totals.clip(1e-30))
 
 
 def describe_missed_deadline(status: JobStatus) -> str:

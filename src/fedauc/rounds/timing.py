@@ -159,7 +159,8 @@ class RoundTimer:
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress = RoundProgress(now, False)
         self._previous_quorum_seconds = math.inf
-        self._delays: list[Seconds] = []  # Of the open round's answers.
+        self._delays: list[Seconds] = []  # Of each member's first answer in the open round.
+        self._has_answered = np.zeros(member_count, np.bool_)
         self._prompt_seconds = self._timeouts.straggler_seconds  # What the last round allowed.
 
     def select_deferred_members(
@@ -176,6 +177,7 @@ class RoundTimer:
     def open_round(self, is_waiting_round: bool, now: float) -> None:
         self._previous_quorum_seconds = self._progress.quorum_seconds
         self._progress, self._delays = RoundProgress(now, is_waiting_round), []
+        self._has_answered[:] = False
         self._send_models(~self.is_deferred, now)
 
     def get_deferral_deadline(self) -> float:
@@ -198,7 +200,11 @@ class RoundTimer:
         self._times.record_rows_loaded(member_index, now)
 
     def record_answers(self, member_indexes: Sequence[int], now: float) -> None:
-        self._delays.append(self._times.record_answers(np.array(member_indexes, np.int64), now))
+        indexes = np.array(member_indexes, np.int64)
+        # One member's repeated answers must not decide the median delay.
+        is_repeated, self._has_answered[indexes] = self._has_answered[indexes], True
+        self._times.record_answers(indexes[is_repeated], now)
+        self._delays.append(self._times.record_answers(indexes[~is_repeated], now))
         self._progress.answer_time = now
 
     def compute_close_time(self, is_awaited: Mask, is_connected: Mask, now: float) -> float:

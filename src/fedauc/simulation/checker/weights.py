@@ -29,13 +29,17 @@ class ClassWeights:
             counts = [update.row_counts[class_index] for update in updates]
             self._row_counts[member_indexes, class_index] = counts
         self._has_declared[member_indexes] = True
-        self.values = np.minimum(self._row_counts, self._ceilings)
+        self.values = self._compute_weights(self._row_counts)
+
+    def _compute_weights(self, row_counts: NDArray[np.float64]) -> NDArray[np.float64]:
+        values: NDArray[np.float64] = np.minimum(row_counts, self._ceilings)
         if not self._is_enrolled.all():
-            for weights, counts in zip(self.values.T, self._row_counts.T, strict=True):
+            for weights, counts in zip(values.T, row_counts.T, strict=True):
                 limit = UNENROLLED_SHARE * weights.sum() or _find_unverified_limit(
                     counts[~self._is_enrolled]
                 )
                 weights[~self._is_enrolled] = np.minimum(counts[~self._is_enrolled], limit)
+        return values
 
     def find_quorum_shortfall(
         self, spec: JobSpec, active_indexes: set[int], updates: list[Update]
@@ -45,23 +49,40 @@ class ClassWeights:
         required = math.ceil(spec.quorum_fraction * len(active_indexes) - ROUNDING_TOLERANCE)
         if len(reported) < max(1, required):
             return f"{len(reported)} of {len(active_indexes)} members; {required} are required"
-        # A member that has declared nothing fills its ceilings as the enrolled members do.
-        is_known = self._has_declared & self._is_enrolled
-        known_ceilings = self._ceilings[is_known].sum(axis=0)
-        known_rows = self.values[is_known].sum(axis=0)
-        fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
-        weights = np.where(self._has_declared[:, None], self.values, self._ceilings * fill)
-        expected = self._ceilings * [self._compute_median_fill(index) for index in (0, 1)]
-        is_depleted = self._row_counts < (DEPLETED_SHARE - ROUNDING_TOLERANCE) * expected
-        totals = np.maximum(weights, expected * is_depleted)[list(active_indexes)].sum(axis=0)
-        shares = (weights * ~is_depleted)[reported].sum(axis=0) / np.where(totals > 0, totals, 1)
+        # The declarations of missing members with ceilings count only if they lower the total.
+        is_counted = self._has_declared & ~self._is_enrolled
+        is_counted[[update.member_index for update in updates]] = True
+        shares = np.maximum(
+            self._compute_shares(self._has_declared, list(active_indexes), reported),
+            self._compute_shares(is_counted, list(active_indexes), reported),
+        )
         if (shares < spec.quorum_weight_fraction - ROUNDING_TOLERANCE).any():
             return f"class shares {shares.round(4)}; {spec.quorum_weight_fraction} is required"
         return None
 
-    def _compute_median_fill(self, class_index: int) -> float:
-        counts, ceilings = self._row_counts[:, class_index], self._ceilings[:, class_index]
-        is_known = self._row_counts.any(axis=1) & (ceilings > 0)
+    def _compute_shares(
+        self, has_declared: NDArray[np.bool_], active_indexes: list[int], reported: list[int]
+    ) -> NDArray[np.float64]:
+        row_counts = self._row_counts * has_declared[:, None]
+        values = self._compute_weights(row_counts)
+        # A member that has declared nothing fills its ceilings as the enrolled members do.
+        is_known = has_declared & self._is_enrolled
+        known_ceilings = self._ceilings[is_known].sum(axis=0)
+        known_rows = values[is_known].sum(axis=0)
+        fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
+        weights = np.where(has_declared[:, None], values, self._ceilings * fill)
+        expected = self._ceilings * [
+            self._compute_median_fill(row_counts, index) for index in (0, 1)
+        ]
+        is_depleted = row_counts < (DEPLETED_SHARE - ROUNDING_TOLERANCE) * expected
+        totals = np.maximum(weights, expected * is_depleted)[active_indexes].sum(axis=0)
+        return np.asarray(
+            (weights * ~is_depleted)[reported].sum(axis=0) / np.where(totals > 0, totals, 1)
+        )
+
+    def _compute_median_fill(self, row_counts: NDArray[np.float64], class_index: int) -> float:
+        counts, ceilings = row_counts[:, class_index], self._ceilings[:, class_index]
+        is_known = row_counts.any(axis=1) & (ceilings > 0)
         fills = counts[is_known] / ceilings[is_known]
         return min(1.0, float(np.median(fills))) if len(fills) else 1.0
 
