@@ -10,15 +10,14 @@ from collections.abc import Collection, Iterable
 import numpy as np
 
 from fedauc.algorithms.pool import decode_segment
-from fedauc.algorithms.scores import compute_histograms, compute_pair_error, dequantize_scores
 from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding, DataReport
 from fedauc.rounds.records import UpdateRecord
 from fedauc.screening.admission import compute_class_weights, convert_row_ceilings
+from fedauc.screening.robust_auc import estimate_robust_auc
 
 MIN_VOTING_ROW_COUNT = 30  # A member with fewer rows can detect few differences.
 # A member with fewer fraud rows cannot be the main holder of a pattern that a job learns.
 LARGE_HOLDER_SHARE, LARGE_HOLDER_ROW_COUNT = 0.01, 20
-TRIMMED_SHARE = 0.1  # Of each class's weight: twice what hostile members may hold.
 
 FindingKey = tuple[str, str, int]
 
@@ -65,24 +64,11 @@ def estimate_member_auc(
     With `paired_entries` of another version, only the members that are in both count.
     """
     segment = decode_segment(pool_entries)
-    groups, scores = segment.groups, dequantize_scores(segment.codes)
-    counts, group_weights = groups["score_count"], groups["weight"].astype(np.float64)
+    weights = segment.groups["weight"].astype(np.float64)
     if paired_entries is not None:
         paired_members = decode_segment(paired_entries).groups["member_index"]
-        group_weights *= np.isin(groups["member_index"], paired_members)
-    means = np.bincount(np.arange(len(groups)).repeat(counts), scores, len(groups)) / counts
-    for class_index, sign in enumerate((1, -1)):
-        order = np.argsort(sign * means, kind="stable")  # The worst-ranked groups come first.
-        order = order[groups["class_index"][order] == class_index]
-        totals = group_weights[order].cumsum() - TRIMMED_SHARE * group_weights[order].sum()
-        group_weights[order] = np.diff(totals.clip(0), prepend=0)
-    class_indexes = groups["class_index"].astype(np.intp).repeat(counts)
-    weights = (group_weights / counts).repeat(counts)
-    histograms = compute_histograms(scores, weights, class_indexes)
-    if not histograms.any(axis=1).all():
-        return None
-    auc = 1 - compute_pair_error(histograms / histograms.sum(axis=1, keepdims=True))
-    return auc, int(np.count_nonzero(weights[class_indexes == 0]))
+        weights *= np.isin(segment.groups["member_index"], paired_members)
+    return estimate_robust_auc(segment, weights)
 
 
 def compute_fraud_shares(

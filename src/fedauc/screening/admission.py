@@ -44,20 +44,20 @@ def compute_class_weights(
         if enrolled_total > 0:
             limit = UNENROLLED_SHARE * enrolled_total
         else:
-            limit = _compute_share_limit(class_weights)
+            limit = compute_share_limit(class_weights, UNVERIFIED_SHARE)
         class_weights[unenrolled] = np.minimum(class_weights[unenrolled], limit)
     return weights
 
 
-def _compute_share_limit(counts: NDArray[np.float64]) -> float:
+def compute_share_limit(counts: NDArray[np.float64], min_share: float) -> float:
     """Return the largest `limit` with `limit <= share * sum(minimum(counts, limit))`.
 
-    `share` is `UNVERIFIED_SHARE`, or twice an equal share if that is larger.
+    `share` is `min_share`, or twice an equal share if that is larger.
     """
     descending = np.sort(counts[counts > 0])[::-1]
     if len(descending) <= 2:
         return np.inf
-    share = max(UNVERIFIED_SHARE, 2 / len(descending))
+    share = max(min_share, 2 / len(descending))
     limited_counts = np.arange(int(np.ceil(1 / share)))
     remainders = np.cumsum(descending[::-1])[::-1][limited_counts]
     return float(np.min(share * remainders / (1 - share * limited_counts)))
