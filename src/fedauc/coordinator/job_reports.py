@@ -6,6 +6,7 @@ from functools import lru_cache
 import msgspec
 
 from fedauc.algorithms.factory import list_used_columns
+from fedauc.coordinator.job_margin import describe_margin
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
@@ -13,7 +14,6 @@ from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobAborted, MembersReported, VersionRecord
 from fedauc.rounds.state import ReplicatedState
-from fedauc.screening.margin import describe_margin
 
 CACHED_JOB_COUNT = 4
 MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
@@ -74,9 +74,7 @@ class JobReports:
             used_columns=reader.used_columns,
             table_findings=description.table_findings + reader.outcomes.list_table_findings(),
             reference_fraud_row_count=reader.reference_fraud_row_count,
-            margin=describe_margin(
-                reader.reference_fraud_row_count, description.settings["screening"]["enabled"]
-            ),
+            margin=describe_margin(description, reader.reference_fraud_row_count),
             promoted_version=state.promoted_version or None,
             manual_promotions=[
                 promotion

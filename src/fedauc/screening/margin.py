@@ -12,22 +12,9 @@ class Margin(NamedTuple):
 
 
 MARGINS = Margin(4500, 0.009, 0.014), Margin(900, 0.012, 0.015), Margin(225, 0.019, 0.019)
+WORKING_SET_MARGINS = (Margin(4500, 0.009, 0.016),)
 
 
-def get_margin(reference_fraud_row_count: int) -> Margin | None:
-    return next((item for item in MARGINS if reference_fraud_row_count >= item.min_row_count), None)
-
-
-def describe_margin(reference_fraud_row_count: int, is_screening_enabled: bool) -> str:
-    if not is_screening_enabled:
-        return "No margin applies against hostile members, because screening is disabled."
-    prefix = f"With {reference_fraud_row_count:,} reference fraud rows,"
-    if margin := get_margin(reference_fraud_row_count):
-        return (
-            f"{prefix} the margin against 5% hostile members is {margin.large_set} AUC, relative "
-            "to a job without those members. A table with a working set has a wider one."
-        )
-    return (
-        f"{prefix} no margin applies against hostile members; that requires "
-        f"{MARGINS[-1].min_row_count} or more."
-    )
+def get_margin(reference_fraud_row_count: int, has_working_set: bool = False) -> Margin | None:
+    margins = WORKING_SET_MARGINS if has_working_set else MARGINS
+    return next((item for item in margins if reference_fraud_row_count >= item.min_row_count), None)

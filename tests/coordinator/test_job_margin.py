@@ -1,0 +1,72 @@
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.coordinator.job_reports import JobReports
+from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.protocol.job import JobSpec
+from fedauc.screening.settings import ScreeningSettings
+from tests.rounds.harness import System
+
+
+@pytest.fixture(scope="module")
+def get_margin_text():
+    """Return the report's sentence for a job with other settings, fields or reference rows."""
+    system = System()
+    system.start_job()
+
+    async def get_text(settings, row_count, fields):
+        reports = JobReports(system.coordinator.archive, system.coordinator.state)
+        reader, spec = await reports.read_new_entries(1), JobSpec(**settings)
+        fields |= {"settings": msgspec.to_builtins(spec), "model_settings": spec.model}
+        reader.description = replace(reader.description, **fields)
+        reader.reference_fraud_row_count = row_count
+        return (await reports.get_report(1)).margin
+
+    return lambda settings, row_count=5000, **fields: asyncio.run(
+        get_text(settings, row_count, fields)
+    )
+
+
+def test_margin_depends_on_the_reference_size(get_margin_text):
+    assert "is 0.014 AUC" in get_margin_text({})
+    assert "is 0.015 AUC" in get_margin_text({"positive_batch_rows": 24_000, "seed": 3}, 1000)
+    assert "no margin" in get_margin_text({}, 20)
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"screening": ScreeningSettings(enabled=False)}, "screening is disabled"),
+        *(
+            ({"screening": ScreeningSettings(**{name: False})}, f"disables {name}")
+            for name in ScreeningSettings.__struct_fields__[1:]
+        ),
+        ({"positive_batch_rows": 23_999}, "positive_batch_rows"),
+        ({"negative_batch_rows": 6000}, "negative_batch_rows"),
+        ({"sum_noise": 2}, "sum_noise"),
+        ({"learning_rate": 1}, "learning_rate"),
+        ({"regularization": 0}, "regularization"),
+        ({"model": ModelSettings(hidden_sizes=(8,))}, "[model]"),
+        ({"model": ModelSettings(module="not_installed:create")}, "[model]"),
+    ],
+)
+def test_no_margin_is_stated_for_an_unmeasured_setting(get_margin_text, settings, cause):
+    text = get_margin_text(settings)
+    assert text.startswith("No margin applies")
+    assert cause in text
+
+
+def test_no_margin_is_stated_without_ceilings(get_margin_text):
+    assert "1 of the 6 members" in get_margin_text({}, row_ceilings=[None] + [(50, 200)] * 5)
+
+
+def test_working_set_has_its_own_margin(get_margin_text):
+    knots = tuple(np.linspace(-3, 3, 9).tolist())
+    spec = FeatureSpec(tuple(NumericFeature(f"x{index}", knots, knots) for index in range(400)))
+    assert "is 0.016 AUC" in get_margin_text({}, feature_spec=spec)
+    assert "no margin" in get_margin_text({}, 1000, feature_spec=spec)
