@@ -9,6 +9,7 @@ import sys
 import uuid
 from collections import Counter
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -22,8 +23,11 @@ from fedauc.client.model_file import load_model
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
+from fedauc.simulation import runner
 from fedauc.simulation.faults import ROLLBACK_VERSION_COUNT
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET
+from fedauc.simulation.settings import SimulationSettings
+from fedauc.simulation.watchdog import SimulationError
 from tests.support import wait_until
 
 MEMBER_COUNT = 12
@@ -315,3 +319,35 @@ def test_signal_leaves_no_process_even_if_a_replica_is_paused(simulation, signal
             wait_until(lambda: not simulation.list_processes(), TIMEOUT_SECONDS)
         assert simulation.list_processes() == []
         assert "Traceback" not in process.stderr.read()
+
+
+def test_file_in_the_working_directory_does_not_replace_a_library(simulation, monkeypatch):
+    monkeypatch.chdir(simulation.directory)
+    for name in "secrets", "signal":
+        (simulation.directory / f"{name}.py").write_text("open('imported', 'w').close()")
+    (simulation.directory / "scenario.toml").write_text("replica_round_trip_ms = 1")
+    with suppress(SimulationError, EOFError):
+        run_in_process(simulation, replica_count=1, scenario_path=Path("scenario.toml"))
+    assert not Path("imported").exists()
+    assert simulation.read_report()["state"] == "finished"
+
+
+def test_replica_that_exits_after_the_job_fails_the_run(simulation, monkeypatch):
+    check_promotions = runner._Simulation._check_promotions
+
+    async def kill_follower_after_promotions(self):
+        await check_promotions(self)
+        statuses = await self._cluster.wait_until_healthy(0)
+        follower_id = next(id_ for id_, status in statuses.items() if not status.is_serving)
+        self._cluster.groups[follower_id].send_signal(signal.SIGKILL)
+        self._cluster.groups[follower_id].process.wait()
+
+    monkeypatch.setattr(runner._Simulation, "_check_promotions", kill_follower_after_promotions)
+    problems = run_in_process(simulation, replica_count=3).list_problems()
+    assert any("exited with status -9" in problem for problem in problems)
+
+
+def run_in_process(simulation, **options):
+    directories = simulation.directory / "data", simulation.output_directory
+    settings = SimulationSettings(*directories, round_count=2, member_process_count=1, **options)
+    return runner.run_simulation(settings)

@@ -25,7 +25,7 @@ class NetworkProcess:
         self, control_ports: list[int], round_trip_seconds: float, megabits_per_second: float
     ) -> None:
         self._process = subprocess.Popen(
-            [sys.executable, "-m", __name__],
+            [sys.executable, "-P", "-m", __name__],
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

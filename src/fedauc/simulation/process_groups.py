@@ -19,6 +19,7 @@ import psutil
 
 EXIT_POLL_SECONDS = 0.005
 _REGISTER_AND_EXECUTE = 'echo $$ >&0; exec "$@" </dev/null'
+_LAUNCHER = (sys.executable, "-P", "-m", "fedauc.simulation.launcher")
 
 
 class ProcessGroup:
@@ -76,7 +77,7 @@ def supervise_groups() -> Iterator[StartGroup]:
         assert reaper.stdin is not None
         with log_path.open("ab") as log_file:
             process = subprocess.Popen(
-                ["sh", "-c", _REGISTER_AND_EXECUTE, "sh", sys.executable, "-m", *module_arguments],
+                ["sh", "-c", _REGISTER_AND_EXECUTE, "sh", *_LAUNCHER, *module_arguments],
                 stdin=reaper.stdin,
                 stdout=log_file,
                 stderr=log_file,
@@ -89,7 +90,7 @@ def supervise_groups() -> Iterator[StartGroup]:
     with ExitStack() as stack:
         # A killed process leaves its temporary files behind.
         temporary_directory = stack.enter_context(TemporaryDirectory(prefix="fedauc-"))
-        command = [sys.executable, "-m", "fedauc.simulation.reaper"]
+        command = [sys.executable, "-P", "-m", "fedauc.simulation.reaper"]
         reaper = stack.enter_context(
             subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, process_group=0)
         )

@@ -6,7 +6,7 @@ A job that fails or stalls is checked and reported too.
 
 import asyncio
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryFile
 
@@ -38,7 +38,7 @@ from fedauc.simulation.recording import open_recorder
 from fedauc.simulation.scenario import assign_behaviors, load_scenario, validate_replica_count
 from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.sizing import compute_worker_count
-from fedauc.simulation.watchdog import SimulationError, Watchdog
+from fedauc.simulation.watchdog import ProcessExitError, SimulationError, Watchdog
 
 REQUEST_TIMEOUT_SECONDS = 1e6  # The watchdog bounds every wait.
 
@@ -155,7 +155,14 @@ class _Simulation:
         await self._run_job()
         if not self._stall_reason:
             await self._check_recovery()
-            await self._check_promotions()
+            try:
+                await self._check_promotions()
+            except ProcessExitError as error:
+                self._violations.append(str(error))
+            if not self._violations:
+                await self._check_recovery()
+        elif self._observer.status.job.state == "finished":  # Before it could be cancelled.
+            self._violations.append(self._stall_reason)
         self._final_statuses = await self._cluster.get_statuses(self._cluster.replica_ids)
         await supervise_task(self._members.stop(), lambda: "the members have not stopped")
         await supervise_task(self._fetch_results(), lambda: "the log cannot be read")
@@ -247,10 +254,14 @@ class _Simulation:
 
     async def _inspect_model_files(self) -> None:
         watchdog, inspector = self._watchdog, self._inspector
-        with suppress(SimulationError):  # The history checker names the members.
+        try:
             await watchdog.supervise_task(
                 inspector.wait_for_files(watchdog.record_progress), lambda: "a model file is stale"
             )
+        except ProcessExitError:
+            raise
+        except SimulationError:
+            pass  # The history checker names the members.
         await watchdog.supervise_task(inspector.record_files(), lambda: "no replica leads")
 
     def _handle_progress(self, progress: Progress) -> None:

@@ -18,6 +18,10 @@ class SimulationError(FedaucError):
     """The simulation could not complete, or its result is a failure."""
 
 
+class ProcessExitError(SimulationError):
+    """A process exited without a scheduled fault."""
+
+
 class Watchdog:
     def __init__(
         self,
@@ -45,7 +49,7 @@ class Watchdog:
                 for name, group in self._get_groups().items():
                     if description := group.describe_unexpected_exit():
                         group.kill()
-                        raise SimulationError(f"{name} {description}")
+                        raise ProcessExitError(f"{name} {description}")
                 if self._is_stall_expected():
                     self.record_progress()
                 if time.monotonic() - self._progress_time > timeout_seconds:
