@@ -1,8 +1,24 @@
 """The base class of errors that are shown to users without a traceback."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
 
 class FedaucError(Exception):
     """A failure whose message names the cause and, where there is one, the remedy."""
+
+
+class FileAccessError(OSError, FedaucError):
+    """A file that the caller named cannot be read or written."""
+
+
+@contextmanager
+def report_file_errors(path: str | Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise FileAccessError(error.errno, error.strerror or str(error), str(path)) from error
 
 
 def describe_error(error: BaseException) -> str:

@@ -3,9 +3,11 @@
 A reader sees a file's old or new content, also after a failure.
 """
 
+import errno
 import fcntl
 import os
 import secrets
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import takewhile
@@ -16,14 +18,20 @@ from pathlib import Path
 def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) -> Iterator[Path]:
     """Yield a temporary path, which replaces `path` if the block succeeds.
 
-    `is_private` restricts the file to its owner. `is_durable` syncs the file and its directory.
+    `is_private` restricts the file to its owner; otherwise it keeps the permissions of the file
+    that it replaces. `is_durable` syncs the file and its directory.
     """
     new_directories = list(takewhile(lambda parent: not parent.exists(), path.parents))
     path.parent.mkdir(mode=0o700 if is_private else 0o777, parents=True, exist_ok=True)
+    old_status = path.stat() if path.exists() else None
+    if old_status and not (stat.S_ISREG(old_status.st_mode) or stat.S_ISDIR(old_status.st_mode)):
+        raise OSError(errno.EINVAL, "Not a regular file", str(path))  # Such as /dev/null.
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
-    temporary_path.touch(mode=0o600 if is_private else 0o666, exist_ok=False)
+    temporary_path.touch(mode=0o600 if is_private or old_status else 0o666, exist_ok=False)
     try:
         yield temporary_path
+        if old_status and not is_private:
+            _copy_permissions(old_status, temporary_path)
         if is_durable:
             sync_path(temporary_path)
         temporary_path.replace(path)
@@ -32,6 +40,16 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
                 sync_path(entry.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def _copy_permissions(status: os.stat_result, path: Path) -> None:
+    mode = status.st_mode & 0o777
+    try:
+        os.chown(path, -1 if os.geteuid() else status.st_uid, status.st_gid)
+    except OSError:  # The file has another group, which gets no more than all other users.
+        mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+    if mode != stat.S_IMODE(path.stat().st_mode):  # A file system with fixed modes refuses chmod.
+        path.chmod(mode)
 
 
 def write_private_file(path: Path, data: bytes, is_durable: bool = False) -> None:

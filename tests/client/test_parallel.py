@@ -1,9 +1,12 @@
 import os
+import signal
+from multiprocessing.connection import Connection
 
 import pytest
 
 from fedauc.client.parallel import map_on_processes
 from fedauc.data.errors import DataError
+from fedauc.errors import FedaucError
 
 
 def test_processes_return_results_in_input_order():
@@ -18,3 +21,21 @@ def test_error_of_a_process_keeps_its_type_and_position():
 
     with pytest.raises(DataError, match=r"^rows\.csv, row 1, column 'amount': not a number$"):
         list(map_on_processes(refuse_row, range(1, 50), 3))
+
+
+@pytest.mark.parametrize("is_sending", [False, True])
+def test_killed_process_is_an_error(is_sending):
+    def kill_process(connection=None, data=b""):
+        if connection:
+            os.write(connection.fileno(), data[:-1])
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    def process_item(item):
+        if item == 20 and is_sending:
+            Connection._send = kill_process
+        elif item == 20:
+            kill_process()
+
+    with pytest.raises(Exception, match="a worker process exited") as caught:
+        list(map_on_processes(process_item, range(50), 3))
+    assert caught.type is FedaucError

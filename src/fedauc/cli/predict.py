@@ -1,5 +1,8 @@
 """`fedauc predict`."""
 
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
@@ -39,5 +42,27 @@ def predict_scores(
         reason_count=explain,
         may_fork=True,
     )
-    row_count = predictor.write_scores(table, output, keep_column or ())
+    with _interrupt_once():
+        row_count = predictor.write_scores(table, output, keep_column or ())
     print(f"Wrote {row_count:,} scores to {output}")
+
+
+@contextmanager
+def _interrupt_once() -> Iterator[None]:
+    """Raise at the first SIGINT or SIGTERM. A second one would leave the partial output behind."""
+    handlers = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
+
+    def raise_interrupt(*_: object) -> None:
+        for number in handlers:
+            signal.signal(number, signal.SIG_IGN)
+            handlers[number] = signal.SIG_IGN
+        raise KeyboardInterrupt
+
+    for number, handler in handlers.items():
+        if handler != signal.SIG_IGN:
+            signal.signal(number, raise_interrupt)
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)

@@ -5,6 +5,7 @@ import importlib
 import sys
 import uuid
 from collections.abc import AsyncIterator
+from numbers import Integral
 from pathlib import Path
 from types import NoneType
 from typing import TYPE_CHECKING
@@ -138,6 +139,7 @@ class AsyncCluster:
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """A replica closes the connection on an oversized message, so the client refuses it."""
         try:
+            request = _convert_integers(request)
             byte_count = len(msgspec.msgpack.encode(api.Call(sys.maxsize, request)))
         except (OverflowError, UnicodeEncodeError) as error:
             raise RequestError(f"invalid request: {error}") from error
@@ -147,3 +149,13 @@ class AsyncCluster:
                 f"the limit is {api.MAX_CONTROL_MESSAGE_BYTES:,}"
             )
         return await self._connection.call_leader(request, result_type)
+
+
+def _convert_integers(request: api.OperatorRequest) -> api.OperatorRequest:
+    """A version or job ID may be a NumPy integer, which MessagePack cannot encode."""
+    integers = {
+        name: int(value)
+        for name, value in msgspec.structs.asdict(request).items()
+        if isinstance(value, Integral) and not isinstance(value, int)
+    }
+    return msgspec.structs.replace(request, **integers)

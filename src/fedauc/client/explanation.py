@@ -10,7 +10,8 @@ import pyarrow as pa
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
-from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.data.encoding import encode_value_indexes
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_name
 
 
 class Explainer:
@@ -40,4 +41,9 @@ def _encode_typical_row(spec: FeatureSpec) -> FloatArray:
     row = {name: [columns[normalize_column_name(name)].typical_value] for name in spec.column_names}
     source = PredictionInput(pa.table(row), spec)
     (inputs,) = map(source.encode_batch, source.read_batches())
+    offsets = np.cumsum([feature.width for feature in spec.features])[:-1]
+    for feature, block in zip(spec.features, np.split(inputs.T, offsets), strict=True):
+        if isinstance(feature, CategoricalFeature) and isinstance(row[feature.column][0], float):
+            block[:] = 0  # A hidden code's number is unknown, so its quantity is the median.
+            encode_value_indexes(np.array(row[feature.column], np.intp), feature, block)
     return inputs.ravel()

@@ -20,7 +20,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.data.spec import FeatureSpec
-from fedauc.errors import FedaucError
+from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
@@ -119,7 +119,10 @@ def save_model(
     content = safetensors.numpy.save(
         tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
     )
-    with replace_file(Path(path), is_durable=is_durable) as temporary_path:
+    with (
+        report_file_errors(path),
+        replace_file(Path(path), is_durable=is_durable) as temporary_path,
+    ):
         temporary_path.write_bytes(content)
 
 

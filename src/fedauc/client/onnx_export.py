@@ -13,6 +13,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx_inputs import add_encoded_inputs
 from fedauc.client.onnx_network import add_network
+from fedauc.errors import report_file_errors
 from fedauc.files import replace_file
 
 
@@ -57,7 +58,7 @@ def export_onnx(
     texts = {key: msgspec.json.encode(value).decode() for key, value in properties.items()}
     helper.set_model_props(exported, {"job_name": model.job_name, **texts})
     onnx.checker.check_model(exported)
-    with replace_file(Path(path)) as temporary_path:
+    with report_file_errors(path), replace_file(Path(path)) as temporary_path:
         temporary_path.write_bytes(exported.SerializeToString())
 
 

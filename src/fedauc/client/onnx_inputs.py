@@ -19,6 +19,7 @@ from fedauc.data.spellings import (
     CODE_NUMBER,
     MISSING_CATEGORY,
     MISSING_SPELLINGS,
+    build_padded_pattern,
     build_pattern,
     compute_key,
 )
@@ -59,10 +60,21 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
 
 
 def _add_codes(builder: GraphBuilder, text: str) -> str:
-    pattern = rf" *{CODE_NUMBER}(?:[.,]00?)? *"
-    is_code = builder.add_node("RegexFullMatch", text, pattern=pattern)
-    missing = builder.add_constant("NaN", object)
-    return builder.add_cast(builder.add_node("Where", is_code, text, missing))
+    """Mirror `parse_code`. `Cast` skips leading whitespace, and stops at the number's end."""
+    # Three zeros after a comma are a digit group, unless the integer cannot be a first group.
+    decimals = rf"{CODE_NUMBER}(?:\.0+|,00?|,0000+)?|-?(?:0+\d{{0,3}}|0*\d{{4,30}}),000"
+    exponent = r"-?[1-9](?:\.\d+)?[eE]\+0*[12]?\d"
+    pattern = build_padded_pattern(f"{decimals}|{exponent}")
+    add_node = builder.add_node
+    is_code = add_node(
+        "And",
+        add_node("RegexFullMatch", text, pattern=pattern),
+        add_node("RegexFullMatch", text, pattern=r"(?s)[ \t\r\n]*-?\d.*"),
+    )
+    text = add_node("Where", is_code, text, builder.add_constant("NaN", object))
+    numbers = builder.add_cast(text, TensorProto.DOUBLE)
+    is_integer = add_node("Equal", numbers, add_node("Round", numbers))
+    return builder.add_cast(add_node("Where", is_integer, numbers, builder.add_constant(np.nan)))
 
 
 def _add_numeric_features(

@@ -1,16 +1,16 @@
 """Applies a function to a stream of items concurrently, in order and with bounded memory."""
 
 import multiprocessing
-import os
 import signal
-import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from multiprocessing.connection import Connection
+from queue import SimpleQueue
+from typing import cast
 
 from fedauc.data.read_ahead import Item, Result, submit_ahead
-
-_worker_function: Callable[[Any], Any]
+from fedauc.errors import FedaucError
 
 
 def map_on_threads(
@@ -26,25 +26,52 @@ def map_on_processes(
 ) -> Iterator[tuple[Item, Result]]:
     """The workers are forked, so they inherit `function`. Items and results are pickled."""
     context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(worker_count, context, _start_worker, (function,)) as executor:
-        executor.submit(os.getpid)  # Forks every worker before `items` starts its reader threads.
-        for item, future in submit_ahead(executor, _process_item, items, 2 * worker_count):
-            yield item, future.result()
+    # Each worker has a connection of its own, so its exit ends even a partial message.
+    connections: list[Connection] = []
+    idle_connections: SimpleQueue[Connection] = SimpleQueue()
+
+    def call_worker(item: Item) -> Result:
+        connection = idle_connections.get()
+        try:
+            connection.send(item)
+            result, worker_error = connection.recv()
+        except (EOFError, OSError) as error:
+            raise FedaucError("a worker process exited, perhaps for lack of memory") from error
+        finally:
+            idle_connections.put(connection)
+        if worker_error:
+            raise worker_error
+        return cast(Result, result)
+
+    with ExitStack() as stack:
+        for _ in range(
+            worker_count
+        ):  # Forks every worker before `items` starts its reader threads.
+            connection, worker_connection = context.Pipe()
+            connections.append(stack.enter_context(connection))
+            idle_connections.put(connection)
+            with worker_connection:
+                arguments = function, worker_connection, connections
+                worker = context.Process(target=_run_worker, args=arguments, daemon=True)
+                worker.start()
+            stack.callback(worker.join)
+            stack.callback(worker.kill)
+        yield from map_on_threads(call_worker, items, 2 * worker_count)
 
 
-def _start_worker(function: Callable[[Any], Any]) -> None:
-    global _worker_function
-    _worker_function = function
+def _run_worker(
+    function: Callable[[Item], Result], connection: Connection, parent_connections: list[Connection]
+) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
-def _exit_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
-
-
-def _process_item(item: object) -> Any:
-    return _worker_function(item)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    for parent_connection in parent_connections:
+        parent_connection.close()
+    with suppress(EOFError, OSError):  # The parent has exited.
+        while True:
+            item = connection.recv()
+            try:
+                result = function(item)
+            except Exception as error:
+                connection.send((None, error))
+            else:
+                connection.send((result, None))

@@ -17,6 +17,7 @@ from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
 from fedauc.data.sources import list_source_files
+from fedauc.errors import report_file_errors
 from fedauc.files import replace_file
 
 _FORMULA_START = r"^(\s*[-+=@])"
@@ -81,7 +82,12 @@ class Predictor:
         if suffix == ".csv":
             parts = (_format_csv_cells(part, output) for part in parts)
         first_part, row_count = next(parts), 0
-        with replace_file(output) as path, _open_writer(path, output, first_part.schema) as writer:
+        with (
+            report_file_errors(output),
+            replace_file(output) as path,
+            pa.OSFile(bytes(path), "wb") as file,  # Arrow would parse a path with a colon as a URI.
+            _open_writer(file, output, first_part.schema) as writer,
+        ):
             for part in chain([first_part], parts):
                 writer.write_table(part)
                 row_count += len(part)
@@ -138,12 +144,12 @@ def _format_csv_cells(part: pa.Table, output: Path) -> pa.Table:
 
 
 def _open_writer(
-    path: Path, output: Path, schema: pa.Schema
+    file: pa.NativeFile, output: Path, schema: pa.Schema
 ) -> pq.ParquetWriter | pyarrow.csv.CSVWriter:
     if output.suffix.lower() == ".parquet":
-        return pq.ParquetWriter(path, schema, use_dictionary=False)
+        return pq.ParquetWriter(file, schema, use_dictionary=False)
     options = pyarrow.csv.WriteOptions(quoting_header="none" if len(schema) == 1 else "needed")
     try:
-        return pyarrow.csv.CSVWriter(path, schema, write_options=options)
+        return pyarrow.csv.CSVWriter(file, schema, write_options=options)
     except pa.ArrowException as error:
         raise DataError("CSV cannot hold a kept column", output, detail=str(error)) from error

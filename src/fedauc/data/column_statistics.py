@@ -49,7 +49,9 @@ class Profile(NamedTuple):
 class ColumnStatistics(msgspec.Struct, frozen=True, omit_defaults=True):
     shares: dict[str, float]  # Of the rows, by the keys of `SHARE_DESCRIPTIONS`.
     distinct_count: int
-    typical_value: float | str | None  # The median number, or the most frequent text.
+    # The median number, or the most frequent text. If the spec does not list that text, it is the
+    # result of `ValueMatcher.find_index`: the index of its digest, or -1.
+    typical_value: float | str | None
     # Quantiles of the nonzero absolute values. Empty unless the column has many distinct numbers.
     magnitudes: tuple[float, ...] = ()  # At 15%, 50% and 85%.
     extreme_magnitudes: tuple[float, ...] = ()  # At 2% and 98%.

@@ -92,9 +92,16 @@ def _encode_categories(
     if quantity := feature.quantity:
         codes = np.fromiter(map(parse_code, spellings), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)
-        output[0], output = np.nan_to_num(values)[spelling_indexes], output[1:]
-    category_count = len(feature.categories)
+        output[0] = np.nan_to_num(values)[spelling_indexes]
     indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]
+    encode_value_indexes(indexes, feature, output)
+
+
+def encode_value_indexes(
+    indexes: NDArray[np.intp], feature: CategoricalFeature, output: NDArray[np.float32]
+) -> None:
+    """Set the indicators and the lookup input in `output`, which is [feature.width, row_count]."""
+    category_count, output = len(feature.categories), output[bool(feature.quantity) :]
     known_rows = np.flatnonzero((indexes >= 0) & (indexes < category_count))
     output[indexes[known_rows], known_rows] = 1
     if feature.lookup_values:

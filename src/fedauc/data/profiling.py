@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh32_intdigest
 
 from fedauc.data.batch import Batch
@@ -27,10 +28,11 @@ from fedauc.data.column_statistics import (
     decode_values,
     encode_values,
 )
+from fedauc.data.inference import Column
 from fedauc.data.labels import list_label_spellings
 from fedauc.data.sampling import RowSampler
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
+from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key, merge_spellings
 
 PROFILE_ROW_COUNT = 512
 MAGNITUDE_LEVELS = (0.15, 0.5, 0.85, 0.02, 0.98)
@@ -47,6 +49,10 @@ def profile_table(
     for batch in batches:
         sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
     statistics = profile_sample(sampler, spec)
+    for feature in spec.features:
+        if isinstance(feature, CategoricalFeature) and statistics.row_count:
+            key, value = normalize_column_name(feature.column), _find_mode(batches, feature)
+            statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
     has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 
@@ -65,11 +71,11 @@ def profile_sample(sampler: RowSampler, spec: FeatureSpec) -> TableStatistics:
         else:
             cells[index] = np.concatenate([batch.read_numbers(feature.column) for batch in batches])
     values, columns = measure_columns(cells, list(category_counts)), {}
-    typical_values: list[float | str | None] = list(_compute_typical_numbers(cells))
+    typical_values = _compute_typical_numbers(cells)
     for index, (feature, fields) in enumerate(zip(spec.features, values, strict=True)):
         if isinstance(feature, CategoricalFeature):
             (fields[UNKNOWN],) = measure_unknown_shares([category_counts[index]], feature)
-            typical_values[index] = _select_typical_category(category_counts[index], feature)
+            typical_values[index] = None  # A sample is too small to rank rare values.
         shares = zip(SHARE_DESCRIPTIONS, fields.tolist(), strict=False)
         columns[normalize_column_name(feature.column)] = ColumnStatistics(
             {kind: share for kind, share in shares if share >= 0},
@@ -165,8 +171,10 @@ def _compute_typical_numbers(cells: Values) -> list[float | None]:
     return [None if np.isnan(value) else value for value in values.tolist()]
 
 
-def _select_typical_category(counts: Counter[str], feature: CategoricalFeature) -> str | None:
-    """The result is published with the model, so it must be a text that the spec lists."""
-    find_index = feature.get_matcher().listed.find_index
-    texts = (text for text, _ in counts.most_common())
-    return next((text for text in texts if _is_missing(text) or find_index(text) >= 0), None)
+def _find_mode(batches: Sequence[Batch], feature: CategoricalFeature) -> str | float:
+    """The result is published with the model, so it is a text only if the spec lists that."""
+    counts = merge_spellings(Column(batches, feature.column).spelling_counts)
+    text, matcher = min(counts, key=lambda text: (-counts[text], text)), feature.get_matcher()
+    if _is_missing(text) or matcher.listed.find_index(text) >= 0:
+        return text
+    return float(matcher.find_index(text))

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from fedauc.data.spec import FeatureSettings
-from fedauc.errors import FedaucError
+from fedauc.errors import FedaucError, report_file_errors
 from fedauc.training.settings import TrainingSettings
 
 Settings = TypeVar("Settings")
@@ -61,7 +61,9 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
 def load_job_spec(path: Path) -> JobSpec:
     """Read a job file. A relative path is resolved against the file's directory."""
     try:
-        spec = convert_settings(msgspec.toml.decode(path.read_text(encoding="utf-8-sig")), JobSpec)
+        with report_file_errors(path):
+            text = path.read_text(encoding="utf-8-sig")
+        spec = convert_settings(msgspec.toml.decode(text), JobSpec)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise JobFileError(f"{path}: {error}") from error
     holdout, reference = (
