@@ -1,18 +1,20 @@
 # The expiry gauge reported a certificate that was not in use
 
-**Found by.** An independent model tester.
+**Found by.** Two independent model testers.
 
-**Symptom.** A replica received another replica's renewed certificate. TLS kept the old one, with 10 days left, but the
-gauge said 365 days and cleared the alert.
+**Symptom.** A replica received another replica's renewed certificate, or one read of its own failed. TLS kept the old
+one until it expired, but the gauge said 365 days and cleared the alert.
 
-**Cause.** The identity, the signer and the TLS contexts were loaded with different checks, and the identity's did not
-compare the key. The signer was loaded only at its first use, which failed if the files were inconsistent at that
-moment.
+**Cause.** The identity, the signer and each TLS context were cached separately, with different checks. A failed load
+was cached as if it had succeeded, so it was never repeated.
 
-**Fix.** One function checks the files for every use. The identity comes from the signer, which is cached whenever a
-context is.
+**Fix.** They are loaded together or not at all, and a failed load is repeated at the next use.
 
-**Tests.** `test_identity_and_signer_stay_with_the_context_while_the_files_differ` in tests/pki/test_certificates.py
-fails without the fix. The tester's script passes.
+**Failed attempts.** Sharing the checks but keeping separate caches. A context that was first needed while the files
+were inconsistent had no previous value.
 
-**Cost.** Three more `stat` calls per handshake; not measured.
+**Tests.** `test_identity_and_signer_stay_with_the_context_while_the_files_differ` and
+`test_renewal_is_read_again_after_a_failed_read` in tests/pki/test_certificates.py fail without the fix. Both testers'
+scripts pass.
+
+**Cost.** While the files are unusable, each handshake reads them again. Not measured.

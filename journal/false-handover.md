@@ -13,6 +13,7 @@ Waiting out the pause was rejected, because every real handover would take 3 s l
 
 **Tests.** `test_members_that_fall_silent_everywhere_cause_no_handover` in tests/coordinator/test_health.py. It uses the
 new report, so it was checked by counting every heard member as recent, which fails its assertion.
+The tester's script passes.
 
 **Cost.** A health report has two bit sets instead of one. Between jobs, a real handover can wait up to 4.5 s for the
 members' next pings.

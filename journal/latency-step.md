@@ -15,6 +15,7 @@ always meets a queue, so real queues were accepted too, and a round of large mod
 of 2.09 s.
 
 **Tests.** tests/transport/test_latency_changes.py: 10 of its 18 cases fail without the fix.
+The tester's script passes.
 
 **Cost.** None in `benchmarks.speed.link_utilization`, whose 21 rows are unchanged. After a step, the rate still dips by
 a third before it recovers.

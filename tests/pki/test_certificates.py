@@ -1,4 +1,9 @@
 import base64
+import errno
+import time
+from datetime import timedelta
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -77,3 +82,26 @@ def test_identity_and_signer_stay_with_the_context_while_the_files_differ(tmp_pa
     assert credentials.get_server_context() is context
     assert credentials.identity == identity
     assert credentials.verify_key(b"key", credentials.sign_key(b"key")) == 0
+
+
+def test_renewal_is_read_again_after_a_failed_read(tmp_path, monkeypatch):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    context = credentials.get_server_context()
+    issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+        assert credentials.get_server_context() is context
+    assert credentials.get_server_context() is not context
+
+
+def test_renewal_is_used_only_once_it_is_valid(tmp_path, monkeypatch, caplog):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    identity = credentials.identity
+    monkeypatch.setattr("fedauc.pki.authority.CLOCK_SKEW_ALLOWANCE", timedelta(hours=-1))
+    issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    context = credentials.get_dashboard_context()
+    assert credentials.identity == identity
+    assert len(caplog.records) == 1
+    monkeypatch.setattr("fedauc.pki.certificates.time", Mock(time=lambda: time.time() + 3700))
+    assert credentials.identity != identity
+    assert credentials.get_dashboard_context() is not context

@@ -93,9 +93,8 @@ class _HostSession:
         hello = HostHello(__version__, config.host, config.member_port, self._worker_count)
         self._connection.send(encode_message(hello))
         logger.info("serving replica %d with %d workers", config.replica_id, self._worker_count)
-        serial = config.credentials.identity.serial
         while not (reason := workers.describe_unavailability()):
-            if config.credentials.identity.serial != serial:
+            if config.credentials.identity.serial != self._connection.own_serial:
                 # Members expect the serial that the replica has seen.
                 reason = "its certificate was renewed"
                 break

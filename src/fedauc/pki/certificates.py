@@ -2,15 +2,16 @@
 
 - Contexts are TLS 1.3 only and are cached. The files are checked on every use, so a renewal
   applies to the next connection without a restart.
-- While changed files are inconsistent, as during a renewal, the previous ones stay in use.
+- The files are loaded together or not at all. While changed ones are unreadable, inconsistent or
+  not yet valid, as during a renewal, the previous ones stay in use.
 - A key that other users can access is refused.
 """
 
 import logging
 import ssl
-from collections.abc import Callable
+import time
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from cryptography import x509
 
@@ -27,80 +28,90 @@ from fedauc.pki.identity import Identity
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
+_NOT_YET_VALID = "its certificate is not yet valid by its clock"
 
 logger = logging.getLogger(__name__)
 
 
-class _Signer(NamedTuple):
-    key: PrivateKey
+_ContextKind = tuple[int, ssl.VerifyMode]
+_CLIENT = ssl.PROTOCOL_TLS_CLIENT, ssl.CERT_REQUIRED
+_SERVER = ssl.PROTOCOL_TLS_SERVER, ssl.CERT_REQUIRED
+_DASHBOARD = ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE
+_SERVER_KINDS = {"replica": [_SERVER, _DASHBOARD], "worker": [_SERVER]}  # By role.
+
+
+class _LoadedFiles(NamedTuple):
+    authority: x509.Certificate
     certificate: x509.Certificate
+    key: PrivateKey
     identity: Identity
+    contexts: dict[_ContextKind, ssl.SSLContext]
 
 
 class Credentials:
     def __init__(self, directory: Path) -> None:
         self.directory = Path(directory)
-        self._cache: dict[str, tuple[object, Any]] = {}
+        self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
+        self._logged_error = ""
 
     @property
     def identity(self) -> Identity:
-        return self._get_signer().identity
+        return self._get_files().identity
+
+    def describe_invalidity(self) -> str:
+        """Return why this machine's clock is outside its certificate's validity, if it is."""
+        return _describe_invalidity(self._get_files().certificate)
 
     def get_client_context(self) -> ssl.SSLContext:
-        return self._get_context(ssl.PROTOCOL_TLS_CLIENT, ssl.CERT_REQUIRED)
+        return self._get_context(_CLIENT)
 
     def get_server_context(self) -> ssl.SSLContext:
-        return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_REQUIRED)
+        return self._get_context(_SERVER)
 
     def get_dashboard_context(self) -> ssl.SSLContext:
         """Return a server context that asks for no certificate. HTTP authenticates the client."""
-        return self._get_context(ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE)
+        return self._get_context(_DASHBOARD)
 
     def sign_key(self, masking_key: bytes) -> bytes:
-        signer = self._get_signer()
-        return signatures.sign_key(signer.key, signer.certificate, masking_key)
+        files = self._get_files()
+        return signatures.sign_key(files.key, files.certificate, masking_key)
 
     def verify_key(self, masking_key: bytes, signature: bytes) -> int:
         """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
-        path = self.directory / AUTHORITY_FILE
-        authority = self._load_cached("authority", lambda: read_certificate(path))
-        return signatures.verify_key(authority, masking_key, signature)
+        return signatures.verify_key(self._get_files().authority, masking_key, signature)
 
-    def _get_signer(self) -> _Signer:
-        signer: _Signer = self._load_cached("signer", self._read_signer)
-        return signer
+    def _get_context(self, kind: _ContextKind) -> ssl.SSLContext:
+        return self._get_files().contexts.get(kind) or self._create_context(*kind)
 
-    def _get_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
-        self._get_signer()  # Caches the identity of the certificate that the context presents.
-        context: ssl.SSLContext = self._load_cached(
-            f"{protocol} {verify_mode}", lambda: self._create_context(protocol, verify_mode)
-        )
-        return context
-
-    def _load_cached(self, cache_key: str, load: Callable[[], Any]) -> Any:
-        cached_stamp, value = self._cache.get(cache_key, (None, None))
-        stamp = None
+    def _get_files(self) -> _LoadedFiles:
+        cached_stamp, previous = self._cached
         try:
             stamp = [
                 (status.st_ino, status.st_ctime_ns)
                 for name in (AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
                 for status in [(self.directory / name).stat()]
             ]
-            if stamp != cached_stamp:
-                value = load()
+            if previous and stamp == cached_stamp:
+                return previous
+            files = self._read_files()
+            is_replacing_valid = previous and not _describe_invalidity(previous.certificate)
+            if is_replacing_valid and _describe_invalidity(files.certificate) == _NOT_YET_VALID:
+                raise CertificateError(_NOT_YET_VALID)
         except (OSError, ValueError, CertificateError) as error:
             message = f"cannot load the credentials in {self.directory}: {error}"
-            if value is None:
+            if previous is None:
                 raise CertificateError(message) from error
-            if stamp != cached_stamp:
+            if message != self._logged_error:
                 logger.warning("%s; the previous credentials stay in use", message)
-        self._cache[cache_key] = (stamp, value)
-        return value
+            self._logged_error = message
+            return previous
+        self._cached, self._logged_error = (stamp, files), ""
+        return files
 
-    def _read_signer(self) -> _Signer:
-        """Every use of the files passes these checks."""
+    def _read_files(self) -> _LoadedFiles:
+        authority = read_certificate(self.directory / AUTHORITY_FILE)
         certificate = read_certificate(self.directory / CERTIFICATE_FILE)
-        if not is_issued_by(certificate, read_certificate(self.directory / AUTHORITY_FILE)):
+        if not is_issued_by(certificate, authority):
             raise CertificateError(
                 f"{CERTIFICATE_FILE} is from an unknown authority, not the one in {AUTHORITY_FILE}"
             )
@@ -108,10 +119,12 @@ class Credentials:
         key = decode_key((self.directory / KEY_FILE).read_bytes())
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
-        return _Signer(key, certificate, read_identity(certificate))
+        identity = read_identity(certificate)
+        kinds: list[_ContextKind] = [_CLIENT, *_SERVER_KINDS.get(identity.role, [])]
+        contexts = {kind: self._create_context(*kind) for kind in kinds}
+        return _LoadedFiles(authority, certificate, key, identity, contexts)
 
     def _create_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
-        self._read_signer()
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         # The transport checks the replica id in the certificate instead of the host name.
@@ -122,6 +135,14 @@ class Credentials:
         context.load_verify_locations(self.directory / AUTHORITY_FILE)
         context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
         return context
+
+
+def _describe_invalidity(certificate: x509.Certificate) -> str:
+    if time.time() < certificate.not_valid_before_utc.timestamp():
+        return _NOT_YET_VALID
+    if time.time() >= certificate.not_valid_after_utc.timestamp():
+        return "its certificate has expired by its clock"
+    return ""
 
 
 def read_certificate(path: Path) -> x509.Certificate:

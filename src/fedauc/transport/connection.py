@@ -66,6 +66,7 @@ class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
+    own_serial: int  # On the client: of its certificate when the handshake began.
     _flow: CreditFlow
 
     def __init__(

@@ -194,6 +194,7 @@ async def connect(
         link,
         f"wss://{address}{path}",
     )
+    connection.own_serial = credentials.identity.serial
     try:
         async with asyncio.timeout(TIMEOUTS.handshake_seconds):
             await open_tls_stream(connection, host, port, credentials.get_client_context(), proxy)
