@@ -23,7 +23,9 @@ from testing.deterministic.scheduler import Process, Scheduler
 ELECTION_TIMEOUT_SECONDS = 0.4
 TICK_SECONDS = 0.05
 # Small enough that a short schedule seals segments and reads entries back from disk.
-SMALL_LIMITS = StoreLimits(segment_entry_count=8, cache_bytes=20_000, cached_segment_count=2)
+SMALL_LIMITS = StoreLimits(
+    segment_entry_count=8, cache_bytes=20_000, cached_segment_count=2, verification_bytes=1 << 20
+)
 
 
 @dataclass
@@ -107,6 +109,8 @@ class ReplicaProcess(Process):
         store = self.store
         try:
             self.store = LogStore(store.filesystem, store.metadata, SMALL_LIMITS, store)
+        except MissingFileError:
+            self._reopen_store()
         except OSError:
             self._cluster.handle_disk_failure(self.replica_id)
         else:
@@ -210,7 +214,7 @@ class Cluster:
             return
         try:
             process = self.processes[replica_id] = ReplicaProcess(self, replica_id)
-        except OSError:
+        except (OSError, MissingFileError):
             self.handle_disk_failure(replica_id)
             return
         if self.create_application:

@@ -120,7 +120,8 @@ class DamageInjector:
             self._scrub_indexes.setdefault(replica_id, 0)
 
     def can_lose_disk(self, replica_id: int) -> bool:
-        if self._checker.lost_replica_id not in (None, replica_id):
+        lost_id = self._checker.lost_replica_id
+        if lost_id not in (None, replica_id) or replica_id == self._checker.reserved_replica_id:
             return False
         return self._have_other_copies(replica_id, set().union(*self._checker.damaged_entries))
 
@@ -130,7 +131,7 @@ class DamageInjector:
         before = cluster.disks[replica_id].create_durable_view()
         names = _draw_names(before, random) if before.list_files() else []
         damage = [item for name in names for item in DAMAGE_KINDS[kind](before, name, random)]
-        if not damage:
+        if not damage or replica_id == self._checker.reserved_replica_id:
             return
         after = _copy_with_damage(before, damage)
         indexes = {int(name[:16]) for name, _ in damage if name[:16].isdigit()}
@@ -181,7 +182,13 @@ class DamageInjector:
         cluster.scheduler.call_later(_SCRUB_SECONDS, self._scrub_disks)
         for replica_id in self.list_damaged_replicas():
             process = cluster.processes.get(replica_id)
-            if process is None or process.is_paused or not process.scrub_log():
+            if (
+                process is None
+                or process.is_paused
+                or replica_id == self._checker.reserved_replica_id
+            ):
+                continue
+            if not process.scrub_log():
                 continue
             store = process.store
             required_index = min(store.last_index, self._scrub_indexes.get(replica_id, 0))

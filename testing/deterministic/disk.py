@@ -5,11 +5,11 @@ failed sync leaves the written bytes readable but never makes them durable, as L
 """
 
 import errno
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from fedauc.replication.filesystem import DIRECTORY
+from fedauc.replication.filesystem import DIRECTORY, MissingFileError
 
 Change = tuple[int, bytes | None]  # (offset, data) of a write, or (size, None) of a truncation.
 
@@ -45,6 +45,7 @@ class SimulatedDisk:
         # Counts down with each change or sync. The one that finds 0 raises `OSError`.
         self.steps_until_failure: int | None = None
         self.is_failure_an_error = False  # Otherwise the failure stands for a crash at that step.
+        self.on_step: Callable[[], None] | None = None  # Called before each change or sync.
         self.sync_count = 0
         self._background_files: list[_File] = []
 
@@ -66,6 +67,11 @@ class SimulatedDisk:
             file.write_back()
             file.content = bytearray(file.durable_content)
 
+    def create(self, name: str) -> None:
+        if name not in self._files:
+            self._files[name] = _File()
+            self._unsynced_links.append({name: self._files[name]})
+
     def write(self, name: str, offset: int, buffers: Sequence[bytes]) -> None:
         data = b"".join(buffers)
         if self.steps_until_failure == 0:
@@ -84,7 +90,7 @@ class SimulatedDisk:
                 self._count_step()
                 self._durable_files, self._unsynced_links = dict(self._files), []
                 continue
-            file = self._files[name]
+            file = self._get_file(name)
             if self.steps_until_failure == 0 and self.is_failure_an_error:
                 file.unsynced_changes.clear()
             self._count_step()
@@ -93,7 +99,7 @@ class SimulatedDisk:
     def start_sync(self, *names: str) -> None:
         self._count_step()
         self.finish_background_syncs()
-        self._background_files = [self._files[name] for name in names]
+        self._background_files = list(map(self._get_file, names))
 
     def finish_background_syncs(self) -> None:
         while self._background_files:
@@ -101,7 +107,8 @@ class SimulatedDisk:
 
     def rename(self, name: str, new_name: str) -> None:
         self._count_step()
-        file = self._files[new_name] = self._files.pop(name)
+        file = self._files[new_name] = self._get_file(name)
+        del self._files[name]
         self._unsynced_links.append({name: None, new_name: file})
 
     def delete(self, name: str) -> None:
@@ -154,7 +161,15 @@ class SimulatedDisk:
             _apply_change(file.content, *change)
 
     def lose_file(self, name: str) -> None:
-        del self._files[name], self._durable_files[name]
+        self._files.pop(name, None)
+        self._durable_files.pop(name, None)
+        for links in self._unsynced_links:
+            links.pop(name, None)
+
+    def replace_file(self, name: str, content: bytes) -> None:
+        self.lose_file(name)
+        file = _File(bytearray(content), bytearray(content))
+        self._files[name] = self._durable_files[name] = file
 
     def create_durable_view(self) -> "SimulatedDisk":
         """Return a disk, for reading only, that shares this one's durable contents."""
@@ -166,14 +181,19 @@ class SimulatedDisk:
         }
         return view
 
-    def _change_file(self, name: str, offset: int, data: bytes | None) -> None:
+    def _get_file(self, name: str) -> _File:
         if name not in self._files:
-            self._files[name] = _File()
-            self._unsynced_links.append({name: self._files[name]})
-        _apply_change(self._files[name].content, offset, data)
-        self._files[name].unsynced_changes.append((offset, data))
+            raise MissingFileError(f"{name} was deleted")
+        return self._files[name]
+
+    def _change_file(self, name: str, offset: int, data: bytes | None) -> None:
+        file = self._get_file(name)
+        _apply_change(file.content, offset, data)
+        file.unsynced_changes.append((offset, data))
 
     def _count_step(self, error_number: int = errno.EIO) -> None:
+        if self.on_step:
+            self.on_step()
         if self.steps_until_failure == 0:
             self.steps_until_failure = None
             raise OSError(error_number, "simulated disk failure")

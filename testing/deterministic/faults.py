@@ -11,6 +11,7 @@ from functools import partial
 from fedauc.replication.messages import AppendResponse, Message, VoteRequest, VoteResponse
 from testing.deterministic.cluster import Cluster, Conditions, ReplicaProcess
 from testing.deterministic.damage import DAMAGE_KINDS, DamageInjector
+from testing.deterministic.file_faults import FileFaults
 
 Faults = dict[str, Callable[[], object]]
 
@@ -18,7 +19,9 @@ _ELECTION_FOCUS_PROBABILITY = 0.1
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, application_faults: Faults) -> None:
+    def __init__(
+        self, cluster: Cluster, application_faults: Faults, has_file_faults: bool = False
+    ) -> None:
         self._cluster = cluster
         self._scheduler = scheduler = cluster.scheduler
         self._random = random = scheduler.random
@@ -46,6 +49,10 @@ class FaultInjector:
             faults[f"{kind} attempt"] = partial(self._damage_disks, kind)
         self._faults = faults | application_faults
         self._weights = [random.choice((0.01, 0.01, 1, 1, 3)) for _ in self._faults]
+        self._file_faults = FileFaults(cluster, self.damage)
+        if has_file_faults:
+            self._faults |= self._file_faults.faults
+            self._weights += [random.choice((1, 10, 100)) for _ in self._file_faults.faults]
         self._mean_gap_seconds = scheduler.draw_duration(0.1, 1.0)
         self._max_outage_seconds = scheduler.draw_duration(0.3, 3.0)
         self._election_fault_probability = random.choice((0.0, 0.0, 0.2, 0.5))
@@ -69,6 +76,7 @@ class FaultInjector:
         """Inject nothing more. Stopped and paused replicas return at their scheduled times."""
         cluster = self._cluster
         self._is_active, cluster.intercept = False, None
+        self._file_faults.is_active = False
         conditions = cluster.conditions
         cluster.conditions = Conditions(conditions.max_delay_seconds, conditions.max_sync_seconds)
         for disk in cluster.disks:

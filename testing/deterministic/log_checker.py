@@ -30,6 +30,8 @@ class LogChecker:
     def __init__(self, disks: list[SimulatedDisk]) -> None:
         self.committed: list[CommittedEntry] = []
         self.lost_replica_id: int | None = None  # The one replica that may have forgotten entries.
+        # It must find its missing entries by itself, so it is not read, scrubbed or damaged.
+        self.reserved_replica_id: int | None = None
         # By replica: the (index, term) of entries that were damaged and may not be repaired yet.
         self.damaged_entries: list[set[tuple[int, int]]] = [set() for _ in disks]
         self.leader_logs: dict[int, list[int]] = {}  # By term: the entries' terms at the election.
@@ -61,6 +63,8 @@ class LogChecker:
         entry = self.committed[index - 1]
         if term != entry.term:
             raise ViolationError(f"entry {index} committed in terms {entry.term} and {term}")
+        if node.state.replica_id == self.reserved_replica_id:
+            return
         with suppress(EntryUnavailableError):
             if node.read_entry(index) != entry.data:
                 raise ViolationError(f"entry {index} differs from its proposal")

@@ -11,7 +11,7 @@ import msgspec
 from fedauc.masking.leader import LeaderAggregator
 from fedauc.member.promoted_model import PromotionFollower
 from fedauc.member.session import MemberSession
-from fedauc.replication import records, startup
+from fedauc.replication import chain, election, records, startup
 from fedauc.replication.election import Election
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
@@ -59,6 +59,11 @@ def _truncate_at_damage(
 ) -> bool:
     is_intact = records.is_prefix_intact(filesystem, first_index, record)
     return bool(not is_intact or original(filesystem, first_index, record, durable_index))
+
+
+def _forget_repair(original: Any, store: LogStore, *arguments: object) -> None:
+    original(store, *arguments)
+    store.unverified_index = 0
 
 
 def _treat_retry_as_new(original: Any, subscriptions: Any, link: object, update: object) -> object:
@@ -179,6 +184,16 @@ MUTATIONS = {
         "log", Election, "handle_new_incarnations", _keep_superseded_votes
     ),
     "truncate-at-damage": Mutation("log", startup, "is_torn", _truncate_at_damage),
+    "forgotten-repair": Mutation("files", LogStore, "__init__", _forget_repair),
+    "no-entry-chain": Mutation(
+        "files",
+        chain,
+        "link_record",
+        lambda original, record, successor: record.stored_record or original(record, successor),
+    ),
+    "recover-elects-any-log": Mutation(
+        "recover", election, "can_support_candidate", lambda *arguments: True
+    ),
     "no-handover": Mutation("log", Leader, "find_successor", lambda original, leader: None),
     "no-deduplication": Mutation("system", Subscriptions, "_find_receipt", _treat_retry_as_new),
     "no-linearizable-read": Mutation(

@@ -7,11 +7,13 @@ from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
+from testing.deterministic.override_schedule import run_override_schedule
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
 
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
-WorkloadName = Literal["log", "system", "training"]
+# "files" is "log" with `FileFaults`, and "recover" is `run_override_schedule`.
+WorkloadName = Literal["log", "files", "recover", "system", "training"]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
 FAULT_SECONDS = 8.0
@@ -26,13 +28,28 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     """Even seeds run three replicas and odd seeds five. Any exception is a violation."""
     scheduler = Scheduler(seed)
     cluster = Cluster(scheduler, replica_count=5 if seed % 2 else 3)
-    uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
+    if workload_name == "recover":
+        run_override_schedule(cluster)
+    else:
+        uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
+        _run_fault_schedule(cluster, workload_name, uses_real_engine)
+    counts, checker = cluster.counts, cluster.checker
+    counts["election"] = len(checker.leader_logs)
+    counts["committed entry"] = len(checker.committed)
+    counts["event"] = scheduler.event_count
+    return ScheduleResult(counts, [entry.data for entry in checker.committed])
+
+
+def _run_fault_schedule(
+    cluster: Cluster, workload_name: WorkloadName, uses_real_engine: bool
+) -> None:
+    scheduler = cluster.scheduler
     workload = (
         LogWorkload(cluster)
-        if workload_name == "log"
+        if workload_name in ("log", "files")
         else SystemWorkload(cluster, uses_real_engine)
     )
-    injector = FaultInjector(cluster, workload.faults)
+    injector = FaultInjector(cluster, workload.faults, has_file_faults=workload_name == "files")
     cluster.start_all_replicas()
     scheduler.run_for(FAULT_SECONDS)
 
@@ -48,9 +65,3 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     )
     checker.check_final_disks()
     workload.check_results()
-
-    counts = cluster.counts
-    counts["election"] = len(checker.leader_logs)
-    counts["committed entry"] = len(checker.committed)
-    counts["event"] = scheduler.event_count
-    return ScheduleResult(counts, [entry.data for entry in checker.committed])

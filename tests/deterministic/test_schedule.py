@@ -8,7 +8,7 @@ MAX_MUTATION_SEED_COUNT = 2000
 
 
 @pytest.mark.parametrize("first_seed", range(0, 80, 10))
-@pytest.mark.parametrize("workload_name", ["log", "system"])
+@pytest.mark.parametrize("workload_name", ["log", "files", "recover", "system"])
 def test_schedules_have_no_violation(workload_name, first_seed):
     for seed in range(first_seed, first_seed + 10):
         assert run_schedule(seed, workload_name).counts["committed entry"] > 0, f"seed {seed}"
@@ -35,6 +35,9 @@ def test_removal_of_crash_vectors_is_detected():
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 2),
         ("truncate-at-damage", "lacks committed entry", 147),
+        ("forgotten-repair", "reports recovery without entry", 1),
+        ("no-entry-chain", "committed in terms", 71),
+        ("recover-elects-any-log", "lacks committed entry", 0),
         ("no-handover", "liveness: a commit", 15),
         (
             "no-deduplication",

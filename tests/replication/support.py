@@ -1,9 +1,23 @@
 """A simulated cluster that a test drives step by step. The log's invariants are always checked."""
 
+from contextlib import suppress
+
+from fedauc.replication import records
+from fedauc.replication.interface import EntryUnavailableError
 from testing.deterministic.cluster import Cluster
+from testing.deterministic.override_schedule import stop_and_override
 from testing.deterministic.scheduler import Scheduler
 
 DROP = 1e9  # As a delay returned by `Cluster.intercept`.
+
+
+def read_available_entries(store):
+    """Return the committed entries that `store` serves, by index."""
+    entries = {}
+    for index in range(1, store.commit_index + 1):
+        with suppress(EntryUnavailableError):
+            entries[index] = store.read_part(index, "data")
+    return entries
 
 
 class ScriptedCluster(Cluster):
@@ -40,6 +54,19 @@ class ScriptedCluster(Cluster):
     def read_from_all(self, index):
         self.wait_for_convergence()
         return {process.node.read_entry(index) for process in self.processes.values()}
+
+    def override_recovery(self, replica_id, discard_index=0):
+        result = stop_and_override(self, replica_id, discard_index)
+        self.start_replica(replica_id)
+        return result
+
+    def stop_and_erase_header(self, replica_id, index):
+        first_index, record = self.processes[replica_id].store.locate_record(index)
+        self.stop_replica(replica_id)
+        disk, slot_offset = self.disks[replica_id], records.get_slot_offset(first_index, record)
+        prefix, slot = bytes(records.RECORD_PREFIX_BYTES), bytes(records.INDEX_SLOT_BYTES)
+        disk.damage_file(records.get_segment_name(first_index), (record.offset, prefix))
+        disk.damage_file(records.get_index_name(first_index), (slot_offset, slot))
 
     def flip_bit_in(self, replica_id, content):
         disk = self.disks[replica_id]

@@ -9,8 +9,8 @@ import pytest
 
 from fedauc.replication.filesystem import LocalFileSystem, StorageError
 from fedauc.replication.offline import open_log_read_only
+from fedauc.replication.override import override_recovery
 from fedauc.replication.records import RECORD_PREFIX_BYTES
-from fedauc.replication.service import override_recovery
 from tests.replication.test_service import run_cluster
 from tests.support import wait_until_async
 
@@ -122,7 +122,9 @@ def test_recover_accepts_a_backup_whose_index_is_newer_than_its_segment(tmp_path
             shutil.copy(*(tmp_path / "0").glob("*.index"), tmp_path / "backup")
 
     asyncio.run(run_test())
-    assert override_recovery(tmp_path / "backup", "test", 0, 1) == 1 + len(VERSIONS)
+    with pytest.raises(StorageError, match=r"entries 62 to 64 may be committed.*through 64"):
+        override_recovery(tmp_path / "backup", "test", 0, 1)
+    assert override_recovery(tmp_path / "backup", "test", 0, 1, 64).last_index == 1 + len(VERSIONS)
     asyncio.run(wait_for_intact_logs([tmp_path / "backup"]))
 
 

@@ -59,7 +59,7 @@ def test_migration_survives_a_power_loss_at_every_step():
             log = ReadOnlyLog(disk)
             assert (list(log), log.damage) == (ENTRIES, [])
             # The first release reads this file, and must refuse the migrated log.
-            assert records.read_metadata_copy(disk, "metadata").format_version == 2
+            assert records.read_metadata_copy(disk, "metadata").format_version == 3
         if is_complete:
             assert step_count > 20
             return

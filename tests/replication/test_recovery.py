@@ -1,6 +1,5 @@
 import pytest
 
-from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import VoteRequest, VoteResponse
 from testing.deterministic.mutations import MUTATIONS
@@ -138,22 +137,14 @@ def test_two_empty_disks_of_three_wait_for_the_override():
     cluster.scheduler.run_for(10)
     assert cluster.find_leader() is None
     assert "replicas with lost data: [1, 2]" in cluster.get_status(0).detail
-    override_recovery(cluster, 1)
+    cluster.override_recovery(1)
     assert cluster.read_from_all(index) == {b"data"}
-
-
-def override_recovery(cluster, replica_id):
-    cluster.stop_replica(replica_id)
-    metadata = records.read_metadata(cluster.disks[replica_id])
-    metadata.override_recovery(cluster.scheduler.now)
-    records.write_metadata(cluster.disks[replica_id], metadata)
-    cluster.start_replica(replica_id)
 
 
 def test_override_applies_to_one_start():
     cluster = ScriptedCluster(3)
     cluster.stop_replica(2)
-    override_recovery(cluster, 1)
+    cluster.override_recovery(1)
     cluster.scheduler.run_for(3)
     cluster.commit_entry(b"data")
     cluster.stop_replica(1)
@@ -173,8 +164,8 @@ def test_replica_stops_if_an_override_discarded_its_committed_entries():
     cluster.stop_replica(a)
     cluster.replace_disk(b, disk_copy)
     cluster.checker.committed.pop()
-    override_recovery(cluster, b)
-    override_recovery(cluster, c)
+    cluster.override_recovery(b)
+    cluster.override_recovery(c)
     cluster.commit_entry(b"replacement")
     cluster.checker.check_commit = lambda node, index: None  # A's old entry breaks the invariant.
     cluster.start_replica(a)
@@ -201,7 +192,7 @@ def test_history_after_an_override_outranks_the_discarded_terms(discarded_term_c
     for replica_id in (1, 2):
         cluster.replace_disk(replica_id, backups[replica_id])
     for replica_id in (1, 2):
-        override_recovery(cluster, replica_id)
+        cluster.override_recovery(replica_id)
     index = cluster.commit_entry(b"replacement")
     cluster.checker.check_commit = lambda node, index: None  # Replica 0 breaks the invariant.
     cluster.start_replica(0)

@@ -84,7 +84,30 @@ def test_unreadable_last_entry_is_discarded_only_if_no_replica_has_it(damaged_co
         cluster.stop_replica(replica_id)
     for replica_id in range(damaged_count):
         cluster.flip_bit_in(replica_id, b"last entry")
+        slot_offset = (index - 1) * records.INDEX_SLOT_BYTES  # A torn append has no slot.
+        cluster.disks[replica_id].damage_file(records.get_index_name(1), (slot_offset, None))
     cluster.intercept = None
     cluster.start_all_replicas()
     cluster.wait_until(lambda: len(cluster.checker.committed) >= index)
     assert cluster.read_from_all(index) == {b"last entry" if damaged_count == 2 else b""}
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_entry_that_is_damaged_just_after_its_commit_is_not_discarded(replica_count, is_truncated):
+    cluster = ScriptedCluster(replica_count)
+    index = cluster.commit_entry(b"last entry")
+    cluster.scheduler.run_for(0.05)
+    for replica_id, disk in enumerate(cluster.disks):
+        cluster.stop_replica(replica_id)
+        if is_truncated:
+            name = records.get_segment_name(1)
+            disk.damage_file(name, (disk.get_size(name) - 1, None))
+        else:
+            cluster.flip_bit_in(replica_id, b"last entry")
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(5)
+    assert any(
+        f"damaged data of entry {index}" in cluster.get_status(replica_id).detail
+        for replica_id in range(replica_count)
+    )

@@ -32,8 +32,8 @@ def flush_store(store):
         store.complete_batch()
 
 
-def read_entries(store, last_index=None):
-    indexes = range(1, (last_index or store.last_index) + 1)
+def read_entries(store):
+    indexes = range(1, store.last_index + 1)
     return [store.read_part(index, "data") for index in indexes]
 
 
@@ -41,6 +41,12 @@ def append_entries(store, term, count):
     for _ in range(count):
         data = b"%d:%d" % (term, store.last_index + 1)
         store.append_entry(term, data)
+
+
+def delete_last_slot(disk):
+    """An append that a power loss interrupts has no slot."""
+    name = records.get_index_name(1)
+    disk.damage_file(name, (disk.get_size(name) - records.INDEX_SLOT_BYTES, None))
 
 
 def create_committed_disk():
@@ -73,7 +79,9 @@ def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
                 is_complete, disk.steps_until_failure = True, None
             disk.lose_power(Random(seed))
             reopened = open_store(disk)
-            entries = read_entries(reopened, reopened.durable_index)
+            reopened.truncate_log(reopened.durable_index + 1)  # As the node discards a torn tail.
+            reopened.restore_candidates()
+            entries = read_entries(reopened)
             assert not reopened.metadata.has_lost_data
             assert len(entries) >= (8 if is_complete else 2)
             assert entries in (old_entries[: len(entries)], new_entries[: len(entries)])
@@ -135,6 +143,7 @@ def test_short_last_entry_is_deleted_but_a_damaged_one_is_kept(change, expected_
     disk, store = create_store()
     append_entries(store, 1, 2)
     flush_store(store)
+    delete_last_slot(disk)
     name = records.get_segment_name(1)
     disk.damage_file(name, (disk.get_size(name) - 1, change))
     store = open_store(disk)
@@ -145,6 +154,7 @@ def test_possibly_torn_entry_is_durable_only_after_its_repair():
     disk, store = create_store()
     append_entries(store, 1, 1)
     flush_store(store)
+    delete_last_slot(disk)
     disk.damage_file(records.get_segment_name(1), (records.RECORD_PREFIX_BYTES, b"x"))
     store = open_store(disk)
     append_entries(store, 1, 4)
@@ -196,6 +206,6 @@ def test_start_reads_no_synced_data():
 
 def test_newer_format_is_refused():
     disk, store = create_store()
-    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=3))
-    with pytest.raises(StorageError, match="format version 3"):
+    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=4))
+    with pytest.raises(StorageError, match="format version 4"):
         open_store(disk)

@@ -15,21 +15,46 @@ reused. If this replica only restarted with its disk intact, nothing is lost."""
 def recover_replica(
     directory: Annotated[Path, typer.Argument(help="The directory of a stopped replica.")],
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+    discard_index: Annotated[
+        int,
+        typer.Option(
+            "--discard-through",
+            metavar="INDEX",
+            min=0,
+            show_default=False,
+            help="Confirm that no copy survives of the log entries up to INDEX that this replica "
+            "lacks. This command and `fedauc status` name the index.",
+        ),
+    ] = 0,
 ) -> None:
     """Declare a replica's disk intact when too few peers are left to confirm it. Can lose data.
 
-    Use it only if `fedauc status` says that recovery is waiting, and the missing replicas cannot
-    return. Run it on enough stopped replicas to form a majority with those that never restarted.
-    That majority must include the newest surviving log.
+    Use it only if every surviving replica runs, and `fedauc status` says that recovery is waiting.
+    Stop, recover and start enough replicas, in any order, to form a majority with those that never
+    restarted. That majority must include the newest surviving log.
     """
+    from fedauc.coordinator.verification import reject_nested_copy
     from fedauc.deployment.config import load_replica_config
-    from fedauc.replication.service import override_recovery
+    from fedauc.replication.override import override_recovery
 
     config = load_replica_config(directory)
+    reject_nested_copy(config)
     print(RISK)
     if not yes:
         typer.confirm(f"Skip the recovery of replica {config.replica_id}?", abort=True)
-    last_index = override_recovery(
-        config.log_directory, config.cluster_id, config.replica_id, len(config.replicas)
+    last_index, discarded_indexes, required_index = override_recovery(
+        config.log_directory,
+        config.cluster_id,
+        config.replica_id,
+        len(config.replicas),
+        discard_index,
     )
+    if discarded_indexes:
+        print(f"Discarded log entries {discarded_indexes[0]} to {discarded_indexes[-1]}.")
     print(f"Replica {config.replica_id} will start once with its {last_index} log entries trusted.")
+    if required_index:
+        print(
+            f"It knows of a newer log that ends at entry {required_index}, and will wait for a "
+            "replica that holds it. If none survives, confirm the loss with "
+            f"--discard-through {required_index}."
+        )

@@ -13,10 +13,12 @@ def verify_directory(
     is_json_output: JsonOutput = False,
 ) -> None:
     """Check a log's checksums and digest chain offline. Exits with 1 if it is damaged."""
-    from fedauc.coordinator.verification import verify_log
+    from fedauc.coordinator.verification import reject_nested_copy, verify_log
     from fedauc.deployment.config import load_replica_config
 
-    result = verify_log(load_replica_config(directory).log_directory)
+    config = load_replica_config(directory)
+    reject_nested_copy(config)
+    result = verify_log(config.log_directory)
     if is_json_output:
         print_json(result)
     else:

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import msgspec
 
+from fedauc.deployment.config import ReplicaConfig
+from fedauc.replication.filesystem import StorageError
 from fedauc.replication.offline import open_log_read_only
 from fedauc.rounds.records import RecordError, decode_record
 from fedauc.rounds.state import ReplicatedState
@@ -15,6 +17,16 @@ class Verification(msgspec.Struct, frozen=True):
     version: int  # The newest version up to `commit_index` whose chain is intact.
     digest: str
     problems: list[str]
+
+
+def reject_nested_copy(config: ReplicaConfig) -> None:
+    """`cp -a SOURCE DESTINATION` copies into a destination that exists, whose log stays old."""
+    for path in sorted(config.directory.glob(f"*/{config.log_directory.name}")):
+        if path.with_name(f"{config.role}.toml").exists():
+            raise StorageError(
+                f"{config.directory} contains another replica directory, {path.parent}, which a "
+                "repeated `cp` may have put there and is then newer. Use that one, or move it away"
+            )
 
 
 def verify_log(log_directory: Path) -> Verification:

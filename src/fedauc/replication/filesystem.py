@@ -42,8 +42,14 @@ class FileSystem(Protocol):
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         """Sync the file, and make the next read come from the disk. `length=0` means all."""
 
+    def create(self, name: str) -> None:
+        """Create the file if it is missing. Changes to a missing file raise `MissingFileError`.
+
+        A write that created its file could replace a deleted one with zeros, and go unnoticed.
+        """
+
     def write(self, name: str, offset: int, buffers: Sequence[bytes]) -> None:
-        """Write `buffers` consecutively at `offset`, creating the file if it is missing."""
+        """Write `buffers` consecutively at `offset`."""
 
     def truncate(self, name: str, size: int) -> None: ...
 
@@ -103,6 +109,10 @@ class LocalFileSystem:
             os.fdatasync(file.fileno())
             os.posix_fadvise(file.fileno(), start, length, os.POSIX_FADV_DONTNEED)
 
+    def create(self, name: str) -> None:
+        with _detect_deletion(name):
+            os.close(os.open(self._directory / name, os.O_WRONLY | os.O_CREAT, 0o600))
+
     def write(self, name: str, offset: int, buffers: Sequence[bytes]) -> None:
         descriptor = self._get_descriptor(name)
         written_bytes = os.pwritev(descriptor, buffers, offset)
@@ -125,7 +135,8 @@ class LocalFileSystem:
         self._background_syncs = self._submit_syncs(names)
 
     def rename(self, name: str, new_name: str) -> None:
-        (self._directory / name).replace(self._directory / new_name)
+        with _detect_deletion(name):
+            (self._directory / name).replace(self._directory / new_name)
 
     def delete(self, name: str) -> None:
         if name in self._descriptors:
@@ -152,12 +163,19 @@ class LocalFileSystem:
 
     def _get_descriptor(self, name: str) -> int:
         if name not in self._descriptors:
-            flags = os.O_RDONLY if name == DIRECTORY else os.O_WRONLY | os.O_CREAT
-            try:
-                self._descriptors[name] = os.open(self._directory / name, flags, 0o600)
-            except FileNotFoundError:
-                raise MissingFileError("the log directory was deleted") from None
+            flags = os.O_RDONLY if name == DIRECTORY else os.O_WRONLY
+            with _detect_deletion(name):
+                self._descriptors[name] = os.open(self._directory / name, flags)
         return self._descriptors[name]
+
+
+@contextmanager
+def _detect_deletion(name: str) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        description = "the log directory" if name == DIRECTORY else name
+        raise MissingFileError(f"{description} was deleted") from None
 
 
 def _sync_descriptor(name: str, descriptor: int) -> None:

@@ -34,6 +34,8 @@ class Follower:
         self._round_number = max(self._round_number, request.round_number)
         if request.recovery_index is not None:
             self.recovery_index = request.recovery_index
+        elif self.recovery_index is None and self._state.is_override_pending:
+            self.recovery_index = request.last_index
         index, term = request.previous_index, request.previous_term
         is_match = self._compare_entry(index, term)
         if is_match is False or (is_match is None and not request.entries):
@@ -43,6 +45,7 @@ class Follower:
             return None
         for entry in request.entries:
             index += 1
+            previous_term, term = term, entry.term
             follows_match, is_match = is_match, self._compare_entry(index, entry.term)
             if is_match is not False:
                 continue
@@ -51,12 +54,14 @@ class Follower:
             if index <= store.last_index:
                 if index <= store.commit_index:
                     raise StorageError(
-                        f"committed log entry {index} differs from that of leader "
-                        f"{self._leader_id}: `fedauc recover` or a second lost disk discarded it. "
-                        "Move this log directory away to rejoin the cluster"
+                        f"committed log entries {index} to {store.commit_index} differ from those "
+                        f"of leader {self._leader_id}: `fedauc recover` or a second lost disk "
+                        "discarded them, and this log directory may hold their last copy. To keep "
+                        "them, restore the cluster from this replica as from a backup. "
+                        "Move this log directory away only to rejoin the cluster without them"
                     )
                 store.truncate_log(index)
-            store.append_entry(entry.term, entry.data)
+            store.append_entry(entry.term, entry.data, previous_term)
             is_match = True
         if is_match:
             self.matched_index = max(self.matched_index, index)

@@ -9,16 +9,18 @@ from fedauc.errors import FedaucError
 
 HEARTBEATS_PER_TIMEOUT = 4
 
+Role = Literal["recovering", "follower", "candidate", "leader"]
+
 
 class EntryUnavailableError(FedaucError):
     """The local copy is damaged and is being repaired from a peer. Retry later."""
 
 
 class LogStatus(msgspec.Struct, frozen=True):
-    role: Literal["recovering", "follower", "candidate", "leader"]
+    role: Role
     term: int
     leader_id: int | None
-    commit_index: int  # 0 while recovering.
+    commit_index: int  # 0 after a start, until the replica counts in quorums.
     last_index: int
     detail: str = ""  # Why this replica cannot make progress, for operators.
     impairment: str = ""  # Why this replica should not lead. `detail` includes it.

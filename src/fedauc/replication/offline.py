@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-from fedauc.replication import records, segments
+from fedauc.replication import chain, records, segments
 from fedauc.replication.filesystem import FileSystem, LocalFileSystem, StorageError
-from fedauc.replication.records import Record
+from fedauc.replication.records import Header, Record
 from fedauc.replication.startup import find_extent
 
 
@@ -36,6 +36,7 @@ class ReadOnlyLog:
             for name in records.METADATA_NAMES
             if not is_format_1 and records.read_metadata_copy(filesystem, name) is None
         ]
+        previous: Header | None = None
         for first_index, next_index in pairwise([*extent.first_indexes, self.last_index + 1]):
             segment_records = segments.read_records(filesystem, first_index, next_index)
             if not is_format_1 and not self._is_index_intact(first_index, segment_records):
@@ -48,12 +49,24 @@ class ReadOnlyLog:
                     continue
                 self._report_gap(expected_index, index)
                 expected_index = index + 1
+                if (
+                    previous
+                    and previous.entry_index == index - 1
+                    and not chain.is_predecessor(previous, record.header)
+                ):
+                    self.damage.append(
+                        f"entries {index - 1} and {index} are of different histories"
+                    )
+                previous = record.header
                 data, problems = self._verify_record(first_index, record)
                 self.damage += problems
                 if data is not None:
                     yield index, record.header.term, data
             self._report_gap(expected_index, next_index)
         self._report_gap(self.last_index + 1, extent.durable_index + 1)
+        if not extent.has_stored_commit and self.metadata.commit_index <= self.last_index:
+            index = self.metadata.commit_index
+            self.damage.append(f"entry {index} and the metadata are of different histories")
 
     def _is_index_intact(self, first_index: int, segment_records: list[Record]) -> bool:
         # A slot is written after its record, so the newest ones may be absent.

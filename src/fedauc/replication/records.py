@@ -13,20 +13,23 @@ from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, StorageError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
 
 _CHECKSUM_BYTES = 8
 _HEADER = struct.Struct("<QQQQI16s16s")
+_LINK = struct.Struct("<QQ")
 _HEADER_COPY_BYTES = _HEADER.size + _CHECKSUM_BYTES
 RECORD_PREFIX_BYTES = 2 * _HEADER_COPY_BYTES
 _INDEX_SLOT = struct.Struct(_HEADER.format + "Q")
 INDEX_SLOT_BYTES = _INDEX_SLOT.size + _CHECKSUM_BYTES
+_SYNCED_SLOT_SEED = 1
 _UNKNOWN_OFFSET = -1
 MIN_OVERRIDE_TERM_STEP = 10**9
 
 # (start count, random number). The random number separates two starts from the same disk state.
 Incarnation = tuple[int, int]
+Position = tuple[int, int]  # (term, index)
 
 
 class Metadata(msgspec.Struct, kw_only=True):
@@ -37,8 +40,13 @@ class Metadata(msgspec.Struct, kw_only=True):
     sequence_number: int = 0  # The intact copy with the highest number is current.
     term: int = 0
     commit_index: int = 0  # A lower bound; entries up to it are durable here.
+    commit_term: int = 0  # Of the entry at `commit_index`. Formats 1 and 2 did not store it.
     has_lost_data: bool = False  # Set from a detected loss until recovery completes.
     skips_recovery: bool = False  # Set by `fedauc recover`, for the next start only.
+    # Set while a synced entry may be missing. A start then verifies every entry.
+    needs_verification: bool = False
+    # The end of the newest log that this replica has heard of, until it has caught up.
+    required_position: Position = (0, 0)
 
     def override_recovery(self, wall_time: float) -> None:
         """Trust the disk at the next start, in a term above any that this disk has missed.
@@ -58,12 +66,27 @@ class Header(NamedTuple):
     durable_index: int  # Known to be durable when this record was written.
     data_bytes: int
     data_digest: bytes
-    reserved: bytes = bytes(16)  # Format 1 stored the digest of an attachment file here.
+    link: bytes = bytes(_LINK.size)  # See `encode_link`.
+
+    @property
+    def previous_term(self) -> int:
+        """The term of the preceding entry, or 0 if the header does not name it."""
+        # Format 2 stored zeros in `link`, and format 1 zeros or the digest of an attachment.
+        term, padding = _LINK.unpack(self.link)
+        return 0 if padding else int(term)
 
 
 class Record(NamedTuple):
     header: Header
     offset: int
+    candidate: tuple[Header, int] | None = None  # Of a gap: an intact record without a proof.
+
+    @property
+    def stored_record(self) -> "Record | None":
+        """The record that the files hold at this index, with or without a proof."""
+        if self.is_gap:
+            return Record(*self.candidate) if self.candidate else None
+        return self
 
     @property
     def end_offset(self) -> int:
@@ -74,9 +97,16 @@ class Record(NamedTuple):
         return self.offset == _UNKNOWN_OFFSET
 
 
-def create_gap(index: int, term: int) -> Record:
-    """Return the placeholder of an entry that has no intact header."""
-    return Record(Header(index, term, 0, 0, 0, b""), _UNKNOWN_OFFSET)
+def create_gap(
+    index: int, term: int = 0, commit_index: int = 0, candidate: Record | None = None
+) -> Record:
+    """Return the placeholder of an entry whose header is damaged, or may be of another history."""
+    header = Header(index, term, commit_index, 0, 0, b"")
+    return Record(header, _UNKNOWN_OFFSET, candidate[:2] if candidate else None)
+
+
+def encode_link(previous_term: int) -> bytes:
+    return _LINK.pack(previous_term, 0)
 
 
 def create_metadata(cluster_id: str, replica_id: int, replica_count: int) -> Metadata:
@@ -142,14 +172,17 @@ def decode_record_prefix(prefix: bytes, offset: int) -> Record | None:
     return None
 
 
-def encode_index_slot(record: Record) -> bytes:
-    if record.is_gap:
+def encode_index_slot(record: Record, is_synced: bool) -> bytes:
+    """`is_synced` states that the log was durable up to `record` before the slot was written."""
+    if record.is_gap:  # A candidate's slot could outlive its replacement in a power loss.
         return bytes(INDEX_SLOT_BYTES)
-    return add_checksum(_INDEX_SLOT.pack(*record.header, record.offset))
+    content = _INDEX_SLOT.pack(*record.header, record.offset)
+    return add_checksum(content, _SYNCED_SLOT_SEED if is_synced else 0)
 
 
 def decode_index_slot(slot: bytes) -> Record | None:
-    if len(slot) != INDEX_SLOT_BYTES or (content := strip_checksum(slot)) is None:
+    content = strip_checksum(slot, _SYNCED_SLOT_SEED) or strip_checksum(slot)
+    if len(slot) != INDEX_SLOT_BYTES or content is None:
         return None
     *fields, offset = _INDEX_SLOT.unpack(content)
     return Record(Header(*fields), offset)
@@ -189,10 +222,20 @@ def is_prefix_intact(filesystem: FileSystem, first_index: int, record: Record) -
     return has_equal_copies and decode_record_prefix(prefix, record.offset) == record
 
 
+def read_slot(filesystem: FileSystem, first_index: int, index: int) -> bytes:
+    offset = (index - first_index) * INDEX_SLOT_BYTES
+    return filesystem.read(get_index_name(first_index), offset, INDEX_SLOT_BYTES)
+
+
 def is_slot_intact(filesystem: FileSystem, first_index: int, record: Record) -> bool:
-    offset = get_slot_offset(first_index, record)
-    slot = filesystem.read(get_index_name(first_index), offset, INDEX_SLOT_BYTES)
-    return slot == encode_index_slot(record)
+    return (
+        decode_index_slot(read_slot(filesystem, first_index, record.header.entry_index)) == record
+    )
+
+
+def is_marked_synced(filesystem: FileSystem, first_index: int, record: Record) -> bool:
+    slot = read_slot(filesystem, first_index, record.header.entry_index)
+    return not record.is_gap and slot == encode_index_slot(record, is_synced=True)
 
 
 def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes | None:
@@ -240,5 +283,6 @@ def write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
 
 def write_file(filesystem: FileSystem, name: str, content: bytes) -> None:
     """Replace the file's content in place. The caller syncs it."""
+    filesystem.create(name)
     filesystem.write(name, 0, [content])
     filesystem.truncate(name, len(content))

@@ -7,6 +7,7 @@ Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 20
 
 from itertools import islice
 
+from fedauc.replication import chain, records
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import CopyState, Message, RepairRequest, RepairResponse
 from fedauc.replication.quorum import Trust, count_majority, is_quorum
@@ -89,7 +90,7 @@ class Repair:
         if index > store.last_index:
             return "missing", b""
         if store.is_gap(index):
-            return self._classify_damage(index), b""
+            return self._read_candidate(request)
         # Two logs that both have an entry of one term at or after `index` agree up to `index`.
         later_index = max(index, store.find_last_index(store.last_index, request.term))
         is_committed = request.is_committed and index <= store.commit_index
@@ -102,8 +103,27 @@ class Repair:
         except EntryUnavailableError:
             return self._classify_damage(index), b""
 
+    def _read_candidate(self, request: RepairRequest) -> tuple[CopyState, bytes]:
+        """A candidate belongs to the requester's log if it leads to an entry of the same term."""
+        store = self._store
+        first_index, gap = store.locate_record(request.index)
+        header = store.get_stored_header(request.index)
+        while header and header.term < request.term:
+            successor = store.get_stored_header(header.entry_index + 1)
+            header = successor if successor and chain.is_predecessor(header, successor) else None
+        if header and header.term == request.term and (record := gap.stored_record):
+            if request.part == "header":
+                return "intact", records.encode_header(record.header)
+            if (data := records.read_data(store.filesystem, first_index, record)) is not None:
+                return "intact", data
+        return self._classify_damage(request.index), b""
+
     def _classify_damage(self, index: int) -> CopyState:
-        return "damaged" if index <= self._store.durable_index else "possibly torn"
+        store = self._store
+        # A candidate lacks its proof because of damage to a later entry.
+        while index < store.last_index and store.locate_record(index)[1].candidate:
+            index += 1
+        return "damaged" if index <= store.durable_index else "possibly torn"
 
     def _is_open(self, request: RepairRequest) -> bool:
         store = self._store

@@ -1,8 +1,8 @@
 """A segment and its index file. Each holds every header, so either can replace the other.
 
-An entry whose header is damaged in both is a *gap*. A gap takes the term of the next intact header.
-That is an upper bound of its real term, and still identifies the log up to the gap: it is a prefix
-of the log of that term's leader.
+An entry whose header is damaged in both is a *gap*. `chain` gives a gap the term of the nearest
+entry, from itself on, whose term is known. That is an upper bound of its real term, and still
+identifies the log up to the gap: it is a prefix of the log of that term's leader.
 """
 
 from itertools import count
@@ -10,7 +10,7 @@ from itertools import count
 import numpy as np
 
 from fedauc.replication import records
-from fedauc.replication.filesystem import DIRECTORY, FileSystem, require_file
+from fedauc.replication.filesystem import DIRECTORY, FileSystem
 from fedauc.replication.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES, Record
 
 _TEMPORARY_NAME = "temporary"
@@ -22,9 +22,7 @@ def list_first_indexes(filesystem: FileSystem) -> list[int]:
     return sorted({1, *(index for index, _ in files)})
 
 
-def read_records(
-    filesystem: FileSystem, first_index: int, next_index: int | None, next_term: int = 0
-) -> list[Record]:
+def read_records(filesystem: FileSystem, first_index: int, next_index: int | None) -> list[Record]:
     """Return the records before `next_index`, or up to the last intact header if it is None."""
     indexed = records.read_index(filesystem, first_index)
     last_known_index = max(indexed, default=0)
@@ -48,11 +46,8 @@ def read_records(
         elif next_index is None and index >= last_known_index:
             break
 
-    result = []
-    for index in reversed(range(first_index, next_index or max(found, default=0) + 1)):
-        result.append(found.get(index) or records.create_gap(index, next_term))
-        next_term = result[-1].header.term
-    return result[::-1]
+    indexes = range(first_index, next_index or max(found, default=0) + 1)
+    return [found.get(index) or records.create_gap(index) for index in indexes]
 
 
 def _search_records(
@@ -81,29 +76,33 @@ def _search_records(
     return {record.header.entry_index: record for record in candidates}
 
 
-def has_complete_files(filesystem: FileSystem, first_index: int, next_index: int) -> bool:
-    """Return whether both files of a sealed segment reach the end of its last record."""
-    offset = (next_index - 1 - first_index) * INDEX_SLOT_BYTES
-    slot = filesystem.read(records.get_index_name(first_index), offset, INDEX_SLOT_BYTES)
-    record = records.decode_index_slot(slot)
-    size = filesystem.get_size(records.get_segment_name(first_index))
-    return record is not None and record.end_offset <= (size or 0)
+def read_indexed_record(filesystem: FileSystem, first_index: int, index: int) -> Record | None:
+    record = records.decode_index_slot(records.read_slot(filesystem, first_index, index))
+    return record if record and record.header.entry_index == index else None
 
 
-def replace_index(filesystem: FileSystem, first_index: int, segment_records: list[Record]) -> None:
-    content = b"".join(map(records.encode_index_slot, segment_records))
+def replace_index(
+    filesystem: FileSystem, first_index: int, segment_records: list[Record], durable_index: int
+) -> None:
+    content = b"".join(
+        records.encode_index_slot(record, index <= durable_index)
+        for index, record in enumerate(segment_records, first_index)
+    )
     records.write_file(filesystem, _TEMPORARY_NAME, content)
     _publish_temporary_file(filesystem, records.get_index_name(first_index))
+
+
+def create_segment(filesystem: FileSystem, first_index: int, size: int) -> None:
+    """Replace a missing segment with `size` zeros, atomically."""
+    filesystem.create(_TEMPORARY_NAME)
+    filesystem.truncate(_TEMPORARY_NAME, size)
+    _publish_temporary_file(filesystem, records.get_segment_name(first_index))
 
 
 def extend_segment(filesystem: FileSystem, first_index: int, size: int) -> None:
     """Pad the segment to `size`, so that no later start mistakes lost bytes for a torn write."""
     name = records.get_segment_name(first_index)
-    stored_size = filesystem.get_size(name)
-    if stored_size is None:
-        filesystem.truncate(_TEMPORARY_NAME, size)
-        _publish_temporary_file(filesystem, name)
-    elif stored_size < size:
+    if (filesystem.get_size(name) or 0) < size:
         filesystem.truncate(name, size)
         filesystem.sync(name)
 
@@ -117,7 +116,6 @@ def truncate_segment(
         (records.get_segment_name(first_index), size),
     ):
         if new_size is not None:
-            require_file(filesystem, name)
             filesystem.truncate(name, new_size)
             filesystem.sync(name)
 

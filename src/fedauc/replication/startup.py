@@ -1,11 +1,12 @@
 """Brings a log directory to a consistent, durable state after any crash.
 
-An entry with an intact header is deleted only if it is provably torn: no later record or metadata
-calls it durable, and its segment ends before it does. Any other unreadable entry may have been
-acknowledged, so it stays in the log, with all later ones, and is repaired from a peer.
+An entry with an intact header is deleted only if it is provably torn: no slot, later record or
+metadata calls it durable, and its segment ends before it does. Any other unreadable entry may have
+been acknowledged, so it stays in the log, with all later ones, and is repaired from a peer.
 
 Only file sizes, the last headers and the possibly unsynced entries are read, so the time does not
-depend on the size of the entries.
+depend on the size of the entries. A padded segment therefore looks complete, so
+`Metadata.needs_verification` is stored before any padding.
 """
 
 from itertools import pairwise
@@ -13,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedauc.replication import records, segments
+from fedauc.replication import chain, records, segments
 from fedauc.replication.filesystem import FileSystem, StorageError
 from fedauc.replication.records import Metadata, Record
 
@@ -25,6 +26,7 @@ class LogExtent(NamedTuple):
     last_index: int
     durable_index: int  # Known to have been synced. It exceeds `last_index` after a loss.
     commit_index: int
+    has_stored_commit: bool  # Whether the log holds the entry that the metadata calls committed.
 
 
 def load_metadata(filesystem: FileSystem, initial: Metadata) -> Metadata:
@@ -44,19 +46,22 @@ def load_metadata(filesystem: FileSystem, initial: Metadata) -> Metadata:
 def find_extent(filesystem: FileSystem, metadata: Metadata, durable_index: int = 0) -> LogExtent:
     """Find the end of the log without changing it. `durable_index` is a known lower bound."""
     first_indexes = segments.list_first_indexes(filesystem)
-    commit_index = metadata.commit_index
-    durable_index = max(durable_index, commit_index)
+    durable_index = max(durable_index, metadata.commit_index)
     located: list[tuple[int, Record]] = []
-    next_index, next_term = None, 0
+    next_index, commit_index = None, 0
     for first_index in reversed(first_indexes):
-        segment_records = segments.read_records(filesystem, first_index, next_index, next_term)
+        segment_records = segments.read_records(filesystem, first_index, next_index)
         located[:0] = [(first_index, record) for record in segment_records]
         if segment_records:
-            next_index, next_term = first_index, segment_records[0].header.term
+            next_index = first_index
         headers = [record.header for record in segment_records if not record.is_gap]
         durable_index = max([durable_index, *(header.durable_index for header in headers)])
         commit_index = max([commit_index, *(header.commit_index for header in headers)])
-        if headers and headers[0].entry_index <= durable_index:
+        for index, record in enumerate(segment_records, first_index):
+            if index > durable_index and records.is_marked_synced(filesystem, first_index, record):
+                durable_index = index
+        covers_stored_commit = not commit_index < metadata.commit_index < first_index
+        if headers and headers[0].entry_index <= durable_index and covers_stored_commit:
             break
 
     last_index = 0
@@ -65,12 +70,35 @@ def find_extent(filesystem: FileSystem, metadata: Metadata, durable_index: int =
             if is_torn(filesystem, first_index, record, durable_index):
                 break
             last_index = record.header.entry_index
+    located = [item for item in located if item[1].header.entry_index <= last_index]
+    linked = chain.link_records([record for _, record in located], None)
     tail: dict[int, list[Record]] = {}
-    for first_index, record in located:
-        if record.header.entry_index <= last_index:
-            tail.setdefault(first_index, []).append(record)
-    first_indexes = [index for index in first_indexes if index <= max(last_index, 1)]
-    return LogExtent(first_indexes, tail or {1: []}, last_index, durable_index, commit_index)
+    for (first_index, _), record in zip(located, linked, strict=True):
+        tail.setdefault(first_index, []).append(record)
+    commit_index = max((item.header.commit_index for item in linked if not item.is_gap), default=0)
+    if commit_index < metadata.commit_index and _matches_stored_commit(linked, metadata):
+        commit_index = min(metadata.commit_index, last_index)
+    return LogExtent(
+        [index for index in first_indexes if index <= max(last_index, 1)],
+        tail or {1: []},
+        last_index,
+        durable_index,
+        commit_index,
+        has_stored_commit=commit_index >= metadata.commit_index,
+    )
+
+
+def _matches_stored_commit(tail_records: list[Record], metadata: Metadata) -> bool:
+    """Return False if the segments may be of another history than the metadata."""
+    for record in reversed(tail_records):
+        header = record.header
+        if header.entry_index <= metadata.commit_index:
+            if not metadata.commit_term:
+                return header.entry_index == metadata.commit_index
+            return header.term == metadata.commit_term or (
+                record.is_gap and header.term > metadata.commit_term
+            )
+    return False
 
 
 def is_torn(filesystem: FileSystem, first_index: int, record: Record, durable_index: int) -> bool:
@@ -87,33 +115,48 @@ def is_torn(filesystem: FileSystem, first_index: int, record: Record, durable_in
 def restore_log(
     filesystem: FileSystem, metadata: Metadata, durable_index: int
 ) -> tuple[LogExtent, list[int]]:
-    """Update `metadata` and the files. Return the extent and the entries found to be damaged."""
+    """Update `metadata` and the files. Return the extent and the entries found to be damaged.
+
+    The extent's `tail` also holds each earlier segment in which a gap was found.
+    """
     extent = find_extent(filesystem, metadata, durable_index)
     active_index = extent.first_indexes[-1]
     active_records = extent.tail[active_index]
+    last_term = active_records[-1].header.term if active_records else 0
     metadata.format_version = records.FORMAT_VERSION
-    metadata.has_lost_data |= extent.durable_index > extent.last_index
-    metadata.commit_index = min(metadata.commit_index, extent.last_index)
-    if active_records:
-        metadata.term = max(metadata.term, active_records[-1].header.term)
-    # A detected loss is recorded before its evidence is deleted.
-    stored_metadata = msgspec.structs.replace(metadata, skips_recovery=False)
-    records.write_metadata(filesystem, stored_metadata)
-    metadata.sequence_number = stored_metadata.sequence_number
+    metadata.term = max(metadata.term, last_term)
+    if not extent.has_stored_commit:
+        position = metadata.commit_term or last_term, metadata.commit_index
+        metadata.required_position = max(metadata.required_position, position)
+        metadata.commit_index = metadata.commit_term = 0
+    if extent.durable_index > extent.last_index or not extent.has_stored_commit:
+        position = last_term, extent.durable_index
+        metadata.required_position = max(metadata.required_position, position)
+        metadata.has_lost_data = True
+    metadata.needs_verification |= metadata.has_lost_data and extent.last_index > 0
+    _write_metadata(filesystem, metadata)  # A loss is recorded before its evidence is deleted.
 
     for first_index in reversed(segments.list_first_indexes(filesystem)):
         if first_index > active_index:
             segments.delete_segment(filesystem, first_index)
-    damaged_indexes = []
-    for first_index, next_index in pairwise([*extent.first_indexes, extent.last_index + 1]):
+    damaged_indexes: list[int] = []
+    successor = None
+    bounds = list(pairwise([*extent.first_indexes, extent.last_index + 1]))
+    for first_index, next_index in reversed(bounds):
         segment_records = extent.tail.get(first_index)
         if segment_records is None:
-            if segments.has_complete_files(filesystem, first_index, next_index):
+            first_record = segments.read_indexed_record(filesystem, first_index, first_index)
+            if first_record and _is_complete(filesystem, first_index, next_index, successor):
+                successor = first_record
                 continue
             segment_records = segments.read_records(filesystem, first_index, next_index)
-        damaged_indexes += _restore_segment(
-            filesystem, first_index, segment_records, extent.durable_index
+            segment_records = chain.link_records(segment_records, successor)
+            if any(record.is_gap for record in segment_records):
+                extent.tail[first_index] = segment_records
+        damaged_indexes[:0] = _restore_segment(
+            filesystem, metadata, first_index, segment_records, extent.durable_index
         )
+        successor = next(iter(segment_records), None)
     size = records.get_end_offset(active_records)
     segments.truncate_segment(filesystem, active_index, len(active_records), size)
     # In format 1, these files held members' unmasked updates until a round applied them.
@@ -122,23 +165,53 @@ def restore_log(
     return extent, damaged_indexes
 
 
+def _write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
+    stored_metadata = msgspec.structs.replace(metadata, skips_recovery=False)
+    records.write_metadata(filesystem, stored_metadata)
+    metadata.sequence_number = stored_metadata.sequence_number
+
+
+def _is_complete(
+    filesystem: FileSystem, first_index: int, next_index: int, successor: Record | None
+) -> bool:
+    """Return whether both files of a sealed segment reach the predecessor of `successor`."""
+    record = segments.read_indexed_record(filesystem, first_index, next_index - 1)
+    return (
+        record is not None
+        and record.end_offset <= (filesystem.get_size(records.get_segment_name(first_index)) or 0)
+        and not chain.link_record(record, successor).is_gap
+    )
+
+
 def _restore_segment(
-    filesystem: FileSystem, first_index: int, segment_records: list[Record], durable_index: int
+    filesystem: FileSystem,
+    metadata: Metadata,
+    first_index: int,
+    segment_records: list[Record],
+    durable_index: int,
 ) -> list[int]:
     """Give both files their full size, and return the indexes of entries found to be damaged."""
     name = records.get_segment_name(first_index)
-    stored_size = filesystem.get_size(name) or 0
-    size = max((record.end_offset for record in segment_records if not record.is_gap), default=0)
-    segments.extend_segment(filesystem, first_index, size)
+    stored_size, size = filesystem.get_size(name), 0
     damaged_indexes = []
     for index, record in enumerate(segment_records, first_index):
-        is_intact = not record.is_gap and record.end_offset <= stored_size
-        if is_intact and index > durable_index:
-            is_intact = _rewrite_entry(filesystem, first_index, record)
-        if not is_intact:
+        is_intact = False
+        if stored := record.stored_record:
+            size = stored.end_offset
+            is_intact = size <= (stored_size or 0)
+            if is_intact and index > durable_index:
+                is_intact = _rewrite_entry(filesystem, first_index, stored)
+        if record.is_gap or not is_intact:
             damaged_indexes.append(index)
+    if damaged_indexes and damaged_indexes[0] <= durable_index and not metadata.needs_verification:
+        metadata.needs_verification = True
+        _write_metadata(filesystem, metadata)
+    if stored_size is None:
+        segments.create_segment(filesystem, first_index, size)
+    elif stored_size < size:
+        segments.extend_segment(filesystem, first_index, size)
     filesystem.sync(name)
-    segments.replace_index(filesystem, first_index, segment_records)
+    segments.replace_index(filesystem, first_index, segment_records, durable_index)
     return damaged_indexes
 
 

@@ -10,8 +10,11 @@ from typing import NamedTuple
 from fedauc.replication.failure_detector import FailureDetector
 from fedauc.replication.messages import Body, Message
 from fedauc.replication.quorum import Trust
+from fedauc.replication.records import Position
 from fedauc.replication.store import LogStore
 from fedauc.timeouts import TIMEOUTS
+
+INCOMPLETE_LOG = "its log is being repaired"
 
 
 class Contact(NamedTuple):
@@ -37,7 +40,11 @@ class ReplicaState:
         self.trust = Trust.RECOVERING
         self.leader_id: int | None = None
         self.contacts: dict[int, Contact] = {}
+        self.peer_positions: dict[int, Position] = {}  # From the peers' last election messages.
+        # From a start after `fedauc recover` until this replica leads or has caught up.
+        self.is_override_pending = False
         self.host_impairment = ""
+        self._complete_time = 0.0  # When the log was last complete.
         self.current_write_seconds = 0.0
         self._previous_write_seconds = 0.0
         self._timed_batch_number = 0
@@ -49,6 +56,13 @@ class ReplicaState:
         """Why this replica should not lead, or an empty string."""
         if self.current_write_seconds >= TIMEOUTS.stall_seconds:
             return f"a write to its log has been blocked for over {TIMEOUTS.stall_seconds:g} s"
+        return self.service_impairment
+
+    @property
+    def service_impairment(self) -> str:
+        """The part of `impairment` that a successor avoids, whatever the speed of its disk."""
+        if self.now - self._complete_time >= TIMEOUTS.stall_seconds and not self.store.is_complete:
+            return INCOMPLETE_LOG
         return self.host_impairment
 
     @property
@@ -58,6 +72,8 @@ class ReplicaState:
     def advance_time(self, elapsed_seconds: float) -> None:
         elapsed_seconds = min(max(elapsed_seconds, 0.0), self.election_timeout_seconds / 4)
         self.now += elapsed_seconds
+        if self.store.is_complete:
+            self._complete_time = self.now
         batch_number = self.store.completed_batch_number
         if batch_number != self._timed_batch_number:
             self._previous_write_seconds = self.current_write_seconds
@@ -86,8 +102,20 @@ class ReplicaState:
                 reachable[peer_id] = contact.trust
         return reachable
 
+    def record_peer_position(self, peer_id: int, position: Position) -> None:
+        """A replica that may be stale remembers a newer log, so that `recover` cannot skip it."""
+        self.peer_positions[peer_id] = position
+        may_be_stale = self.trust is not Trust.ACTIVE or self.is_override_pending
+        known_position = max(self.metadata.required_position, self.store.get_last_position())
+        if may_be_stale and position > known_position:
+            self.metadata.required_position = position
+            self.store.save_metadata_in_background()
+
     def finish_recovery(self) -> None:
-        self.trust = Trust.ACTIVE
+        self.trust, self.is_override_pending = Trust.ACTIVE, False
+        if self.metadata.required_position > self.store.get_last_position():
+            self.store.save_metadata_in_background()
+        self.metadata.required_position = (0, 0)
         if self.metadata.has_lost_data:
             self.metadata.has_lost_data = False
             self.store.save_metadata()
@@ -98,6 +126,6 @@ class ReplicaState:
             self.metadata.incarnations,
             self.trust,
             body,
-            bool(self.impairment),
+            bool(self.impairment) or not self.store.is_complete,
             self.write_seconds,
         )

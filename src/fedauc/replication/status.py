@@ -2,6 +2,7 @@
 
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
+from fedauc.replication.override import describe_pending_override
 from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
 
@@ -11,8 +12,8 @@ def describe_unavailability(
 ) -> str:
     """Return an empty string if there is none."""
     if state.leader_id is None:
-        return _describe_missing_leader(state)
-    if follower and state.trust is not Trust.ACTIVE:
+        return describe_pending_override(state) or _describe_missing_leader(state)
+    if follower and (state.trust is not Trust.ACTIVE or state.is_override_pending):
         if follower.recovery_index is None:
             return f"waiting for a quorum to confirm leader {state.leader_id}"
         return (
@@ -22,6 +23,8 @@ def describe_unavailability(
     if state.store.damaged_parts:
         index, part = next(iter(state.store.damaged_parts))
         return f"waiting for a peer's copy of the damaged {part} of entry {index}"
+    if state.store.unverified_index:
+        return f"verifying entries 1 to {state.store.unverified_index}"
     if leader:
         peer_ids = [key for key, item in leader.progress.items() if item.trust is not Trust.ACTIVE]
         if len(peer_ids) >= count_majority(state.replica_count):

@@ -2,8 +2,8 @@
 
 The driver calls `take_batch`, executes the operations in order (on any thread), and then calls
 `complete_batch`. One batch is in flight at a time. Its files are synced concurrently, so it costs
-the time of one sync, and nothing waits for the index files. Memory holds two bounded caches and one
-integer per segment.
+the time of one sync, and nothing waits for the index files. A slot is written after its record's
+sync, which it thereby proves. Memory holds two bounded caches and one integer per segment.
 
 Before a batch writes to a file, it checks that the earlier bytes are still there. A replica whose
 log was deleted therefore acknowledges nothing more.
@@ -14,17 +14,18 @@ from collections.abc import Callable
 from functools import partial
 from typing import Literal, NamedTuple
 
-from fedauc.replication import records, segments
+from fedauc.replication import chain, records, segments
 from fedauc.replication.cache import WriteBackCache
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, MissingFileError, require_file
 from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.records import Header, Metadata, Record
+from fedauc.replication.records import Header, Metadata, Position, Record
 from fedauc.replication.startup import load_metadata, restore_log
 
 Operation = Callable[[], None]
 Part = Literal["header", "data"]
 
 ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that limits in bytes also bound entry counts.
+_MIN_VERIFICATION_BYTES = 64 << 10  # Charged for the reads of a smaller entry.
 
 
 class StoreLimits(NamedTuple):
@@ -32,6 +33,7 @@ class StoreLimits(NamedTuple):
     segment_entry_count: int = 4096
     cache_bytes: int = 32 << 20
     cached_segment_count: int = 8
+    verification_bytes: int = 4 << 20  # Per call of `advance_verification`.
 
 
 class LogStore:
@@ -47,13 +49,14 @@ class LogStore:
         self.metadata: Metadata = load_metadata(filesystem, initial)
         if previous:
             self.metadata = previous.metadata
+            self.metadata.needs_verification = True
         extent, damaged_indexes = restore_log(
             filesystem, self.metadata, previous.durable_index if previous else 0
         )
         self._first_indexes = extent.first_indexes
         self._active_records = extent.tail[extent.first_indexes[-1]]
         self.last_index = extent.last_index
-        self.commit_index = min(extent.commit_index, self.last_index)
+        self.commit_index = extent.commit_index
         # An entry that may be torn counts in elections, but is acknowledged only once repaired.
         self.durable_index: int = min(
             (index - 1 for index in damaged_indexes if index > extent.durable_index),
@@ -63,18 +66,28 @@ class LogStore:
         self._limits = limits
         self._contents = WriteBackCache[int, bytes](limits.cache_bytes)
         self._sealed_records = WriteBackCache[int, list[Record]](limits.cached_segment_count)
-        self._sealed_records_with_gaps: dict[int, list[Record]] = {}
+        self._sealed_records_with_gaps: dict[int, list[Record]] = {
+            first_index: items
+            for first_index, items in extent.tail.items()
+            if items is not self._active_records and any(record.is_gap for record in items)
+        }
+        # The entries up to this index have not been read since an unfinished repair.
+        self.unverified_index = self.last_index if self.metadata.needs_verification else 0
+        if self.unverified_index:
+            for first_index in self._first_indexes:  # The repair's writes may not be on disk.
+                filesystem.drop_cache(records.get_segment_name(first_index))
 
         self._operations: list[Operation] = []
         self._unsynced_names: dict[str, None] = {}
-        self._unsynced_index_names: dict[str, None] = {}
+        self._pending_slots: list[tuple[int, Record]] = []  # (first index, record)
         self._next_batch_number = 1
         self.completed_batch_number = 0
         self._batch_last_index = 0
         self._metadata_batch_number = 0  # The batch that writes the current metadata.
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
+        self._repair_batch_number = 0  # The batch that writes the newest repair.
 
-        for index in reversed(damaged_indexes):  # A gap takes its term from later entries.
+        for index in damaged_indexes:
             self.scrub_entry(index)
         self.damaged_parts = dict.fromkeys(sorted(self.damaged_parts))
 
@@ -82,6 +95,11 @@ class LogStore:
     def is_metadata_durable(self) -> bool:
         """Whether every change announced with `save_metadata` is on disk."""
         return self._promise_batch_number <= self.completed_batch_number
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether no entry is known or suspected to be missing from the disk."""
+        return not (self.damaged_parts or self.metadata.needs_verification)
 
     @property
     def is_writing(self) -> bool:
@@ -94,23 +112,28 @@ class LogStore:
     def save_metadata(self) -> None:
         self._metadata_batch_number = self._promise_batch_number = self._next_batch_number
 
+    def save_metadata_in_background(self) -> None:
+        """Write the metadata with the next batch. Nothing waits for this write."""
+        self._metadata_batch_number = self._next_batch_number
+
     def save_commit_index(self) -> None:
-        """Record the commit index for offline readers. Nothing waits for this write."""
-        commit_index = min(self.commit_index, self.durable_index)
+        """Record the commit index for offline readers."""
+        commit_index = self.skip_gaps(min(self.commit_index, self.durable_index))
         if commit_index > self.metadata.commit_index:
             self.metadata.commit_index = commit_index
-            self._metadata_batch_number = self._next_batch_number
+            self.metadata.commit_term = self.get_term(commit_index)
+            self.save_metadata_in_background()
 
     def get_term(self, index: int) -> int:
         return self.locate_record(index)[1].header.term if index else 0
 
-    def get_last_position(self) -> tuple[int, int]:
+    def get_last_position(self) -> Position:
         """Return (term, index) of the last entry, by which elections compare logs."""
         index = self.skip_gaps(self.last_index)
         return self.get_term(index), index
 
     def is_gap(self, index: int) -> bool:
-        """Return whether the entry has no intact header, so that its term is an upper bound."""
+        """Return whether the entry has no proven header, so that its term is an upper bound."""
         return index > 0 and self.locate_record(index)[1].is_gap
 
     def skip_gaps(self, index: int) -> int:
@@ -118,6 +141,13 @@ class LogStore:
         while self.is_gap(index):
             index -= 1
         return index
+
+    def get_stored_header(self, index: int) -> Header | None:
+        """Return the header that the files hold at `index`, with or without a proof."""
+        if not 1 <= index <= self.last_index:
+            return None
+        stored = self.locate_record(index)[1].stored_record
+        return stored.header if stored else None
 
     def find_last_index(self, max_index: int, max_term: int) -> int:
         """Return the last index up to `max_index` whose term is at most `max_term`."""
@@ -146,7 +176,7 @@ class LogStore:
         if content is None and (index, part) not in self.damaged_parts:
             content = records.read_data(self.filesystem, first_index, record)
         if content is None:
-            self.damaged_parts[index, part] = None
+            self._mark_damaged(index, part)
             raise EntryUnavailableError(f"the {part} of log entry {index} is damaged")
         return content
 
@@ -161,9 +191,26 @@ class LogStore:
         if not records.is_slot_intact(self.filesystem, first_index, record):
             self._write_slot(first_index, record)
         if records.read_data(self.filesystem, first_index, record) is None:
-            self.damaged_parts[index, "data"] = None
+            self._mark_damaged(index, "data")
             if (content := self._contents.get_value(index)) is not None:
                 self.repair_part(index, "data", content)
+
+    def advance_verification(self) -> None:
+        """Read some unverified entries. Clear `needs_verification` once all repairs are durable."""
+        remaining_bytes = self._limits.verification_bytes
+        while self.unverified_index and remaining_bytes > 0:
+            header = self.locate_record(self.unverified_index)[1].header
+            remaining_bytes -= max(header.data_bytes, _MIN_VERIFICATION_BYTES)
+            if (header.entry_index, "data") not in self.damaged_parts:
+                self.scrub_entry(header.entry_index)
+            self.unverified_index -= 1
+        if (
+            self.metadata.needs_verification
+            and not (self.unverified_index or self.damaged_parts)
+            and self._repair_batch_number <= self.completed_batch_number
+        ):
+            self.metadata.needs_verification = False
+            self.save_metadata_in_background()
 
     def scrub_metadata(self) -> bool:
         """Rewrite both pairs of metadata files if one is damaged. Return whether all are intact."""
@@ -190,6 +237,7 @@ class LogStore:
     def repair_part(self, index: int, part: Part, content: bytes) -> None:
         """Overwrite a damaged part in place. Data must have the digest in its header."""
         first_index, record = self.locate_record(index)
+        self._repair_batch_number = self._next_batch_number
         if part == "header":
             self._fill_gap(first_index, records.decode_header(content))
         elif records.compute_digest(content) == record.header.data_digest:
@@ -197,7 +245,10 @@ class LogStore:
             self._cache_content(index, content)
             del self.damaged_parts[index, part]
 
-    def append_entry(self, term: int, data: bytes) -> None:
+    def append_entry(self, term: int, data: bytes, previous_term: int = 0) -> None:
+        """`previous_term` is the last entry's term in the leader's log. A gap has only a bound."""
+        if not (previous_term and self.is_gap(self.last_index)):
+            previous_term = self.get_term(self.last_index)
         if (
             records.get_end_offset(self._active_records) >= self._limits.segment_bytes
             or len(self._active_records) >= self._limits.segment_entry_count
@@ -212,6 +263,7 @@ class LogStore:
             self.durable_index,
             len(data),
             records.compute_digest(data),
+            records.encode_link(previous_term),
         )
         record = Record(header, records.get_end_offset(self._active_records))
         self._active_records.append(record)
@@ -234,7 +286,8 @@ class LogStore:
         del self._active_records[record_count:]
         size: int | None = records.get_end_offset(self._active_records)
         if self.is_gap(index - 1):
-            size = next((record.offset for record in deleted_records if not record.is_gap), None)
+            stored_records = filter(None, (record.stored_record for record in deleted_records))
+            size = next((record.offset for record in stored_records), None)
         self._queue_operation(
             segments.truncate_segment, self._first_indexes[-1], record_count, size
         )
@@ -242,6 +295,24 @@ class LogStore:
         self.durable_index = min(self.durable_index, self.last_index)
         self._batch_last_index = min(self._batch_last_index, self.last_index)
         self.damaged_parts = {key: None for key in self.damaged_parts if key[0] < index}
+        self.unverified_index = min(self.unverified_index, self.last_index)
+
+    def restore_candidates(self) -> None:
+        """Let a candidate at the end of the log define it, as a start would.
+
+        The commit index came from the deleted entries, so it does not apply to the candidates.
+        """
+        index, successor = self.last_index, None
+        if self.get_stored_header(index) is None:
+            return
+        while self.is_gap(index):
+            first_index, record = self.locate_record(index)
+            self._replace_record(first_index, successor := chain.link_record(record, successor))
+            self.damaged_parts.pop((index, "header"), None)
+            index -= 1
+        self.commit_index = min(self.commit_index, index)
+        for restored_index in range(index + 1, self.last_index + 1):
+            self.scrub_entry(restored_index)
 
     def take_batch(self) -> list[Operation]:
         """Return the pending operations, or none while a batch is in flight."""
@@ -253,10 +324,7 @@ class LogStore:
         operations, self._operations = self._operations, []
         if operations:
             self._next_batch_number += 1
-            self._batch_last_index = min(
-                (index - 1 for index, _ in self.damaged_parts if index > self.durable_index),
-                default=self.last_index,
-            )
+            self._batch_last_index = self._get_syncable_index()
         return operations
 
     def complete_batch(self) -> None:
@@ -264,17 +332,42 @@ class LogStore:
         self.durable_index = self._batch_last_index
         self._contents.evict_values(self.completed_batch_number)
 
+    def _get_syncable_index(self) -> int:
+        """Return the durable index after a sync of the writes so far."""
+        if self.durable_index < self.last_index and self.is_gap(self.durable_index + 1):
+            return self.durable_index  # Only the first of consecutive gaps is in `damaged_parts`.
+        return min(
+            (index - 1 for index, _ in self.damaged_parts if index > self.durable_index),
+            default=self.last_index,
+        )
+
+    def _mark_damaged(self, index: int, part: Part) -> None:
+        self.damaged_parts[index, part] = None
+        # Every start reads the entries after the durable index anyway.
+        if index <= self.durable_index and not self.metadata.needs_verification:
+            self.metadata.needs_verification = True
+            self.save_metadata_in_background()
+
+    def _get_first_record(self, first_index: int) -> Record:
+        """Avoid loading the segment, which would load each later one for its own successor."""
+        is_in_memory = (
+            first_index == self._first_indexes[-1]
+            or first_index in self._sealed_records_with_gaps
+            or self._sealed_records.get_value(first_index)
+        )
+        if not is_in_memory and (
+            record := segments.read_indexed_record(self.filesystem, first_index, first_index)
+        ):
+            return record
+        return self.locate_record(first_index)[1]
+
     def _load_sealed_records(self, position: int) -> list[Record]:
         first_index, next_index = self._first_indexes[position : position + 2]
         sealed_records = self._sealed_records_with_gaps.get(first_index)
         if sealed_records := sealed_records or self._sealed_records.get_value(first_index):
             return sealed_records
         sealed_records = segments.read_records(self.filesystem, first_index, next_index)
-        if sealed_records[-1].is_gap:
-            next_term = self.get_term(next_index)
-            sealed_records = segments.read_records(
-                self.filesystem, first_index, next_index, next_term
-            )
+        sealed_records = chain.link_records(sealed_records, self._get_first_record(next_index))
         self._cache_sealed_records(first_index, sealed_records, batch_number=0)
         for index, record in enumerate(sealed_records, first_index):
             if record.is_gap:
@@ -294,16 +387,26 @@ class LogStore:
     def _queue_header_repair(self, first_index: int, index: int) -> None:
         # Consecutive gaps are filled in order, because each record starts where the last one ends.
         if index == first_index or not self.is_gap(index - 1):
-            self.damaged_parts[index, "header"] = None
+            self._mark_damaged(index, "header")
+
+    def _replace_record(self, first_index: int, record: Record) -> None:
+        """Replace a gap in memory."""
+        segment_records = self._sealed_records_with_gaps.get(first_index, self._active_records)
+        segment_records[record.header.entry_index - first_index] = record
+        if segment_records is not self._active_records:
+            self._cache_sealed_records(first_index, segment_records, self._next_batch_number)
 
     def _fill_gap(self, first_index: int, header: Header) -> None:
         index = header.entry_index
         segment_records = self._sealed_records_with_gaps.get(first_index, self._active_records)
         offset = records.get_end_offset(segment_records[: index - first_index])
-        record = Record(header._replace(commit_index=0, durable_index=0), offset)
-        segment_records[index - first_index] = record
-        if segment_records is not self._active_records:
-            self._cache_sealed_records(first_index, segment_records, self._next_batch_number)
+        record = segment_records[index - first_index].stored_record
+        if record is None or (record.header.term, record.offset) != (header.term, offset):
+            record = Record(header._replace(durable_index=0), offset)
+        for gap in segment_records[index - first_index + 1 :]:
+            if gap.candidate and gap.candidate[1] < record.end_offset:  # It is overwritten.
+                self._replace_record(first_index, gap._replace(candidate=None))
+        self._replace_record(first_index, record)
         del self.damaged_parts[index, "header"]
         self._queue_operation(require_file, records.get_segment_name(first_index))
         self._queue_operation(segments.extend_segment, first_index, record.end_offset)
@@ -319,9 +422,8 @@ class LogStore:
         self._cache_sealed_records(first_index, self._active_records, self._next_batch_number)
         self._first_indexes.append(self.last_index + 1)
         self._active_records = []
-        # The first write creates each file.
-        self._unsynced_names[records.get_segment_name(self.last_index + 1)] = None
-        self._unsynced_index_names[records.get_index_name(self.last_index + 1)] = None
+        for get_name in (records.get_segment_name, records.get_index_name):
+            self._operations.append(partial(self.filesystem.create, get_name(self.last_index + 1)))
         self._unsynced_names[DIRECTORY] = None
 
     def _write_metadata(self) -> None:
@@ -339,13 +441,7 @@ class LogStore:
         self._operations.append(partial(self.filesystem.write, name, record.offset, buffers))
 
     def _write_slot(self, first_index: int, record: Record) -> None:
-        name, offset = (
-            records.get_index_name(first_index),
-            records.get_slot_offset(first_index, record),
-        )
-        self._prepare_write(self._unsynced_index_names, name, offset)
-        slot = records.encode_index_slot(record)
-        self._operations.append(partial(self.filesystem.write, name, offset, [slot]))
+        self._pending_slots.append((first_index, record))
 
     def _prepare_write(self, unsynced_names: dict[str, None], name: str, offset: int) -> None:
         if name not in unsynced_names:
@@ -360,10 +456,18 @@ class LogStore:
         self._operations.append(partial(function, self.filesystem, *arguments))
 
     def _queue_syncs(self) -> None:
-        for sync, names in (
-            (self.filesystem.sync, self._unsynced_names),
-            (self.filesystem.start_sync, self._unsynced_index_names),
-        ):
-            if names:
-                self._operations.append(partial(sync, *names))
-                names.clear()
+        if self._unsynced_names:
+            self._operations.append(partial(self.filesystem.sync, *self._unsynced_names))
+            self._unsynced_names.clear()
+        if not self._pending_slots:
+            return
+        index_names: dict[str, None] = {}
+        synced_index = self._get_syncable_index()
+        for first_index, record in self._pending_slots:
+            name = records.get_index_name(first_index)
+            offset = records.get_slot_offset(first_index, record)
+            self._prepare_write(index_names, name, offset)
+            slot = records.encode_index_slot(record, record.header.entry_index <= synced_index)
+            self._operations.append(partial(self.filesystem.write, name, offset, [slot]))
+        self._pending_slots.clear()
+        self._operations.append(partial(self.filesystem.start_sync, *index_names))

@@ -1,0 +1,24 @@
+# Nothing tied an entry to its predecessor
+
+**Found by** an independent model tester, in two forms. A backup with an uncommitted version, copied over a replica's
+directory, changed that committed version. And with one header damaged on two replicas after a failover, the third
+answered "missing" for its intact copy, so the cluster stayed down.
+
+**Cause.** A start joined any segments, and a gap took the term of the next header, which the holder of the copy had
+never seen.
+
+**Fix.** Each header names its predecessor's term. The last entry defines the log, and an earlier entry without a proof
+becomes a gap that a peer's header confirms or replaces (`replication/chain.py`). The metadata's commit index has a
+term, so it does not apply to another history's segments. `verify` reports both mismatches.
+
+**Failed attempts.** Cutting the log at the mismatch was rejected, because it could delete the only copy. The first
+version failed in 3 of 3,000 schedules: a replaced entry's slot survived a power loss, and a misdirected slot was taken
+for a segment's first. A scripted test then showed that a torn gap could count as durable behind an earlier gap.
+
+**Limit.** Headers of formats 1 and 2 name no predecessor. Two such entries that meet exactly at a segment boundary are
+still joined, and the second form remains for them.
+
+**Tests.** `tests/replication/test_mixed_histories.py`. The workload `files` changes or loses a committed entry in 25
+of 500 schedules on the replication package of 0.3.0.
+
+**Cost.** Log format 3, and one more slot read per segment at a start (not measured).

@@ -1,0 +1,47 @@
+"""Ties each entry to its successor, so that files of two histories cannot form one log.
+
+An old copy that is laid over a newer log can hold uncommitted entries that the cluster replaced.
+So the last entry defines the log, and an earlier entry belongs to it only with one of these proofs:
+
+- It has the term of a later entry of the log. One leader wrote both.
+- The header of the next entry of the log names its term.
+- An entry that follows it through such links records it as committed.
+
+An entry without a proof becomes a gap. It stays on disk as the gap's `candidate`, until a peer's
+header confirms or replaces it.
+"""
+
+from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, Header, Record, create_gap
+
+
+def link_records(segment_records: list[Record], successor: Record | None) -> list[Record]:
+    """Apply `link_record` from the last record to the first."""
+    linked = []
+    for record in reversed(segment_records):
+        linked.append(successor := link_record(record, successor))
+    return linked[::-1]
+
+
+def link_record(record: Record, successor: Record | None) -> Record:
+    """Return the stored record if it has a proof, or else a gap. `successor` is already linked."""
+    stored, index = record.stored_record, record.header.entry_index
+    if successor is None:
+        return stored or record
+    term = successor.header.previous_term or successor.header.term
+    if stored is None:
+        return create_gap(index, term)
+    header, next_stored = stored.header, successor.stored_record
+    is_linked = next_stored is not None and is_predecessor(header, next_stored.header)
+    commit_index = successor.header.commit_index if is_linked else 0
+    if header.term == term or (is_linked and not successor.is_gap) or index <= commit_index:
+        return stored
+    # A commit before `fedauc recover` proves nothing about the history after it.
+    if 0 < term - header.term < MIN_OVERRIDE_TERM_STEP:
+        commit_index = max(commit_index, header.commit_index)
+    return create_gap(index, term, commit_index, stored)
+
+
+def is_predecessor(header: Header, next_header: Header) -> bool:
+    if next_header.previous_term:
+        return header.term == next_header.previous_term
+    return header.term <= next_header.term

@@ -1,0 +1,55 @@
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from fedauc.cli.main import app
+from fedauc.replication import records
+from fedauc.replication.filesystem import lock_directory
+from fedauc.replication.store import LogStore, StoreLimits
+from tests.replication.test_store import flush_store
+
+MANUAL_PATH = Path(__file__).parents[2] / "docs" / "operations.md"
+
+
+@pytest.fixture
+def replica_directory(tmp_path):
+    arguments = ["init", str(tmp_path / "cluster"), "--replica=localhost:7400"]
+    assert CliRunner().invoke(app, arguments).exit_code == 0
+    return tmp_path / "cluster" / "replicas" / "0"
+
+
+def append_empty_entry(replica_directory):
+    with lock_directory(replica_directory / "log") as filesystem:
+        store = LogStore(filesystem, records.read_metadata(filesystem), StoreLimits())
+        store.append_entry(1, b"")
+        flush_store(store)
+
+
+def test_backup_commands_of_the_manual_verify_the_new_copy_each_time(replica_directory, tmp_path):
+    section = MANUAL_PATH.read_text().partition("## Backup and restore")[2]
+    script = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
+    (tmp_path / "copies").mkdir()
+    for documented, local in {
+        "sudo ": "",
+        "/backup/": f"{tmp_path}/copies/",
+        "/var/lib/fedauc/replica": str(replica_directory),
+        "/opt/fedauc/bin/fedauc": f"{sys.executable} -m fedauc",
+    }.items():
+        script = script.replace(documented, local)
+    for entry_count in (1, 2):
+        append_empty_entry(replica_directory)
+        output = subprocess.check_output(["sh", "-ec", script], text=True)
+        assert output.startswith(f"{entry_count} entries are intact")
+
+
+@pytest.mark.parametrize("command", [["verify"], ["recover", "--yes"]])
+def test_backup_with_a_nested_copy_is_refused(replica_directory, tmp_path, command):
+    shutil.copytree(replica_directory, tmp_path / "backup")
+    shutil.copytree(replica_directory, tmp_path / "backup" / "replica")
+    result = CliRunner().invoke(app, [*command, str(tmp_path / "backup")])
+    assert "contains another replica directory" in str(result.exception)

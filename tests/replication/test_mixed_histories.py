@@ -1,0 +1,109 @@
+"""Log directories whose files come from two points in time."""
+
+import pytest
+
+from fedauc.replication import records
+from fedauc.replication.offline import ReadOnlyLog
+from tests.replication.support import DROP, ScriptedCluster, read_available_entries
+from tests.replication.test_store import append_entries, create_store, flush_store, open_store
+
+
+def write_entries(store, term, count, is_committed=True):
+    for _ in range(count):
+        append_entries(store, term, 1)
+        flush_store(store)
+        if is_committed:
+            store.commit_index = store.last_index
+    store.save_commit_index()
+    flush_store(store)
+    store.filesystem.finish_background_syncs()
+
+
+@pytest.mark.parametrize("suffixes", [("",), (".segment", ".index"), (".index",), (".segment",)])
+@pytest.mark.parametrize("follows_override", [False, True])
+def test_entry_of_a_copied_backup_is_never_read_as_committed(suffixes, follows_override):
+    for common_count in range(1, 5):
+        for stale_count in range(1, 6):
+            disk, store = create_store()
+            write_entries(store, 1, common_count)
+            write_entries(store, 1, stale_count, is_committed=follows_override)
+            backup = disk.copy_durable_contents()
+            store.truncate_log(common_count + 1)
+            store.commit_index = store.metadata.commit_index = common_count
+            write_entries(store, 2 + follows_override * records.MIN_OVERRIDE_TERM_STEP, 9)
+            expected = read_available_entries(store)
+            for name, content in backup.items():
+                if name.endswith(suffixes):
+                    disk.replace_file(name, content)
+            log = ReadOnlyLog(disk)
+            list(log)
+            assert log.damage
+            for _ in range(2):
+                assert read_available_entries(open_store(disk)).items() <= expected.items()
+
+
+def test_stored_commit_index_does_not_apply_to_the_segments_of_a_backup():
+    disk, store = create_store()
+    write_entries(store, 1, 1)
+    write_entries(store, 1, 2, is_committed=False)
+    backup = disk.copy_durable_contents()
+    store.truncate_log(2)
+    write_entries(store, 2, 2)
+    for name in (records.get_segment_name(1), records.get_index_name(1)):
+        disk.replace_file(name, backup[name])
+    store = open_store(disk)
+    assert (store.commit_index, store.metadata.has_lost_data) == (1, True)
+
+
+@pytest.mark.parametrize("stale_count", [1, 7, 9])  # Seven entries fill the first segment.
+def test_replica_replaces_the_uncommitted_entries_of_a_copied_backup(stale_count):
+    cluster = ScriptedCluster(3)
+    leader_id = cluster.find_leader().replica_id
+    cluster.intercept = lambda sender_id, *_: DROP if sender_id == leader_id else 0
+    for _ in range(stale_count):
+        cluster.propose_entry(b"uncommitted")
+    cluster.wait_until(lambda: len(cluster.checker.committed) > 1)
+    backup = cluster.disks[leader_id].copy_durable_contents()
+    cluster.intercept = None
+    for _ in range(20):
+        cluster.commit_entry(b"committed")
+    cluster.wait_for_convergence()
+    cluster.stop_replica(leader_id)
+    for name, content in backup.items():
+        cluster.disks[leader_id].replace_file(name, content)
+    cluster.start_replica(leader_id)
+    assert b"uncommitted" not in read_available_entries(cluster.processes[leader_id].store).values()
+    cluster.scheduler.run_for(3)
+    cluster.checker.check_final_disks()
+
+
+def test_former_leader_supplies_an_entry_that_it_has_not_stored_as_committed():
+    cluster = ScriptedCluster(3)
+    leader_id, *other_ids = cluster.list_leader_first()
+    index = cluster.commit_entry(b"last of its term")
+    cluster.stop_replica(leader_id)
+    cluster.scheduler.run_for(3)
+    for replica_id in other_ids:
+        cluster.stop_and_erase_header(replica_id, index)
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(10)
+    assert cluster.has_converged()
+    assert cluster.read_from_all(index) == {b"last of its term"}
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_acknowledged_entry_survives_the_torn_first_batch_of_the_next_term(replica_count):
+    cluster = ScriptedCluster(replica_count)
+    index = cluster.commit_entry(b"acknowledged")
+    cluster.wait_for_convergence()
+    for replica_id, disk in enumerate(cluster.disks):
+        store = cluster.processes[replica_id].store
+        append_entries(store, store.metadata.term + 1, 2)
+        flush_store(store)
+        disk.finish_background_syncs()
+        cluster.stop_and_erase_header(replica_id, index + 1)
+        disk.damage_file(records.get_index_name(1), (index * records.INDEX_SLOT_BYTES, None))
+    cluster.checker.leader_logs[store.metadata.term + 1] = [store.get_term(index)] * index
+    cluster.start_all_replicas()
+    cluster.wait_until(lambda: len(cluster.checker.committed) > index)
+    assert cluster.read_from_all(index) == {b"acknowledged"}

@@ -1,0 +1,86 @@
+"""`fedauc recover` never prefers an older log, and discards only what the operator has named."""
+
+import itertools
+
+import pytest
+
+from fedauc.replication import records
+from fedauc.replication.filesystem import StorageError
+from tests.replication.support import ScriptedCluster
+
+
+def create_cluster_with_stale_log():
+    """Replicas 0 to 2 are empty, 3 lacks the last entry, and 4 has it. All are recovering."""
+    cluster = ScriptedCluster(5)
+    cluster.stop_replica(3)
+    cluster.scheduler.run_for(2)
+    index = cluster.commit_entry(b"newest")
+    cluster.scheduler.run_for(1)
+    cluster.stop_replica(4)
+    for replica_id in range(3):
+        cluster.replace_disk(replica_id, {})
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(2)
+    return cluster, index
+
+
+@pytest.mark.parametrize(
+    "replica_ids", [*itertools.permutations((0, 1, 4)), (0, 1, 2, 3, 4), (3, 0, 1, 4)]
+)
+def test_newest_log_wins_in_any_order(replica_ids):
+    cluster, index = create_cluster_with_stale_log()
+    for replica_id in replica_ids:
+        cluster.stop_replica(replica_id)
+    for replica_id in replica_ids:
+        cluster.override_recovery(replica_id)
+        cluster.scheduler.run_for(10)
+    assert cluster.read_from_all(index) == {b"newest"}
+
+
+@pytest.mark.parametrize("is_survivor_running", [False, True])
+def test_empty_replicas_do_not_elect_each_other(is_survivor_running):
+    for seed in range(4):
+        cluster = ScriptedCluster(3, seed)
+        index = cluster.commit_entry(b"data")
+        cluster.wait_for_convergence()
+        if not is_survivor_running:
+            cluster.stop_replica(0)
+        for replica_id in (1, 2):
+            cluster.replace_disk(replica_id, {})
+        for replica_id in (1, 2):
+            cluster.override_recovery(replica_id)
+        cluster.scheduler.run_for(10)
+        cluster.start_replica(0)
+        assert cluster.read_from_all(index) == {b"data"}
+
+
+def test_loss_of_a_known_log_needs_its_last_index():
+    cluster, index = create_cluster_with_stale_log()
+    cluster.stop_replica(4)
+    for replica_id in (0, 1, 3):
+        assert cluster.override_recovery(replica_id).required_index == index
+    cluster.scheduler.run_for(20)
+    assert cluster.find_leader() is None
+    assert f"--discard-through {index}`" in cluster.get_status(3).detail
+    with pytest.raises(StorageError, match=f"end at {index}"):
+        cluster.override_recovery(3, index + 1)
+    del cluster.checker.committed[1:]
+    for replica_id in (0, 1, 3):
+        assert cluster.override_recovery(replica_id, index).discarded_indexes[-1] == index
+    cluster.commit_entry(b"replacement")
+
+
+@pytest.mark.parametrize("suffixes", [[".segment"], [".segment", ".index"]])
+def test_loss_of_own_committed_entries_needs_their_last_index(suffixes):
+    cluster = ScriptedCluster(1)
+    for _ in range(10):
+        cluster.commit_entry(b"data")
+    cluster.scheduler.run_for(len(suffixes) - 0.9)  # Only an idle replica stores its commit index.
+    cluster.stop_replica(0)
+    for suffix in suffixes:
+        cluster.disks[0].lose_file(records.get_segment_name(9).replace(".segment", suffix))
+    with pytest.raises(StorageError, match=r"entries 9 to 11 may be committed"):
+        cluster.override_recovery(0)
+    del cluster.checker.committed[8:]
+    assert cluster.override_recovery(0, 11).discarded_indexes == range(9, 12)
+    assert cluster.commit_entry(b"replacement") == 10
