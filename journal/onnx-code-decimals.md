@@ -5,5 +5,6 @@
 - **Cause:** The graph's pattern for a code's quantity allowed only spaces and two zeros.
 - **Fix:** It accepts every spelling of `parse_code` that `Cast` can parse. Digit groups, leading punctuation and digits
   outside ASCII stay a known issue: standard ONNX cannot delete characters.
+  One pattern per digit and position could read them, and was not tried.
 - **Test:** `test_onnx_reads_a_code_as_predict_does`.
 - **Cost:** Not measured.

@@ -23,11 +23,11 @@ from fedauc.client.model_file import load_model
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
-from fedauc.simulation import runner
+from fedauc.errors import FedaucError
+from fedauc.simulation import runner, watchdog
 from fedauc.simulation.faults import ROLLBACK_VERSION_COUNT
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET
 from fedauc.simulation.settings import SimulationSettings
-from fedauc.simulation.watchdog import SimulationError
 from tests.support import wait_until
 
 MEMBER_COUNT = 12
@@ -326,7 +326,7 @@ def test_file_in_the_working_directory_does_not_replace_a_library(simulation, mo
     for name in "secrets", "signal":
         (simulation.directory / f"{name}.py").write_text("open('imported', 'w').close()")
     (simulation.directory / "scenario.toml").write_text("replica_round_trip_ms = 1")
-    with suppress(SimulationError, EOFError):
+    with suppress(FedaucError):
         run_in_process(simulation, replica_count=1, scenario_path=Path("scenario.toml"))
     assert not Path("imported").exists()
     assert simulation.read_report()["state"] == "finished"
@@ -343,6 +343,7 @@ def test_replica_that_exits_after_the_job_fails_the_run(simulation, monkeypatch)
         self._cluster.groups[follower_id].process.wait()
 
     monkeypatch.setattr(runner._Simulation, "_check_promotions", kill_follower_after_promotions)
+    monkeypatch.setattr(watchdog, "CHECK_SECONDS", 3)  # No short wait notices the exit by chance.
     problems = run_in_process(simulation, replica_count=3).list_problems()
     assert any("exited with status -9" in problem for problem in problems)
 
