@@ -56,11 +56,11 @@ def check_partitions(
     spec: FeatureSpec,
     consent: Consent,
 ) -> CheckResult:
+    findings = _check_emptied_partitions(entries, earlier_jobs, consent)
     entries = [entry for entry in entries if any(entry.partition.row_counts)]
     comparison = HoldoutComparison(spec)
     column_keys = comparison.columns
     window = _create_window(entries, earlier_jobs, spec, column_keys)
-    findings: list[LocalFinding] = []
     faulty: set[Partition] = set()
     for message, profiles in _run_checks(window, earlier_jobs, spec, comparison):
         partitions = [partition for profile in profiles for partition in profile.partitions]
@@ -179,6 +179,19 @@ def _run_checks(
         text = f"partitions that are copies of others, and repeat their rows: {copy_count}"
         yield PartitionFinding(DataFinding(kind="volume", text=text))
     yield from check_columns(window, comparison)
+
+
+def _check_emptied_partitions(
+    entries: Sequence[CacheEntry], earlier_jobs: Sequence[JobRecord], consent: Consent
+) -> list[LocalFinding]:
+    """A CSV file that a failed export truncated is a valid table without rows."""
+    paths = {os.fsdecode(record.path) for job in earlier_jobs for record in job.partitions}
+    partitions = (entry.partition for entry in entries)
+    if not (emptied := [p for p in partitions if p.path in paths and not any(p.row_counts)]):
+        return []
+    text, is_allowed = "a file that had rows now has none", consent.allows_finding("volume", "")
+    message = DataFinding(kind="volume", text=text, is_steady=is_allowed)
+    return [_name_partitions(message, emptied, len(entries))]
 
 
 def _name_partitions(message: DataFinding, partitions: list[Partition], total: int) -> LocalFinding:
