@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from fedauc.algorithms.comparison import Estimate, compare_auc
+from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
@@ -34,6 +35,7 @@ from fedauc.rounds.records import (
     Record,
     VersionCommitted,
 )
+from fedauc.rounds.scored_version import find_scored_version
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
 
@@ -149,17 +151,32 @@ def _list_new_faults(
 
 
 def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
-    """Members' shared scores measure the parent of `record` without the table's labels."""
-    if record.version - 1 == job.plan.start_version:
+    """Members' shared scores measure the parent of a version without the table's labels."""
+    if not _measure_parent(record, job, archive):
         return
+    if not (scored := find_scored_version(record, archive)):
+        if job.spec.min_sum_rows >= MIN_GROUP_ROWS:  # A smaller class never shares scores.
+            yield "the job's last rounds lack the members' scores of a class"
+        return
+    estimate = estimate_member_auc(scored.snapshot.pool_entries)
+    if estimate and (parent := _measure_parent(scored, job, archive)):
+        auc, separation = parent
+        if _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * separation:
+            yield (
+                f"held-out table: version {scored.version - 1} has AUC {auc:.3f} on it, but "
+                f"{estimate[0]:.3f} on the members' rows"
+            )
+
+
+def _measure_parent(
+    record: VersionCommitted, job: JobStarted, archive: Archive
+) -> tuple[float, float] | None:
+    """Return the held-out AUC and least separation of the previous round, if that is positive."""
+    if record.version - 1 == job.plan.start_version:
+        return None
     metrics = archive.read_version(record.version - 1)[0].metrics
-    holdout_separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
-    estimate = holdout_separation > 0 and estimate_member_auc(record.snapshot.pool_entries)
-    if estimate and _bound_separation(*estimate, 1) < MIN_SEPARATION_SHARE * holdout_separation:
-        yield (
-            f"held-out table: version {record.version - 1} has AUC {metrics.auc:.3f} on it, but "
-            f"{estimate[0]:.3f} on the members' rows"
-        )
+    separation = _bound_separation(metrics.auc, sum(metrics.positive_histogram), -1)
+    return (metrics.auc, separation) if separation > 0 else None
 
 
 def _check_accumulated_loss(
@@ -194,15 +211,17 @@ def _check_recorded_aucs(
         or earlier.metrics.auc - record.metrics.auc <= MAX_AUC_LOSS
     ):
         return
-    job, scored = archive.get_job(record.job_id), earlier
+    job, scored = archive.get_job(record.job_id), find_scored_version(earlier, archive) or earlier
     if difference.low > 0 and job.parent_version == version:
         # A new fraud pattern also lowers both AUCs. But it already does so in the job's first
         # round, in which members score their current rows with the promoted weights.
         first_version = job.start_version + 1
         first = archive.read_version(first_version)[0] if first_version < record.version else record
         assert isinstance(first, VersionCommitted)
-        scored = first
-    entries = scored.snapshot.pool_entries, record.snapshot.pool_entries
+        if estimate_member_auc(first.snapshot.pool_entries):
+            scored = first
+    last = find_scored_version(record, archive) or record
+    entries = scored.snapshot.pool_entries, last.snapshot.pool_entries
     old, new = estimate_member_auc(*entries), estimate_member_auc(*reversed(entries))
     if old and new and old[0] - new[0] > MAX_AUC_LOSS:
         yield (
