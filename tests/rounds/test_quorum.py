@@ -2,6 +2,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import Update
@@ -88,6 +89,19 @@ def test_job_fails_when_declines_leave_no_quorum():
     system.send_updates([3, 4, 5])
     assert system.get_status().job.state == "failed"
     assert "column 'a' is missing" in system.get_status().job.reason
+
+
+@pytest.mark.parametrize("decline_count", range(3))
+def test_job_fails_when_malformed_updates_leave_no_quorum(decline_count):
+    system = start_second_round()
+    for member in system.members[:decline_count]:
+        member.session.decline_job(1, "column 'a' is missing")
+    for member in system.members[decline_count:3]:
+        member.change_update = lambda update: replace(update, payload=b"")
+    system.send_updates(ALL_MEMBERS[decline_count:])
+    job = system.get_status().job
+    assert job.state == "failed"
+    assert "bank_2" in job.reason and "malformed update: the payload's 0 bytes" in job.reason
 
 
 def test_waiting_round_waits_for_a_member_that_reads_its_files():

@@ -9,7 +9,7 @@ from fedauc.masking.plan import Integers
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum
+from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum, join_names
 from fedauc.rounds.records import JobStarted
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.timing import RoundTimer
@@ -143,26 +143,34 @@ class ParticipationTracker:
         possible_count = np.count_nonzero(is_expected | self._has_reported)
         if is_expected.any() and possible_count >= quorum.required_count:
             return f"waiting for connected members: updates from {shortfall}"
-        return f"no quorum: updates from {shortfall}"
+        return f"no quorum: updates from {shortfall}{self._describe_refusals()}"
+
+    def _describe_refusals(self) -> str:
+        if not (findings := self.list_refusals()):
+            return ""
+        names = [self._state.roster[finding.member_index].name for finding in findings]
+        return f"; refused: {join_names(names)} ({names[0]} sent a {findings[0].reason})"
 
     def _compute_close_time(self, now: float) -> float:
         quorum = self.quorum
-        answer_count = np.count_nonzero(self._has_reported) + len(self._declines)
+        answer_count = (
+            np.count_nonzero(self._has_reported) + len(self._declines) + len(self.refusals)
+        )
         if answer_count < quorum.required_count <= quorum.member_count:
             return math.inf
         is_awaited = quorum.is_member & ~self._has_reported
-        is_awaited[list(self._declines)] = False
+        is_awaited[[*self._declines, *self.refusals]] = False
         if quorum.find_shortfall(self._has_reported):
             if not is_awaited.any():
                 raise TrainingError(self._explain_failure())
             return math.inf
         is_awaited &= ~self._is_excluded
-        is_awaited[list(self.refusals)] = False
         return self._timer.compute_close_time(is_awaited, self._is_connected, now)
 
     def _explain_failure(self) -> str:
         shortfall = self.quorum.find_shortfall(self._has_reported)
         message = f"every member has answered, but there are updates from {shortfall}"
+        message += self._describe_refusals()
         if self._declines:
             names = [self._state.roster[index].name for index in sorted(self._declines)]
             message += (
