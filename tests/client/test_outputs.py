@@ -25,6 +25,7 @@ from fedauc.api import (
 )
 from fedauc.cli.main import app
 from fedauc.data.spec import LabelValues
+from fedauc.data.split import Split
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, write_parquet
 
@@ -51,9 +52,9 @@ def model_and_table(tmp_path_factory):
         "label": generator.random(ROW_COUNT) < 0.1,
     }
     table = pa.table(columns)
-    model = create_basis_model(
-        fit_holdout(tmp_path_factory.mktemp("holdout"), table).spec, unit_count=96, head_size=12
-    )
+    spec = fit_holdout(tmp_path_factory.mktemp("holdout"), table).spec
+    # No row has trained these random weights.
+    model = create_basis_model(replace(spec, split=Split()), unit_count=96, head_size=12)
     scores = predict_table(model, table)
     labels = generator.normal(scores, scores.std()) > scores.mean() + 2 * scores.std()
     metrics = compute_metrics(scores[labels], scores[~labels])

@@ -10,9 +10,7 @@ from msgspec.structs import replace
 from fedauc.client.evaluation import compare_models, evaluate_model
 from fedauc.data.errors import DataError
 from fedauc.data.holdout import read_holdout
-from fedauc.data.lineage import inherit_sketches
 from fedauc.data.spec import FeatureSettings
-from fedauc.data.split import Sketch, Split
 from fedauc.training import holdout as parts
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column, write_parquet
@@ -179,9 +177,3 @@ def test_streamed_chunks_equal_those_of_the_whole_matrix(
     expected = parts.encode_holdout(*parts.split_holdout(rows, fraction, separate))
     chunks, probe_rows = parts.encode_table(holdout, fraction)
     assert (list(chunks), probe_rows) == expected
-
-
-def test_job_with_more_sketches_than_its_parent_keeps_each_ancestor():
-    sketches = [Sketch(("amount",), (index,)) for index in range(7)]
-    parent = Split(sketches=tuple(sketches[3:]), own_sketch_count=2)
-    assert inherit_sketches(sketches[:3], parent) == (*sketches[:4], *sketches[5:])

@@ -99,7 +99,7 @@ def test_onnx_matches_the_space_padding_of_the_holdout(tmp_path, prefix):
 
 def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
     parent = create_basis_model(holdout.spec)
-    path = write_parquet(tmp_path / "next.parquet", create_table(range(500, 1500)))
+    path = write_parquet(tmp_path / "next.parquet", create_table(range(500, 1500), seed=1))
     spec = read_holdout(path, "label", FeatureSettings(), parent_spec=holdout.spec).spec
     assert get_feature(spec, "merchant_id").get_matcher().find_index("M01499") >= 0
     weights = transfer_weights(parent.model_settings, holdout.spec, spec, parent.weights)
@@ -110,7 +110,9 @@ def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
 def test_new_merchants_replace_those_that_no_longer_occur(tmp_path):
     spec = None
     for start in (0, 5000, 10_000):
-        path = write_parquet(tmp_path / "day.parquet", create_table(range(start, start + 5000)))
+        path = write_parquet(
+            tmp_path / "day.parquet", create_table(range(start, start + 5000), seed=start)
+        )
         spec = read_holdout(path, "label", FeatureSettings(), parent_spec=spec).spec
     feature = get_feature(spec, "merchant_id")
     assert len(feature.lookup_values) <= MAX_LOOKUP_VALUES

@@ -22,6 +22,7 @@ from fedauc.training.evaluator import (
     compute_holdout_metrics,
 )
 from fedauc.training.holdout import encode_table
+from fedauc.training.validation import Validator, ValidatorState
 from tests.data.support import write_parquet
 
 SETTINGS = {
@@ -90,6 +91,13 @@ def test_recorded_metrics_are_those_of_the_predicted_scores(scored_table):
         assert np.mean(scores[labels] > threshold.score) == threshold.recall
     actual = np.concatenate(collect_report_scores(shards))
     np.testing.assert_array_equal(actual, np.r_[scores[labels], scores[~labels]])
+
+
+def test_validation_has_the_auc_of_the_predicted_scores(scored_table):
+    holdout, model, network, scores = scored_table
+    rows = holdout.features[holdout.labels], holdout.features[~holdout.labels]
+    validator = Validator(network, rows, model.get_weights(), ValidatorState())
+    assert validator.get_auc() == pytest.approx(roc_auc_score(holdout.labels, scores), abs=1e-6)
 
 
 def test_baseline_has_the_predicted_scores(scored_table):

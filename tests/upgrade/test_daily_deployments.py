@@ -1,10 +1,14 @@
 """Runs this release on deployments that 0.2.0 and 0.3.0 wrote. See write_fixture_0_2_0.py."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedauc.api import load_model
+from fedauc.client.submission import read_job_holdout
+from fedauc.protocol.job import load_job_spec
 from fedauc.rounds.records import RECORD_FORMAT_VERSION
 from fedauc.training import trainer
+from fedauc.training.holdout import compute_report_mask
 from tests.support import wait_until
 from tests.upgrade import support
 from tests.upgrade.fixture_writing import MEMBER_NAMES
@@ -81,6 +85,13 @@ def test_job_that_was_running_ends_with_a_reason(cluster, is_job_resumable):
 @pytest.mark.parametrize("version", [12, 16, 18])
 def test_exported_version_and_old_model_file_give_the_same_scores(cluster, root, version):
     support.assert_version_exports(cluster, root, version)
+
+
+def test_warm_start_with_another_split_reports_no_trained_row(cluster, root):
+    spec, parent = load_job_spec(root / "job-1.toml"), cluster.get_model(LAST_VERSION)
+    is_trained = ~compute_report_mask(read_job_holdout(spec, parent), None, False)
+    holdout = read_job_holdout(replace(spec, reference_fraction=0.1), parent)
+    assert is_trained.any() and not (is_trained & compute_report_mask(holdout, 0.1, False)).any()
 
 
 def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(cluster, root):

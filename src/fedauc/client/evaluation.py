@@ -17,7 +17,8 @@ from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
 from fedauc.data.labels import select_labelled_rows
-from fedauc.data.lineage import LineageError, RowTracer, get_split
+from fedauc.data.lineage import LineageError, RowTracer
+from fedauc.data.released_split import get_split
 from fedauc.data.spec import LabelValues, normalize_column_name
 from fedauc.data.split import DEFAULT_REFERENCE_FRACTION, Split
 
@@ -114,12 +115,11 @@ def _score_classes(
     labels = results[0].labels
     is_kept = np.ones_like(labels)
     for model, result in zip(models, results, strict=True):
-        if result.tracer.detect_overlap(result.split) is not False:
-            try:
-                is_kept &= ~result.tracer.mark_trained_rows(result.split)
-            except LineageError as error:
-                reason = f"version {model.version}: {error}; --all-rows measures on them too"
-                raise DataError(reason) from error
+        try:
+            is_kept &= ~result.tracer.find_trained_rows(result.split)[0]
+        except LineageError as error:
+            reason = f"version {model.version}: {error}; --all-rows measures on them too"
+            raise DataError(reason) from error
     scores = [(r.scores[is_kept & labels], r.scores[is_kept & ~labels]) for r in results]
     return scores, int(np.count_nonzero(~is_kept))
 

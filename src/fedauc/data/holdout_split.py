@@ -9,11 +9,24 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.lineage import LineageError, RowTracer, create_sketches, inherit_sketches
+from fedauc.data.lineage import LineageError, RowTracer
+from fedauc.data.row_hashes import compute_row_digests, hash_rows
 from fedauc.data.rows import Holdout
+from fedauc.data.sketches import create_class_sketches
 from fedauc.data.spec import FeatureSpec, normalize_column_name
-from fedauc.data.split import Split, SplitRule, mark_reference_rows
+from fedauc.data.split import (
+    Split,
+    SplitRule,
+    TableSketch,
+    TrainedTable,
+    create_split,
+    encode_digests,
+    mark_reference_rows,
+    mark_report_rows,
+)
 from fedauc.data.threads import create_array_executor
+
+MAX_LISTED_GROUP_COUNT = 64
 
 LabelledBatches = tuple[list[Batch], NDArray[np.bool_]]
 
@@ -50,27 +63,56 @@ def split_table(
 ) -> Holdout:
     """Return the table, with a spec that records the split for later jobs."""
     tracer = trace_rows(rows, [Split((rule,)), parent, promoted], column_names)
-    hashes, rules, baseline_error = tracer.row_hashes[rule].copy(), [rule], ""
+    labels, hashes = rows[1], tracer.row_hashes[rule].copy()
+    is_trained, rules, baseline_error = np.zeros_like(labels), [rule], ""
     for split in (parent, promoted):
-        if tracer.detect_overlap(split) is False:
-            continue
         try:
-            is_trained = tracer.mark_trained_rows(split)
+            is_found, found_rules = tracer.find_trained_rows(split)
+            if len(np.unique(labels[~(is_trained | is_found)])) < 2:
+                raise LineageError(
+                    "the model may have trained on all rows of a class; add new rows"
+                )
         except LineageError as error:
             if split is parent:
                 reason = f"the warm start could not be measured: {error}; or start cold"
                 raise DataError(reason, rows[0][0].path) from error
             baseline_error = str(error)
             continue
-        hashes[is_trained & ~mark_reference_rows(hashes, rule.reference_fraction)] %= 2**32
-        rules += [earlier for earlier in split.rules if earlier in tracer.row_hashes]
+        is_trained |= is_found
+        rules += found_rules
 
+    is_selected = mark_reference_rows(hashes, rule.reference_fraction)
+    if len(np.unique(labels[~(is_trained | is_selected)])) < 2:  # See `mark_report_rows`.
+        is_selected[:], rules[0] = False, msgspec.structs.replace(rule, reference_fraction=0.0)
+    hashes[is_trained & ~is_selected] %= 2**32
     holdout = Holdout(spec, *rows, hashes, reference, baseline_error)
-    is_reference = mark_reference_rows(hashes, rule.reference_fraction)
-    fraud_batches = list(holdout.take_rows(np.flatnonzero(is_reference & holdout.labels)))
+    is_report = mark_report_rows(hashes, labels, rule.reference_fraction)
+
+    tables = parent.list_tables()
+    if rule.reference_fraction and not is_report.all():
+        tables.insert(0, _describe_table(holdout, tracer, rule, rules, ~is_report))
+        if tables[0].sketch.is_recognizable():  # It has the rules of the tables that are not.
+            tables = [table for table in tables if table.sketch.is_recognizable()]
     if reference:
-        is_used = reference.labels & ~np.isin(reference.row_hashes, hashes[~is_reference])
-        fraud_batches += reference.take_rows(np.flatnonzero(is_used))
-    sketches = create_sketches(spec, holdout.batches[0], fraud_batches)
-    split = Split(tuple(dict.fromkeys(rules)), inherit_sketches(sketches, parent), len(sketches))
-    return replace(holdout, spec=msgspec.structs.replace(spec, split=split))
+        is_used = ~np.isin(reference.row_hashes, hashes[is_report])
+        digests = [compute_row_digests(b, rule, hash_rows(b, rule)) for b in reference.batches]
+        classes = create_class_sketches(reference, rule, np.concatenate(digests), is_used)
+        index = int(bool(tables) and not tables[0].sketch.is_separate)
+        tables.insert(index, TrainedTable((rule,), TableSketch(classes, is_separate=True)))
+    return replace(holdout, spec=msgspec.structs.replace(spec, split=create_split(rule, tables)))
+
+
+def _describe_table(
+    holdout: Holdout,
+    tracer: RowTracer,
+    rule: SplitRule,
+    applied_rules: list[SplitRule],
+    is_reference: NDArray[np.bool_],
+) -> TrainedTable:
+    classes = create_class_sketches(holdout, rule, tracer.row_digests[rule], is_reference)
+    # A rule also selects rows of later tables, which can leave none of a few days for the report.
+    hashes = tracer.row_hashes[rule]
+    groups = np.unique_counts(hashes[is_reference]).values
+    if len(groups) <= MAX_LISTED_GROUP_COUNT and not np.isin(hashes[~is_reference], groups).any():
+        return TrainedTable((rule,), TableSketch(classes, reference_groups=encode_digests(groups)))
+    return TrainedTable(tuple(dict.fromkeys(applied_rules)), TableSketch(classes))

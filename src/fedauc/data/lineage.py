@@ -2,10 +2,13 @@
 
 A split rule finds them exactly while their cells stay the same. Sketches show whether a table has
 such rows at all, and whether changed cells have hidden them from the rules. See
-journal/split-lineage.md.
+journal/split-lineage.md and journal/table-recognition.md.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,137 +17,222 @@ from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.row_hashes import (
     Hashes,
-    hash_cells,
+    compute_row_digests,
+    hash_keys,
     hash_rows,
-    map_column_names,
     separate_equal_rows,
 )
-from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
-from fedauc.data.split import Sketch, Split, SplitRule, mark_reference_rows
+from fedauc.data.sketches import MAX_ROW_COLLISION_RATE, Mask, estimate_collision_rate
+from fedauc.data.spec import normalize_column_name
+from fedauc.data.split import (
+    DIGEST_MODULUS,
+    ClassSketch,
+    RowKey,
+    Sketch,
+    Split,
+    SplitRule,
+    TrainedTable,
+    decode_digests,
+    mark_reference_rows,
+)
 
-SKETCH_SIZE = 32
-SKETCHES_PER_JOB = 8  # Their columns are disjoint, so a change of a few columns leaves some valid.
-MAX_SKETCH_COUNT = 32  # With one for each recent ancestor.
-MIN_MATCH_COUNT = 4  # Fewer matches may be chance, or corrections of single rows.
-MIN_DISTINCT_SHARE = 0.999  # Of a sample's rows, for columns to identify a row.
-SAMPLE_ROW_COUNT = 4096
-# Sketches keep three digits of a number, so that they survive an export with fewer decimals.
-_IGNORED_BIT_COUNT = 14
+MIN_MATCH_COUNT = 4  # Of whole rows. Fewer may be chance.
+MIN_KEY_MATCH_COUNT = 8  # Fewer may be corrections of single rows.
+_FILTER_SIZE = 1 << 22
 
 
 class LineageError(DataError):
     """The table has, or may have, reference rows of a model that its rules cannot find."""
 
 
-def get_split(spec: FeatureSpec, split_column: str | None, reference_fraction: float) -> Split:
-    """fedauc 0.2 stored no split, so the given settings are assumed. 0.1 had no reference rows."""
-    if spec.split or spec.statistics is None:
-        return spec.split or Split()
-    constant = tuple(name for name, reason in spec.ignored_columns.items() if reason == "constant")
-    return Split((SplitRule(tuple(spec.column_names), split_column, reference_fraction, constant),))
+class _KeyRows(NamedTuple):
+    rows: NDArray[np.intp]
+    hashes: Hashes
+
+
+class BatchHashes(NamedTuple):
+    row_count: int
+    rule_hashes: dict[SplitRule, tuple[Hashes, Hashes]]  # For the split, and of the whole row.
+    key_rows: dict[RowKey, _KeyRows]
+
+
+class _Evidence(NamedTuple):
+    has_overlap: bool | None  # None if no digest applies.
+    has_hidden_rows: bool = False
 
 
 class RowTracer:
-    """Collects the hashes of a table's rows under those rules and sketches whose columns it has."""
+    """Collects the hashes of a table's rows under those rules and keys whose columns it has."""
 
     def __init__(self, splits: Sequence[Split], column_names: Collection[str]) -> None:
-        self._keys = set(map(normalize_column_name, column_names))
+        self._names = set(map(normalize_column_name, column_names))
         rules = [r for s in splits for r in s.rules if not self._list_missing(r.list_columns())]
-        sketches = [k for s in splits for k in s.sketches if not self._list_missing(k.columns)]
-        self._rules, self._sketches = list(dict.fromkeys(rules)), list(dict.fromkeys(sketches))
+        self._rules, keys = list(dict.fromkeys(rules)), []
+        self._released_keys: set[RowKey] = set()  # These need the hashes of all fraud rows.
+        self._is_sketched = np.zeros(_FILTER_SIZE, np.bool_)  # By the low bits of a key's hash.
+        for table in (table for split in splits for table in split.list_tables()):
+            self._released_keys |= {RowKey(item.columns, None) for item in table.sketch.sketches}
+            for key in (key for sketch in table.sketch.classes for key in sketch.keys):
+                keys.append(key.get_row_key(table.rules[0]))
+                self._is_sketched[decode_digests(key.digests) % _FILTER_SIZE] = True
+        self._keys = [
+            key
+            for key in self._released_keys.union(keys)
+            if not self._list_missing(filter(None, [*key.columns, key.split_column]))
+        ]
         self.row_hashes: dict[SplitRule, Hashes] = {}
-        self._matches: list[tuple[Hashes, NDArray[np.intp]]] = []  # Digests and rows, per sketch.
-        self._row_count = 0
+        self.row_digests: dict[SplitRule, Hashes] = {}
+        self._key_rows: dict[RowKey, _KeyRows] = {}
+        self._class_digests: dict[tuple[SplitRule, bool], Hashes] = {}  # Sorted.
+        self._labels = np.empty(0, np.bool_)
 
-    def hash_batch(self, batch: Batch, labels: NDArray[np.bool_]) -> list[Hashes]:
+    def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        fraud_rows = batch.take_rows(np.flatnonzero(labels)) if self._sketches else batch
-        hashes = [hash_rows(batch, rule) for rule in self._rules]
-        return hashes + [_compute_digests([fraud_rows], s.columns) for s in self._sketches]
+        result = BatchHashes(len(batch), {}, {})
+        for rule in self._rules:
+            hashes = hash_rows(batch, rule)
+            result.rule_hashes[rule] = hashes, compute_row_digests(batch, rule, hashes)
+        for key, hashes in zip(self._keys, hash_keys(batch, self._keys), strict=True):
+            is_released = key in self._released_keys
+            rows = np.flatnonzero(
+                labels if is_released else self._is_sketched[hashes % _FILTER_SIZE]
+            )
+            result.key_rows[key] = _KeyRows(rows, hashes[rows])
+        return result
 
-    def set_hashes(self, batch_hashes: Iterable[list[Hashes]], labels: NDArray[np.bool_]) -> None:
+    def set_hashes(self, batch_hashes: Iterable[BatchHashes], labels: Mask) -> None:
         """`batch_hashes` has the result of `hash_batch` for each batch of the table."""
-        columns, self._row_count = map(np.concatenate, zip(*batch_hashes, strict=True)), len(labels)
-        for rule, hashes in zip(self._rules, columns, strict=False):
+        self._labels = labels
+        if not (batches := list(batch_hashes)):
+            return
+        for rule in self._rules:
+            parts = zip(*(batch.rule_hashes[rule] for batch in batches), strict=True)
+            hashes, self.row_digests[rule] = map(np.concatenate, parts)
             self.row_hashes[rule] = (
                 hashes if rule.split_column else separate_equal_rows(hashes, labels)
             )
-        for sketch, digests in zip(self._sketches, columns, strict=False):
-            is_match = np.isin(digests, np.array(sketch.digests, np.uint64))
-            self._matches.append((digests[is_match], np.flatnonzero(labels)[is_match]))
-
-    def detect_overlap(self, split: Split, mask: NDArray[np.bool_] | None = None) -> bool | None:
-        """Return whether the rows in `mask` include reference rows; None if no sketch applies."""
-        counts = [
-            len(np.unique(digests if mask is None else digests[mask[rows]]))
-            for sketch, (digests, rows) in zip(self._sketches, self._matches, strict=False)
-            if sketch in split.sketches
-        ]
-        # Corrections of single rows escape the rules each day, and must not add up to a refusal.
-        return (sum if mask is None else max)(counts) >= MIN_MATCH_COUNT if counts else None
-
-    def mark_trained_rows(self, split: Split) -> NDArray[np.bool_]:
-        """Return the rows that a rule selects. Raise `LineageError` if others were selected too."""
-        is_trained, missing_columns = np.zeros(self._row_count, np.bool_), []
-        for rule in split.rules:
-            if rule in self.row_hashes:
-                is_trained |= mark_reference_rows(self.row_hashes[rule], rule.reference_fraction)
-            elif rule.reference_fraction:
-                missing_columns += self._list_missing(rule.list_columns())
-        has_overlap = self.detect_overlap(split, ~is_trained)
-        if missing_columns and has_overlap is not False:
-            raise LineageError(
-                f"the table lacks the column {missing_columns[0]!r}, which is needed to find the "
-                "rows that trained the model; keep it in the table, under features.ignore if unused"
+        starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
+        for key in self._keys:
+            rows, key_hashes = zip(*(batch.key_rows[key] for batch in batches), strict=True)
+            self._key_rows[key] = _KeyRows(
+                np.concatenate(list(map(np.add, rows, starts))), np.concatenate(key_hashes)
             )
-        if has_overlap:
+
+    def find_trained_rows(self, split: Split) -> tuple[Mask, list[SplitRule]]:
+        """Return the rows that the rules of overlapping tables select, and those rules.
+
+        Raise `LineageError` if other rows may have trained the model too.
+        """
+        is_trained, rules, overlapping = np.zeros_like(self._labels), [], []
+        for index, table in enumerate(split.list_tables()):
+            has_overlap = self._match_table(table, is_trained).has_overlap
+            if has_overlap is None:  # An older table must not require its columns for ever.
+                has_overlap = index == 0 or not table.sketch.is_recognizable()
+            if has_overlap:
+                overlapping.append(table)
+                if not table.sketch.is_separate:
+                    is_trained |= self._apply_rules(table)
+                    rules += [rule for rule in table.rules if rule in self.row_hashes]
+        if any(self._match_table(table, is_trained).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
                 "have changed or they were in its `reference` table; remove or restore them"
             )
-        return is_trained
+        return is_trained, rules
+
+    def _apply_rules(self, table: TrainedTable) -> Mask:
+        is_selected, groups = np.zeros_like(self._labels), table.sketch.reference_groups
+        for rule in table.rules:
+            if (hashes := self.row_hashes.get(rule)) is not None:
+                is_selected |= (
+                    np.isin(hashes % DIGEST_MODULUS, decode_digests(groups))
+                    if groups
+                    else mark_reference_rows(hashes, rule.reference_fraction)
+                )
+            elif (groups or rule.reference_fraction) and (
+                missing := self._list_missing(rule.list_columns())
+            ):
+                raise LineageError(
+                    f"the table lacks the column {missing[0]!r}, which is needed to find the rows "
+                    "that trained the model; keep it in the table, under features.ignore if unused"
+                )
+        return is_selected
+
+    def _match_table(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
+        if table.sketch.sketches:
+            return self._match_released_sketches(table.sketch.sketches, is_trained)
+        results = [self._match_class(table, sketch, is_trained) for sketch in table.sketch.classes]
+        overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
+        if not (overlaps and table.sketch.is_recognizable()):
+            return _Evidence(None)
+        return _Evidence(any(overlaps), any(result.has_hidden_rows for result in results))
+
+    def _match_class(self, table: TrainedTable, sketch: ClassSketch, is_trained: Mask) -> _Evidence:
+        rule, digests = table.rules[0], decode_digests(sketch.digests)
+        is_class = self._labels == sketch.is_fraud
+        is_present = np.zeros(len(digests), np.bool_)
+        has_overlap, has_hidden_rows = None, False
+        if rule in self.row_digests:
+            is_present = self._mark_present_digests(rule, sketch.is_fraud, digests)
+            rate = min(sketch.collision_rate, MAX_ROW_COLLISION_RATE)
+            has_overlap = _is_significant(is_present, rate, MIN_MATCH_COUNT)
+            if has_overlap and table.sketch.is_separate:
+                is_hidden = np.isin(digests, self.row_digests[rule][is_class & ~is_trained])
+                has_hidden_rows = _is_significant(is_hidden, sketch.collision_rate, MIN_MATCH_COUNT)
+
+        scale = max(1.0, float(is_class.sum()) / sketch.row_count)
+        results = defaultdict[bool, list[_Evidence]](list)  # By `is_partial`.
+        for key in sketch.keys:
+            if (key_rows := self._key_rows.get(key.get_row_key(rule))) is None:
+                continue
+            # A row that is present has not changed, whichever other rows have its key.
+            absent = decode_digests(key.digests)
+            absent = absent[(absent != 0) & ~is_present[: len(absent)]]
+            rows, hashes = (values[is_class[key_rows.rows]] for values in key_rows)
+            is_changed = _is_significant(
+                np.isin(absent, hashes % DIGEST_MODULUS),
+                scale * key.collision_rate,
+                MIN_KEY_MATCH_COUNT,
+            )
+            untrained = hashes[~is_trained[rows]] % DIGEST_MODULUS
+            results[key.is_partial].append(
+                _Evidence(is_changed, is_changed and bool(np.isin(absent, untrained).any()))
+            )
+        for is_partial, evidence in results.items():
+            changed = [item for item in evidence if item.has_overlap]
+            is_changed = len(changed) > (len(evidence) / 2 if is_partial else 0)
+            has_overlap = has_overlap or is_changed
+            has_hidden_rows |= is_changed and any(item.has_hidden_rows for item in changed)
+        return _Evidence(has_overlap, has_hidden_rows)
+
+    def _mark_present_digests(self, rule: SplitRule, is_fraud: bool, digests: Hashes) -> Mask:
+        if (present := self._class_digests.get((rule, is_fraud))) is None:
+            present = np.sort(self.row_digests[rule][self._labels == is_fraud])
+            self._class_digests[rule, is_fraud] = present
+        return present.searchsorted(digests, "right") > present.searchsorted(digests)
+
+    def _match_released_sketches(self, sketches: Iterable[Sketch], is_trained: Mask) -> _Evidence:
+        """fedauc 0.3 stored no collision rates, so this table's fraud rows give them."""
+        matched_rows = defaultdict[bool, set[int]](set)  # By whether the columns identify a row.
+        has_hidden_rows = False
+        for sketch in sketches:
+            if (key_rows := self._key_rows.get(RowKey(sketch.columns, None))) is None:
+                continue
+            is_used = self._labels[key_rows.rows] & (key_rows.hashes != 0)
+            rows, digests = key_rows.rows[is_used], key_rows.hashes[is_used] >> np.uint64(32)
+            stored, rate = np.array(sketch.digests, np.uint64), estimate_collision_rate(digests)
+            matched_rows[rate <= MAX_ROW_COLLISION_RATE].update(rows[np.isin(digests, stored)])
+            absent = np.setdiff1d(stored, digests[is_trained[rows]])
+            has_hidden_rows |= _is_significant(np.isin(absent, digests), rate, MIN_MATCH_COUNT)
+        if not matched_rows:
+            return _Evidence(None)
+        has_overlap = len(matched_rows[max(matched_rows)]) >= MIN_MATCH_COUNT
+        return _Evidence(has_overlap or has_hidden_rows, has_hidden_rows)
 
     def _list_missing(self, columns: Iterable[str]) -> list[str]:
-        return [name for name in columns if normalize_column_name(name) not in self._keys]
+        return [name for name in columns if normalize_column_name(name) not in self._names]
 
 
-def create_sketches(
-    spec: FeatureSpec, sample: Batch, fraud_batches: Sequence[Batch]
-) -> list[Sketch]:
-    """`sample` has rows of the table, and `fraud_batches` the job's reference fraud rows."""
-    sample = sample.take_rows(slice(SAMPLE_ROW_COUNT))
-    cells = {name: hash_cells(sample, name, _IGNORED_BIT_COUNT) for name in spec.column_names}
-    numeric = {feature.column for feature in spec.features if isinstance(feature, NumericFeature)}
-    ranked = sorted(cells, key=lambda name: (name not in numeric, -_count_distinct([cells[name]])))
-    min_count = MIN_DISTINCT_SHARE * max(_count_distinct(list(cells.values())), 0.99 * len(sample))
-    sketches: list[Sketch] = []
-    columns: list[str] = []
-    for name in ranked:
-        # Text could name a person, so it is hashed only if the numbers give no sketch.
-        if len(sketches) == SKETCHES_PER_JOB or (sketches and name not in numeric):
-            break
-        columns.append(name)
-        # One column more than the sample needs makes chance matches rare in a larger table too.
-        tested = columns if name == ranked[-1] else columns[:-1]
-        if tested and _count_distinct([cells[column] for column in tested]) >= min_count:
-            digests = np.unique(_compute_digests(fraud_batches, columns))[:SKETCH_SIZE]
-            sketches.append(Sketch(tuple(columns), tuple(digests.tolist())))
-            columns = []
-    return sketches
-
-
-def inherit_sketches(sketches: Sequence[Sketch], parent: Split) -> tuple[Sketch, ...]:
-    inherited = parent.sketches[:1] + parent.sketches[parent.own_sketch_count :]
-    return tuple(dict.fromkeys([*sketches, *inherited]))[:MAX_SKETCH_COUNT]
-
-
-def _count_distinct(columns: list[Hashes]) -> int:
-    return 1 + int(np.count_nonzero(np.diff(np.sort(np.sum(columns, axis=0)))))
-
-
-def _compute_digests(batches: Sequence[Batch], columns: Sequence[str]) -> Hashes:
-    parts = [np.empty(0, np.uint64)]
-    for batch in batches:
-        names = map(map_column_names(batch).__getitem__, map(normalize_column_name, columns))
-        parts.append(np.sum([hash_cells(batch, n, _IGNORED_BIT_COUNT) for n in names], axis=0))
-    return np.concatenate(parts) >> np.uint64(32)
+def _is_significant(is_match: Mask, collision_rate: float, min_count: int) -> bool:
+    """Return whether the matches exceed twice their chance count by `min_count`."""
+    return bool(is_match.sum() >= min_count + int(2 * collision_rate * len(is_match)))

@@ -6,6 +6,8 @@ Changing it would move rows that trained a stored model into the rows that evalu
 """
 
 import re
+from collections import defaultdict
+from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -15,9 +17,11 @@ from xxhash import xxh3_64_intdigest
 from fedauc.data.batch import Batch
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
-from fedauc.data.split import SplitRule
+from fedauc.data.split import DIGEST_MODULUS, RowKey, SplitRule
 
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
+# A key keeps three digits of a number, so that it survives an export with fewer decimals.
+KEY_IGNORED_BIT_COUNT = 14
 
 Hashes = NDArray[np.uint64]
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
@@ -27,13 +31,39 @@ def hash_rows(batch: Batch, rule: SplitRule) -> Hashes:
     """Hash `split_column`, or `columns` in the rows that have no value in `split_column`."""
     if rule.split_column is None:
         return _hash_features(batch, rule)
-    spellings, indexes = batch.read_categories(
-        map_column_names(batch)[normalize_column_name(rule.split_column)]
-    )
-    hashes = np.fromiter(map(_hash_text, spellings), np.uint64)[indexes]
+    hashes = hash_split_values(batch, rule.split_column)
     if len(missing_rows := np.flatnonzero(hashes == 0)):
         hashes[missing_rows] = _hash_features(batch.take_rows(missing_rows), rule)
     return hashes
+
+
+def hash_split_values(batch: Batch, split_column: str | None) -> Hashes:
+    """Return 0 for a row without a value."""
+    if split_column is None:
+        return np.zeros(len(batch), np.uint64)
+    name = map_column_names(batch)[normalize_column_name(split_column)]
+    spellings, indexes = batch.read_categories(name)
+    return np.fromiter(map(_hash_text, spellings), np.uint64)[indexes]
+
+
+def compute_row_digests(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes:
+    """Return digests of all of the rule's columns. `row_hashes` is the result of `hash_rows`."""
+    hashes = row_hashes + _hash_features(batch, rule) if rule.split_column else row_hashes
+    return hashes % DIGEST_MODULUS
+
+
+def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:
+    split_hashes = {name: hash_split_values(batch, name) for name in {k.split_column for k in keys}}
+    totals = [split_hashes[key.split_column].copy() for key in keys]
+    names, totals_by_column = map_column_names(batch), defaultdict(list)
+    for key, total in zip(keys, totals, strict=True):
+        for column in key.columns:
+            totals_by_column[names[normalize_column_name(column)]].append(total)
+    for column, column_totals in totals_by_column.items():
+        hashes = hash_cells(batch, column, KEY_IGNORED_BIT_COUNT)
+        for total in column_totals:
+            total += hashes
+    return totals
 
 
 def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:

@@ -1,10 +1,22 @@
 """How a model's lineage split its held-out tables. A spec stores this, so it needs no PyArrow."""
 
+from collections.abc import Iterable
+from itertools import compress, islice
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 DEFAULT_REFERENCE_FRACTION = 0.5
+DIGEST_SIZE = 5
+DIGEST_MODULUS = np.uint64(256**DIGEST_SIZE)
+# The newest tables keep all digests, recent ones fewer, and older ones only a few of whole rows.
+FULL_TABLE_COUNT, RECENT_TABLE_COUNT, MAX_TABLE_COUNT = 2, 32, 400
+ROW_DIGEST_COUNT, KEY_DIGEST_COUNT = 256, 64  # Per class.
+RECENT_DIGEST_COUNTS = 64, 32
+MIN_DIGEST_COUNT = 16
 
 
 class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -19,23 +31,110 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
         return [*self.columns, *self.constant_columns, *filter(None, [self.split_column])]
 
 
+class RowKey(NamedTuple):
+    """Columns that identify a row although others have changed."""
+
+    columns: tuple[str, ...]
+    split_column: str | None
+
+
 class Sketch(msgspec.Struct, frozen=True):
-    """The smallest digests of a few columns of one job's reference fraud rows."""
+    """From fedauc 0.3: the smallest digests of a few columns of one job's reference fraud rows."""
 
     columns: tuple[str, ...]
     digests: tuple[int, ...]
 
 
+class KeySketch(msgspec.Struct, frozen=True, array_like=True):
+    column_mask: bytes  # One bit for each of the rule's `columns`, and one for its `split_column`.
+    digests: bytes  # Of the first rows of `ClassSketch.digests`; 0 if another row had that key.
+    collision_rate: float  # The share of `digests` that a new table of the same size would match.
+    is_partial: bool  # Then a match counts only if most partial keys match: a card may recur.
+
+    def get_row_key(self, rule: SplitRule) -> RowKey:
+        mask = np.unpackbits(np.frombuffer(self.column_mask, np.uint8)).tolist()
+        split_column = rule.split_column if mask[len(rule.columns)] else None
+        return RowKey(tuple(compress(rule.columns, mask)), split_column)
+
+
+class ClassSketch(msgspec.Struct, frozen=True, array_like=True):
+    """A sample of those reference rows of one class that are unlikely to recur by chance."""
+
+    is_fraud: bool
+    row_count: int  # The table's distinct rows of this class.
+    digests: bytes  # Of whole rows.
+    collision_rate: float
+    keys: tuple[KeySketch, ...]
+
+    def truncate_digests(self, row_count: int, key_row_count: int) -> "ClassSketch":
+        keys = [replace(k, digests=k.digests[: key_row_count * DIGEST_SIZE]) for k in self.keys]
+        digests = self.digests[: row_count * DIGEST_SIZE]
+        return replace(self, digests=digests, keys=tuple(key for key in keys if key.digests))
+
+
+class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Recognizes the rows of one table that trained the model or an ancestor."""
+
+    classes: tuple[ClassSketch, ...] = ()
+    is_separate: bool = False  # A `reference` table. No rule selects its rows.
+    reference_groups: bytes = b""  # If set, the rule's hashes of exactly the reference rows.
+    sketches: tuple[Sketch, ...] = ()
+    rule_indexes: tuple[int, ...] = ()  # Into `Split.rules`.
+
+    def is_recognizable(self) -> bool:
+        digest_counts = [len(sketch.digests) // DIGEST_SIZE for sketch in self.classes]
+        return bool(self.sketches) or max(digest_counts, default=0) >= MIN_DIGEST_COUNT
+
+
+class TrainedTable(NamedTuple):
+    rules: tuple[SplitRule, ...]  # They select its reference rows. The first is its job's own.
+    sketch: TableSketch
+
+
 class Split(msgspec.Struct, frozen=True):
-    """A row may have trained the model if any of `rules` selects it. The newest come first."""
+    """The tables that trained a model and its ancestors. The newest rule and table come first."""
 
     rules: tuple[SplitRule, ...] = ()
     sketches: tuple[Sketch, ...] = ()
-    own_sketch_count: int = 0  # The others belong to the model's ancestors.
+    tables: tuple[TableSketch, ...] | None = None  # None up to fedauc 0.3.
+
+    def list_tables(self) -> list[TrainedTable]:
+        if self.tables is None:
+            sketch = TableSketch(sketches=self.sketches)
+            return [TrainedTable(self.rules, sketch)] if self.rules else []
+        return [
+            TrainedTable(tuple(self.rules[index] for index in sketch.rule_indexes), sketch)
+            for sketch in self.tables
+        ]
 
     def list_columns(self) -> list[str]:
         columns = [name for rule in self.rules for name in rule.list_columns()]
-        return columns + [name for sketch in self.sketches for name in sketch.columns]
+        sketches = [sketch for table in self.list_tables() for sketch in table.sketch.sketches]
+        return columns + [name for sketch in sketches for name in sketch.columns]
+
+
+def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
+    """`rule` is the job's own. Older `tables` keep fewer digests, which bounds a model's size."""
+    rule_indexes, sketches = {rule: 0}, dict[TableSketch, None]()
+    for rules, sketch in islice(tables, MAX_TABLE_COUNT):
+        is_recent, classes = len(sketches) < RECENT_TABLE_COUNT, sketch.classes
+        if len(sketches) >= FULL_TABLE_COUNT:
+            limits = RECENT_DIGEST_COUNTS if is_recent else (MIN_DIGEST_COUNT, 0)
+            classes = tuple(item.truncate_digests(*limits) for item in classes)
+        if is_recent or classes:
+            indexes = tuple(rule_indexes.setdefault(item, len(rule_indexes)) for item in rules)
+            sketches[replace(sketch, classes=classes, rule_indexes=indexes)] = None
+    return Split(tuple(rule_indexes), tables=tuple(sketches))
+
+
+def encode_digests(digests: NDArray[np.uint64]) -> bytes:
+    """Keep each digest's remainder by `DIGEST_MODULUS`."""
+    return digests.astype("<u8").view(np.uint8).reshape(-1, 8)[:, :DIGEST_SIZE].tobytes()
+
+
+def decode_digests(data: bytes) -> NDArray[np.uint64]:
+    digits = np.frombuffer(data, np.uint8).reshape(-1, DIGEST_SIZE)
+    return np.asarray(digits @ 256 ** np.arange(DIGEST_SIZE, dtype=np.uint64))
 
 
 def resolve_reference_fraction(
@@ -49,3 +148,12 @@ def resolve_reference_fraction(
 def mark_reference_rows(row_hashes: NDArray[np.uint64], fraction: float) -> NDArray[np.bool_]:
     """A hash whose high half is 0 is marked at every `fraction`."""
     return (row_hashes >> 32) < max(fraction * 2**32, 1)
+
+
+def mark_report_rows(
+    row_hashes: NDArray[np.uint64], labels: NDArray[np.bool_], fraction: float
+) -> NDArray[np.bool_]:
+    """A report that would lack a class gets all rows but those that trained an earlier model."""
+    is_report = ~mark_reference_rows(row_hashes, fraction)
+    has_both_classes = len(np.unique(labels[is_report])) == 2
+    return is_report if has_both_classes else ~mark_reference_rows(row_hashes, 0)

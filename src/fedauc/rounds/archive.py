@@ -3,6 +3,11 @@
 import bisect
 from typing import TypeVar
 
+import msgspec
+
+from fedauc.data.released_split import get_split
+from fedauc.data.spec import FeatureSpec
+from fedauc.data.split import resolve_reference_fraction
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
 from fedauc.protocol.stored_model import StoredModel
@@ -109,7 +114,7 @@ class Archive:
             version,
             job.settings["name"],
             job.settings["label"],
-            job.feature_spec,
+            _restore_split(job),
             job.model_settings,
             record.snapshot.weights,
             record.metrics,
@@ -144,3 +149,14 @@ class Archive:
         if not isinstance(record, record_type):
             raise RecordError(f"entry {index} is not a {record_type.__name__} record")
         return record
+
+
+def _restore_split(job: JobDescription) -> FeatureSpec:
+    """A job of record format 2 has its split only in its settings."""
+    spec, settings = job.feature_spec, job.settings
+    if job.format_version != 2:
+        return spec
+    fraction = resolve_reference_fraction(
+        settings["reference_fraction"], bool(settings["reference"])
+    )
+    return msgspec.structs.replace(spec, split=get_split(spec, settings["split_column"], fraction))

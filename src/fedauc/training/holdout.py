@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.data.rows import Holdout
-from fedauc.data.split import mark_reference_rows, resolve_reference_fraction
+from fedauc.data.split import mark_report_rows, resolve_reference_fraction
 from fedauc.data.threads import create_array_executor
 from fedauc.training.evaluator import HoldoutEvaluator as HoldoutEvaluator
 from fedauc.training.holdout_chunks import ClassRows as ClassRows
@@ -60,10 +60,7 @@ def compute_report_mask(
     holdout: LabelledRows | Holdout, reference_fraction: float | None, has_reference_table: bool
 ) -> NDArray[np.bool_]:
     fraction = resolve_reference_fraction(reference_fraction, has_reference_table)
-    is_report = ~mark_reference_rows(holdout.row_hashes, fraction)
-    if len(np.unique(holdout.labels[is_report])) < 2:  # The report's AUC needs both classes.
-        is_report[:] = True
-    return is_report
+    return mark_report_rows(holdout.row_hashes, holdout.labels, fraction)
 
 
 def split_holdout(

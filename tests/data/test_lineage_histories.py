@@ -1,0 +1,172 @@
+"""No sequence of jobs measures a trained row, or refuses or halves an unchanged table."""
+
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedauc.client.evaluation import evaluate_model
+from fedauc.data.errors import DataError
+from fedauc.data.spec import FeatureSpec
+from fedauc.training.holdout import compute_report_mask
+from testing.card_tables import CARD_COLUMNS, ID_COLUMN, TRANSACTION_COLUMNS, create_card_day
+from tests.client.support import create_basis_model
+from tests.data.support import replace_column
+from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
+
+
+class Model(NamedTuple):
+    spec: FeatureSpec | None
+    trained_ids: frozenset
+
+
+NO_MODEL = Model(None, frozenset())
+
+
+def list_ids(table):
+    return set(table[ID_COLUMN].to_pylist())
+
+
+def list_traceable_ids(table):
+    """Subscriptions cannot be told apart, and both parts get their share of them."""
+    values = [table[name].to_numpy() for name in ("amount", "distance_km", "hour")]
+    return list_ids(table.filter(np.ptp(values, axis=0) != 0))
+
+
+def assert_evaluation_excludes_trained_rows(model, table, is_new):
+    evaluation = evaluate_model(create_basis_model(model.spec), table)
+    assert evaluation.excluded_row_count >= len(model.trained_ids & list_ids(table))
+    assert not (is_new and evaluation.excluded_row_count)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_history_measures_no_trained_row_and_accepts_unchanged_tables(tmp_path, seed):
+    random = Random(seed)
+    rows_per_card, dropped = random.choice([1, 2, 3, 5]), random.choice([[], [], CARD_COLUMNS])
+    days = [
+        create_card_day(seed, day, 400, 1600, rows_per_card).drop_columns(dropped)
+        for day in range(36)
+    ]
+    promoted, models, first_day, used_days = NO_MODEL, [], 0, set()
+    for _ in range(10):
+        first_day = max(0, first_day + random.choice([-3, 0, 1, 1, 3, 3]))
+        window = set(range(first_day, first_day + random.choice([1, 3])))
+        table = pa.concat_tables(days[day] for day in random.sample(sorted(window), len(window)))
+        is_new, used_days = not window & used_days, used_days | window
+        if models and random.random() < 0.2:  # A rollback, or the promotion of a trial.
+            promoted = random.choice(models)
+        parent = random.choice([promoted] * 4 + [NO_MODEL, random.choice([NO_MODEL, *models])])
+        fraction = random.choice([0.5] * 4 + [0, 0.2, 0.6])
+        arguments = {
+            "parent_spec": parent.spec,
+            "promoted_spec": promoted.spec,
+            "reference_fraction": fraction,
+            "split_column": random.choice([None, None, ID_COLUMN]),
+        }
+        try:
+            holdout = read_table(tmp_path, table, **arguments)
+            if promoted.spec:
+                assert_evaluation_excludes_trained_rows(promoted, table, is_new)
+            error = holdout.baseline_error
+        except DataError as data_error:
+            error = str(data_error)
+        assert not error
+        report_ids = list_report_rows(table, holdout, fraction)
+        assert not report_ids & (parent.trained_ids | promoted.trained_ids)
+        if is_new:
+            assert len(report_ids) / len(table) == pytest.approx(1 - fraction, abs=0.05)
+        trained_ids = list_traceable_ids(table) - report_ids if fraction else set()
+        models.append(Model(holdout.spec, parent.trained_ids | trained_ids))
+        if random.random() < 0.75:  # Otherwise it was a trial.
+            promoted = models[-1]
+
+
+def scale_columns(table, names):
+    for name in names:
+        table = replace_column(table, name, 1.02 * table[name].to_numpy())
+    return table
+
+
+@pytest.mark.parametrize("name", TRANSACTION_COLUMNS[:-1])
+@pytest.mark.parametrize("dropped", [[], CARD_COLUMNS], ids=["cards", "narrow"])
+def test_one_changed_column_is_detected_in_a_sliding_window(tmp_path, name, dropped):
+    days = [create_card_day(0, day, 400, 1600).drop_columns(dropped) for day in range(4)]
+    spec = read_table(tmp_path, pa.concat_tables(days[:3])).spec
+    changed = scale_columns(pa.concat_tables(days[1:]), [name])
+    assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.parametrize(("shared_label", "column_count"), [(True, 1), (True, 3), (False, 5)])
+def test_changed_columns_are_detected_in_one_shared_class(tmp_path, shared_label, column_count):
+    old, new = create_table(0), create_table(1)
+    parts = [
+        old.filter(old["label"].to_numpy() == shared_label),
+        new.filter(new["label"].to_numpy() != shared_label),
+    ]
+    changed = scale_columns(pa.concat_tables(parts), NUMBER_COLUMNS[:column_count])
+    spec = read_table(tmp_path, old).spec
+    assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+def test_split_column_finds_rows_whose_values_have_changed(tmp_path):
+    table = create_card_day(0, 0, 400, 1600)
+    first = read_table(tmp_path, table, split_column=ID_COLUMN)
+    changed = scale_columns(table, ["amount"])
+    second = read_table(tmp_path, changed, parent_spec=first.spec, reference_fraction=0)
+    assert list_report_rows(changed, second, 0) == list_report_rows(table, first)
+
+
+def test_fraud_rows_without_numbers_do_not_halve_a_new_table(tmp_path):
+    def create_rows(seed):
+        generator = np.random.default_rng(seed)
+        values, labels = generator.normal(size=(24, 2000)), np.arange(2000) < 300
+        values[:, :3] = np.nan
+        return pa.table({f"x{i}": row for i, row in enumerate(values)} | {"label": labels})
+
+    model = create_basis_model(read_table(tmp_path, create_rows(0)).spec)
+    assert evaluate_model(model, create_rows(1)).excluded_row_count == 0
+
+
+def test_split_by_day_never_reports_a_trained_day(tmp_path):
+    days = [
+        replace_column(create_table(day, 300), "day", [f"2026-10-{day:02}"] * 300)
+        for day in range(4, 14)
+    ]
+    model = NO_MODEL
+    for start in np.arange(len(days) - 2).repeat(2):
+        table = pa.concat_tables(days[start : start + 3])
+        holdout = read_table(tmp_path, table, parent_spec=model.spec, split_column="day")
+        report_ids = list_report_rows(table, holdout)
+        assert report_ids and not report_ids & model.trained_ids
+        model = Model(holdout.spec, model.trained_ids | list_ids(table) - report_ids)
+
+
+def test_table_of_only_trained_rows_is_not_measured(tmp_path):
+    holdout = read_table(tmp_path, table := create_table(0))
+    trained = table.filter(~compute_report_mask(holdout, None, False))
+    assert "all rows" in read_table(tmp_path, trained, promoted_spec=holdout.spec).baseline_error
+    with pytest.raises(DataError, match="all rows of a class"):
+        read_table(tmp_path, trained, parent_spec=holdout.spec)
+
+
+@pytest.mark.parametrize("has_flags", [False, True])
+def test_transaction_id_tells_tables_with_equal_features_apart(tmp_path, has_flags):
+    old, new = create_table(0), create_table(1)
+    for name in NUMBER_COLUMNS[: None if has_flags else 8]:
+        old = replace_column(old, name, old[name].to_numpy() > 99) if has_flags else old
+        values = new[name].to_numpy() > 99 if has_flags else old[name].to_numpy()
+        new = replace_column(new, name, values)
+    model = create_basis_model(read_table(tmp_path, old, split_column=ID_COLUMN).spec)
+    assert evaluate_model(model, new).excluded_row_count == 0
+    assert evaluate_model(model, old).excluded_row_count == pytest.approx(750, abs=60)
+
+
+def test_table_of_a_distant_ancestor_is_recognized(tmp_path):
+    first = read_table(tmp_path, table := create_table(0, 300))
+    spec = first.spec
+    for seed in range(1, 36):
+        spec = read_table(tmp_path, create_table(seed, 300), parent_spec=spec).spec
+    last = read_table(tmp_path, table, parent_spec=spec, reference_fraction=0)
+    assert list_report_rows(table, last, 0) == list_report_rows(table, first)

@@ -1,0 +1,48 @@
+"""Tables whose values do not show whether their rows have trained a model."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from fedauc.client.evaluation import evaluate_model
+from tests.client.support import create_basis_model
+from tests.data.support import replace_column
+from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
+from tests.data.test_lineage_histories import scale_columns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few keys match the changed rows")
+@pytest.mark.parametrize(("column_count", "row_count"), [(12, 1500), (1, 45)])
+def test_changed_trained_rows_are_not_measured(tmp_path, column_count, row_count):
+    first = read_table(tmp_path, table := create_table(0))
+    changed = scale_columns(table[:row_count], NUMBER_COLUMNS[:column_count])
+    changed = pa.concat_tables([changed.select(table.column_names), table[row_count:]])
+    second = read_table(tmp_path, changed, promoted_spec=first.spec)
+    moved_rows = list_report_rows(changed, second) - list_report_rows(table, first)
+    assert second.baseline_error or not moved_rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="card columns look like a row's key")
+def test_new_transactions_of_the_same_cards_are_accepted_with_one_row_per_card(tmp_path):
+    old, new = create_table(0), create_table(1)
+    for name in NUMBER_COLUMNS[:8]:
+        new = replace_column(new, name, old[name].to_numpy())
+    spec = read_table(tmp_path, old).spec
+    assert not read_table(tmp_path, new, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal rows identify no table")
+def test_new_table_of_flags_is_evaluated_whole(tmp_path):
+    old, new = (
+        pa.table(list(np.random.default_rng(seed).random((5, 2000)) < 0.3), [*"abcd", "label"])
+        for seed in range(2)
+    )
+    model = create_basis_model(read_table(tmp_path, old).spec)
+    assert evaluate_model(model, new).excluded_row_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fedauc 0.2 stored no digests")
+def test_model_of_0_2_is_evaluated_on_a_whole_new_table(tmp_path):
+    model = create_basis_model(replace(read_table(tmp_path, create_table(0)).spec, split=None))
+    assert evaluate_model(model, create_table(1)).excluded_row_count == 0
