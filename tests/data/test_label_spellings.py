@@ -13,7 +13,7 @@ from tests.member.support import WindowBank
 YES_NO = LabelValues(positive=("Y",), negative=("N",))
 
 
-@pytest.mark.parametrize("reader", ["member"])
+@pytest.mark.parametrize("reader", ["member", "holdout", "evaluate"])
 def test_f_in_a_file_of_its_own_is_refused(tmp_path, reader):
     table, source = create_table(), tmp_path / "rows"
     model = create_basis_model(fit_holdout(tmp_path, table).spec)

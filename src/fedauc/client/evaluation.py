@@ -16,7 +16,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
-from fedauc.data.labels import select_labelled_rows
+from fedauc.data.labels import LabelReader
 from fedauc.data.lineage import LineageError, RowTracer
 from fedauc.data.released_split import get_split
 from fedauc.data.spec import LabelValues, normalize_column_name
@@ -143,11 +143,13 @@ def _score_rows(
     source = PredictionInput(table, model.feature_spec, [label], split.list_columns())
     scorer, tracer = Scorer(model, allowed_modules), RowTracer([split], source.column_names)
     scores, labels, hashes = [np.empty(0, np.float32)], [np.empty(0, np.bool_)], []
+    label_reader = LabelReader(label, label_values)
     for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):
-        labelled_batch, batch_labels = select_labelled_rows(batch, label, label_values)
+        labelled_batch, batch_labels = label_reader.select_rows(batch)
         scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
         labels.append(batch_labels)
         hashes.append(tracer.hash_batch(labelled_batch, batch_labels))
+    label_reader.check_spellings()
     tracer.set_hashes(hashes, np.concatenate(labels))
     return _ScoredRows(np.concatenate(scores), np.concatenate(labels), split, tracer)
 

@@ -22,7 +22,7 @@ class LabelReader:
         self._error: DataError | None = None  # Names the first `F`.
 
     def select_rows(self, batch: Batch) -> tuple[Batch, NDArray[np.bool_]]:
-        batch, labels = select_labelled_rows(batch, self._column, self._values)
+        batch, labels = _select_labelled_rows(batch, self._column, self._values)
         spellings = list_label_spellings(batch, self._column)
         if "f" in spellings - self._spellings and not lists_label_f(self._values):
             texts, indexes = batch.read_categories(self._column)
@@ -41,7 +41,7 @@ def lists_label_f(values: LabelValues) -> bool:
     return any(compute_key(str(value)) == "f" for value in listed_values)
 
 
-def select_labelled_rows(
+def _select_labelled_rows(
     batch: Batch, column: str, values: LabelValues
 ) -> tuple[Batch, NDArray[np.bool_]]:
     """Return the rows whose label is not in `values.skip`, and whether each is positive."""
