@@ -4,10 +4,10 @@ import pytest
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import compute_coefficients, has_tail_loss
+from fedauc.algorithms.sampling import select_window
 from fedauc.algorithms.scores import GRID, interpolate_table
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.hard_negatives import HardNegativeSampler
-from fedauc.training.local import select_batch
 from fedauc.training.settings import TrainingSettings
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
 
@@ -39,13 +39,12 @@ def test_weighted_mean_is_unbiased_with_fresh_and_stale_scores(weight_seed, max_
     sampler, table = HardNegativeSampler(rows), create_table(weights)
     weighted_means, uniform_means = [], []
     for round_index in range(160):
-        batch, row_weights = sampler.extend_batch(
-            model, broadcast._replace(round_index=round_index), BATCH_SIZE, generator
+        window = select_window(ROW_COUNT, BATCH_SIZE, round_index)
+        indexes, row_weights = sampler.extend_batch(
+            model, broadcast._replace(round_index=round_index), window, generator
         )
-        np.testing.assert_array_equal(
-            batch[:BATCH_SIZE], select_batch(rows, BATCH_SIZE, round_index)
-        )
-        coefficients = interpolate_table(table, model.compute_scores(weights, batch))
+        np.testing.assert_array_equal(indexes[:BATCH_SIZE], window)
+        coefficients = interpolate_table(table, model.compute_scores(weights, rows[indexes]))
         weighted_means.append((row_weights * coefficients).mean())
         uniform_means.append(coefficients[:BATCH_SIZE].mean())
     assert np.mean(weighted_means) == pytest.approx(np.mean(uniform_means), rel=0.02)

@@ -56,6 +56,7 @@ class Screener:
             partial(plan.compute_level_ratios, min_sum_rows=request.min_sum_rows),
         )
         levels = plan.compute_levels(multipliers, request.min_sum_rows)
+        levels = plan.close_unprotected_classes(levels)
         checksums = _compute_checksums(plan, products, levels)
         return ScreeningResult(levels.tobytes(), checksums.tobytes(), reply)
 

@@ -97,8 +97,9 @@ class MemberOutcomes:
 
     def list_outcomes(self, is_new_data_expected: bool) -> list[MemberOutcome]:
         outcomes, table_keys = [], set(map(get_finding_key, self.list_table_findings()))
+        opened_sum_counts = self._weight_sums.sum(axis=0).round().clip(1)
         for index, member in self._members.items():
-            positive, negative = (self._weight_sums[index] / max(1, self._version_count)).tolist()
+            positive, negative = (self._weight_sums[index] / opened_sum_counts).tolist()
             status, detail = self._classify_member(member)
             report = member.report
             data_findings = _list_data_findings(member, table_keys, is_new_data_expected)

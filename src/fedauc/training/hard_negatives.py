@@ -10,12 +10,9 @@ See journal/tail-loss.md.
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray, Model
-from fedauc.algorithms.sampling import (
-    compute_inclusion_probabilities,
-    draw_systematic_sample,
-    select_window,
-)
+from fedauc.algorithms.sampling import compute_inclusion_probabilities, draw_systematic_sample
 from fedauc.algorithms.scores import interpolate_table
+from fedauc.training.batches import Indexes
 from fedauc.training.broadcast import Broadcast
 
 SAMPLE_FRACTION = 0.5  # The count of hard rows over that of the uniform batch.
@@ -32,12 +29,11 @@ class HardNegativeSampler:
         self,
         model: Model,
         broadcast: Broadcast,
-        batch_size: int,
+        batch_indexes: Indexes,
         generator: np.random.Generator,
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return the round's uniform batch, then the hard rows, and their weights in a mean."""
-        row_count = len(self._rows)
-        batch_indexes = select_window(row_count, batch_size, broadcast.round_index)
+    ) -> tuple[Indexes, FloatArray]:
+        """Return the uniform `batch_indexes`, then the hard rows', and their weights in a mean."""
+        row_count, batch_size = len(self._rows), len(batch_indexes)
         if broadcast.round_index >= self._expiry_round_index:
             scores = model.compute_scores(broadcast.weights, self._rows)
             self._probabilities = compute_inclusion_probabilities(
@@ -46,7 +42,7 @@ class HardNegativeSampler:
             self._cumulative_probabilities = self._probabilities.cumsum()
             self._expiry_round_index = broadcast.round_index + MAX_SCORE_AGE
         hard_indexes = draw_systematic_sample(self._cumulative_probabilities, generator)
-        is_outside_batch = (hard_indexes - batch_indexes[0]) % row_count >= batch_size
+        is_outside_batch = np.bincount(batch_indexes, minlength=row_count)[hard_indexes] == 0
         indexes = np.concatenate([batch_indexes, hard_indexes[is_outside_batch]])
         divisors = batch_size + (row_count - batch_size) * self._probabilities[indexes]
-        return self._rows.take(indexes, axis=0), (len(indexes) / divisors).astype(np.float32)
+        return indexes, (len(indexes) / divisors).astype(np.float32)

@@ -48,8 +48,8 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     probe_rows: bytes  # float32 [row_count, input_width]: unlabelled reference rows.
     continuous_inputs: tuple[int, ...] = ()  # See `list_continuous_inputs`.
     lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
-    # Of each class, as members last declared them in earlier jobs. 0 if unknown.
-    previous_row_totals: tuple[int, int] = (0, 0)
+    # By member index, as last declared in an earlier job.
+    previous_row_counts: dict[int, tuple[int, int]] = {}
 
 
 class MemberPlan(msgspec.Struct, frozen=True):

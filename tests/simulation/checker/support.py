@@ -75,7 +75,7 @@ class History:
         self.replace_record(record, snapshot=msgspec.structs.replace(record.snapshot, **changes))
 
 
-def record_history(row_counts=ROW_COUNTS, **settings):
+def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, **settings):
     """Return four versions and a cancellation. Each event takes one second."""
     events, payloads = [], []
 
@@ -100,7 +100,7 @@ def record_history(row_counts=ROW_COUNTS, **settings):
     members = system.members
     for member in members:
         start_member(member)
-    system.start_job(rounds=10, max_score_age=3, pool_capacity=4000, **settings)
+    system.start_job(rounds=10, max_score_age=3, pool_capacity=pool_capacity, **settings)
     system.send_updates()
 
     # Version 2: member 0 computes again after a failover and equivocates. Member 5 is absent.

@@ -168,6 +168,7 @@ def test_update_on_an_older_version_is_applied(history):
     [
         ({"quorum_fraction": 0.9}, "member-quorum"),
         ({"quorum_weight_fraction": 0.95}, "member-quorum"),
+        ({"sum_noise": 1.1}, "sum-noise"),
         ({"pool_capacity": 3999}, "score-pool"),
         ({"max_score_age": 1}, "score-pool"),
     ],
@@ -257,6 +258,8 @@ def test_wrong_coefficient_with_a_consistent_aggregate(history, position, factor
     ("multipliers", "levels", "has_wrapped", "expected"),
     [
         ([16] * 6, [16] * 10 + [0, 0], False, "lowers a weight without a cause"),
+        ([16] * 6, [0, 16] * 6, False, "lowers a weight without a cause"),
+        ([0] + [16] * 5, [0, 0] + [16] * 10, False, "of the noise that its rows require"),
         ([16] * 5 + [3], [16] * 12, False, "above screening's multiplier"),
         ([1] * 5 + [16], [1] * 10 + [16, 16], False, "isolates rows"),
         ([16] * 6, [16] * 12, True, "did not wrap around"),
@@ -279,6 +282,18 @@ def test_sum_may_stay_closed_only_if_it_lacks_noise():
     record = history.find_record(JobStarted)
     history.replace_record(record, settings=record.settings | {"sum_noise": 0.5})
     assert history.list_violations() == ["coefficients: version 2 lowers a weight without a cause"]
+
+
+def test_sums_with_a_capped_batch_have_their_noise():
+    history = record_history([(24_000, 100), *ROW_COUNTS[1:]], pool_capacity=20_000)
+    assert history.list_violations() == []
+
+
+def test_short_batch_loses_weight_without_a_violation(monkeypatch):
+    monkeypatch.setattr(
+        "fedauc.training.local.compute_sampling_rate", lambda count, *_: 250 / count
+    )
+    assert record_history().list_violations() == []
 
 
 @pytest.mark.parametrize("offset", [8, -2], ids=["scoring_version", "score_code"])

@@ -7,13 +7,13 @@ import numpy as np
 
 from fedauc.algorithms.curvature import KroneckerFactors
 from fedauc.algorithms.model import FloatArray, Jacobian, Model
+from fedauc.algorithms.sampling import select_window
 from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.data.rows import MemberRows
 from fedauc.screening.leader import WHITENING_DAMPING
 from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.broadcast import Broadcast
-from fedauc.training.local import select_batch
 
 POOLED_ROW_COUNT = 2048  # Per class and version.
 
@@ -96,5 +96,5 @@ def _pool_rows(
     parts = [(rows.positive, rows.negative)[class_index] for rows in member_rows.values()]
     rate = POOLED_ROW_COUNT / max(sum(map(len, parts)), 1)
     return np.concatenate(
-        [select_batch(part, int(rate * len(part)) + 1, round_index) for part in parts]
+        [part[select_window(len(part), int(rate * len(part)) + 1, round_index)] for part in parts]
     )

@@ -78,7 +78,7 @@ def unmask_payload(
 
 
 def compute_base_weights(
-    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64]
+    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64], min_sum_rows: int
 ) -> NDArray[np.float64]:
     """All arrays have the shape [update_count, 2]."""
     shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
@@ -88,9 +88,8 @@ def compute_base_weights(
     divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
     for index in np.flatnonzero(row_counts.any(axis=0)):
         row_weights = np.sort((weights / divisors)[:, index].repeat(row_counts[:, index]))
-        limits = np.floor(
-            1.5 * row_weights[-min(1024, (len(row_weights) + 3) // 4)] * divisors[:, index]
-        )
+        rank = max(min_sum_rows, min(1024, (len(row_weights) + 3) // 4))
+        limits = np.floor(1.5 * row_weights[-rank:][0] * divisors[:, index])
         is_limited = (row_counts[:, index] < 512) & (weights[:, index] > limits)
         weights[is_limited, index] = limits[is_limited]
     return np.where((weights == 0) & (class_weights >= batch_sizes.clip(1)), 1, weights)

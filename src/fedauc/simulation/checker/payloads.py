@@ -17,7 +17,12 @@ from fedauc.simulation.checker import masked_sum
 from fedauc.simulation.checker.events import PayloadLocation
 from fedauc.simulation.checker.masked_sum import FULL_LEVEL, FULL_SCALE_ROWS, Payload
 from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
-from fedauc.simulation.checker.sum_noise import NOISE_TOLERANCE, ClassNoise, decode_row_deviations
+from fedauc.simulation.checker.sum_noise import (
+    NOISE_TOLERANCE,
+    ClassNoise,
+    decode_row_deviations,
+    limit_short_batches,
+)
 from fedauc.simulation.checker.violations import Rule, Violations
 
 POOL_HEADER = struct.Struct("<II")
@@ -54,6 +59,7 @@ class PayloadChecker:
     ) -> None:
         """`sent` has each update's two payloads and mask key. `class_weights` is by member."""
         encoded_length = len(record.snapshot.aggregate) // 8
+        member_count = len(class_weights)
         class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
             payloads = [
@@ -65,6 +71,10 @@ class PayloadChecker:
                     detail = f"lists {update}, whose payload declares {payload.row_counts}"
                     self._add_violation("update-origin", record, detail)
             batch_sizes = np.array([payload.batch_sizes for payload in payloads])
+            round_rows = self._spec.positive_batch_rows, self._spec.negative_batch_rows
+            class_weights = limit_short_batches(
+                class_weights, batch_sizes, self._broadcast, round_rows, member_count
+            )
             weights = self._check_levels(record, class_weights, batch_sizes)
             self._check_aggregate(record, payloads, weights, batch_sizes)
             self._check_pool_entries(record, payloads)
@@ -84,7 +94,9 @@ class PayloadChecker:
     ) -> NDArray[np.float64]:
         """Return the terms' integer weights."""
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
-        base_weights = masked_sum.compute_base_weights(class_weights, batch_sizes)
+        base_weights = masked_sum.compute_base_weights(
+            class_weights, batch_sizes, self._spec.min_sum_rows
+        )
         excluded = {f.member_index for f in record.snapshot.findings if f.action == "excluded"}
         multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8)
         multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
@@ -105,6 +117,9 @@ class PayloadChecker:
                 class_weights[:, index],
             )
             scales = np.minimum(batch_sizes[:, index] / FULL_SCALE_ROWS, 1)
+            if (ratio := noise.compute_noise_ratio(actual * scales)) < 1 - NOISE_TOLERANCE:
+                detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
+                self._add_violation("sum-noise", record, detail)
             lacks_noise = noise.compute_noise_ratio(full * scales) < 1 + NOISE_TOLERANCE
             if is_unscreened and (actual != full).any() and (actual.any() or not lacks_noise):
                 self._add_violation("coefficients", record, "lowers a weight without a cause")

@@ -47,6 +47,8 @@ class JobSpec(msgspec.Struct):
     quorum_weight_fraction: float
     min_sum_rows: int
     sum_noise: float
+    positive_batch_rows: int
+    negative_batch_rows: int
     max_score_age: int
     pool_capacity: int
 

@@ -7,6 +7,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.simulation.checker.masked_sum import MIN_GROUP_ROWS
+
+MAX_BATCH_ROWS = 4096
 BROADCAST_HEADER = struct.Struct("<II2df")
 NOISE_MULTIPLIER = 0.36
 NOISELESS_ROW_COUNT = 24_000
@@ -30,6 +33,21 @@ def decode_row_deviations(broadcast: bytes) -> list[float]:
     noise = msgspec.convert(fields, _SumNoise)
     unit_norm = noise.loss_scale * noise.typical_norm
     return [item[1] / (item[0] * unit_norm) if item else 0.0 for item in noise.classes]
+
+
+def limit_short_batches(
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    broadcast: bytes,
+    round_rows: tuple[int, int],
+    member_count: int,
+) -> NDArray[np.float64]:
+    """Return `class_weights`, lowered for a noisy class's batches below the requested size."""
+    totals = np.array(BROADCAST_HEADER.unpack_from(broadcast)[2:4])
+    shares = np.where(totals > 0, class_weights / totals.clip(1e-30), 1 / member_count)
+    sizes = np.minimum((shares * round_rows).clip(MIN_GROUP_ROWS, MAX_BATCH_ROWS), class_weights)
+    is_short = (batch_sizes < sizes) & (np.array(decode_row_deviations(broadcast)) > 0)
+    return np.where(is_short, class_weights * batch_sizes / sizes.clip(1e-30), class_weights)
 
 
 @dataclass(frozen=True)

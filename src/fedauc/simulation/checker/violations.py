@@ -20,6 +20,7 @@ Rule = Literal[
     "metrics",
     "coefficients",
     "aggregate",
+    "sum-noise",
     "score-pool",
     "role-separation",
     "promotion-evidence",

@@ -1,0 +1,51 @@
+"""The noise that a class's sum needs for its rows. `fedauc.training.sum_noise` adds that noise.
+
+A member that declares h rows adds noise of deviation `row_deviation / sqrt(h)` to its mean
+gradient. If rows are clipped to the norm C, and the heaviest has the weight w, the noise of a mean
+of n distinct rows must have at least the deviation
+
+    NOISE_MULTIPLIER C w sqrt(sum_noise^2 - (n / NOISELESS_ROW_COUNT)^2)
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+NOISE_MULTIPLIER = 0.36
+NOISELESS_ROW_COUNT = 24_000
+
+Floats = NDArray[np.float64]
+
+
+class SumRows(NamedTuple):
+    """Each array has one value per class, which is 0 if the class has no weight."""
+
+    row_counts: Floats  # The distinct rows in the sum.
+    effective_row_counts: Floats  # The inverse of the heaviest row's weight.
+    held_row_counts: Floats  # The sum has the noise of one member that declares this many rows.
+
+    def compute_required_deviations(self, strength: float) -> Floats:
+        """Return the lowest `row_deviation` for a norm limit of 1. `strength` is `sum_noise`."""
+        variances = (strength**2 - np.square(self.row_counts / NOISELESS_ROW_COUNT)).clip(0)
+        deviations = NOISE_MULTIPLIER * np.sqrt(variances * self.held_row_counts)
+        return np.asarray(deviations * _invert_nonzero(self.effective_row_counts))
+
+
+def measure_sum_rows(
+    coefficients: Floats,
+    batch_sizes: NDArray[np.number],
+    row_counts: NDArray[np.number],
+    held_row_counts: NDArray[np.number],
+) -> SumRows:
+    """Arguments have the shape [update_count, 2]. `coefficients` need not be normalized."""
+    shares = coefficients * _invert_nonzero(coefficients.sum(axis=0))
+    return SumRows(
+        row_counts.sum(axis=0, where=shares > 0, dtype=np.float64),
+        _invert_nonzero((shares * _invert_nonzero(batch_sizes)).max(axis=0, initial=0)),
+        _invert_nonzero((np.square(shares) * _invert_nonzero(held_row_counts)).sum(axis=0)),
+    )
+
+
+def _invert_nonzero(values: NDArray[np.number]) -> Floats:
+    return np.asarray(np.divide(1, values, out=np.zeros(values.shape), where=values != 0))

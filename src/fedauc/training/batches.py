@@ -1,0 +1,72 @@
+"""The size of a member's batch, and its rows. Every privacy limit counts copies of a row once."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.sampling import select_window
+from fedauc.masking.plan import MIN_GROUP_ROWS
+from fedauc.training.payload import MAX_BATCH_ROWS
+
+Indexes = NDArray[np.intp]
+
+
+def compute_sampling_rate(
+    row_counts: NDArray[np.float64] | int, class_total: float, round_rows: int, member_count: int
+) -> NDArray[np.float64] | float:
+    """Return the round's rows over the consortium's. `class_total` is 0 if it is unknown."""
+    return round_rows / (class_total or member_count * np.maximum(row_counts, 1e-30))
+
+
+def compute_batch_sizes(
+    row_counts: NDArray[np.float64], sampling_rate: NDArray[np.float64] | float
+) -> NDArray[np.float64]:
+    """Return the least batch sizes, before rounding, of members with `row_counts` distinct rows."""
+    sizes = (sampling_rate * row_counts).clip(MIN_GROUP_ROWS, MAX_BATCH_ROWS)
+    return np.asarray(np.minimum(sizes, row_counts))
+
+
+class BatchSelector:
+    """Selects from one class of one member's sample, which is in random order."""
+
+    def __init__(self, rows: FloatArray, min_distinct_count: int) -> None:
+        self._row_ids, self._min_distinct_count = _assign_row_ids(rows), min_distinct_count
+        self.distinct_count = int(np.count_nonzero(self._row_ids == np.arange(len(rows))))
+
+    def select_indexes(
+        self, size: int, round_index: int, secret_generator: np.random.Generator | None
+    ) -> tuple[Indexes, int]:
+        """Return a batch and its count of distinct rows. Double `size` until it has enough.
+
+        Without `secret_generator`, the batch is the round's window of the sample.
+        """
+        row_count, order = len(self._row_ids), None
+        size = max(size, self._min_distinct_count)
+        if secret_generator and min(size, MAX_BATCH_ROWS) < row_count:
+            order = secret_generator.permutation(row_count)
+        while True:
+            indexes = select_window(row_count, min(size, MAX_BATCH_ROWS), round_index)
+            if order is not None:
+                indexes = order[indexes]
+            distinct_count = len(indexes)
+            if self.distinct_count < row_count:
+                distinct_count = len(np.unique(self._row_ids[indexes]))
+            if distinct_count >= self._min_distinct_count or len(indexes) < size:
+                return indexes, distinct_count
+            size *= 2
+
+    def count_copies(self, indexes: Indexes) -> Indexes:
+        """Return, for each of `indexes`, how many of them select an equal row."""
+        row_ids = self._row_ids[indexes]
+        return np.bincount(row_ids)[row_ids]
+
+
+def _assign_row_ids(rows: FloatArray) -> Indexes:
+    """Return the index of each row's first occurrence."""
+    checksums = rows.view(np.uint32).sum(axis=1, dtype=np.uint64)
+    _, inverse, counts = np.unique(checksums, return_inverse=True, return_counts=True)
+    row_ids, candidates = np.arange(len(rows)), np.flatnonzero(counts[inverse] > 1)
+    keys = np.ascontiguousarray(rows[candidates]).view(f"V{4 * rows.shape[1]}").ravel()
+    _, first_indexes, inverse = np.unique(keys, return_index=True, return_inverse=True)
+    row_ids[candidates] = candidates[first_indexes[inverse]]
+    return row_ids

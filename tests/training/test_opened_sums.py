@@ -1,0 +1,163 @@
+"""Each opened sum has the noise that its real rows require, whoever reports."""
+
+from contextlib import suppress
+from dataclasses import replace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.scores import dequantize_scores
+from fedauc.data.rows import MemberRows
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.broadcast import decode_broadcast, encode_broadcast
+from fedauc.training.interface import TrainingError
+from fedauc.training.local import compute_class_gradients, create_local_trainer
+from fedauc.training.settings import TrainingSettings
+from fedauc.training.sum_noise import SumNoise
+from testing.in_process import run_rounds
+from tests.training.support import Job, create_consortium
+
+MODEL = ModelSettings(unit_count=4, head_count=1, head_size=2)
+UNSCREENED = TrainingSettings(model=MODEL, screening=ScreeningSettings(enabled=False))
+
+
+def repeat_rows(rows, copy_count):
+    generator = np.random.default_rng(0)
+    samples = [generator.permutation(np.tile(sample, (copy_count, 1))) for sample in rows[:2]]
+    return MemberRows(*samples, tuple(map(len, samples)))
+
+
+def run_checked_round(job, member_indexes, monkeypatch):
+    """Compare the noise with the batches that members really used. Return the opened classes."""
+    spy = Mock(wraps=compute_class_gradients)
+    broadcast = job.snapshots[job.version].broadcast
+    with monkeypatch.context() as patch:
+        patch.setattr("fedauc.training.local.compute_class_gradients", spy)
+        updates = {i: job.members[i].compute_update(broadcast, job.version) for i in member_indexes}
+    distinct_counts = np.array(
+        [[len(set(map(bytes, batch.rows))) for batch in call.args[2]] for call in spy.mock_calls]
+    )
+    declared_counts = np.array([update.row_counts for update in updates.values()])
+    coefficients = np.frombuffer(job.apply_updates(updates).coefficients, np.float32).reshape(-1, 2)
+    noise = decode_broadcast(broadcast).sum_noise
+    for index, weights in enumerate(coefficients.T):
+        if 0 < (row_count := distinct_counts[weights > 0, index].sum()) < 24_000:
+            assert noise and noise.classes[index], f"a sum of {row_count} rows has no noise"
+            max_coefficient, row_deviation = noise.classes[index]
+            max_norm = noise.loss_scale * noise.typical_norm * max_coefficient
+            max_norm *= (weights / distinct_counts[:, index]).max()
+            deviation = row_deviation * np.linalg.norm(weights / declared_counts[:, index] ** 0.5)
+            assert deviation / max_norm > 0.3599 * (1 - (row_count / 24_000) ** 2) ** 0.5
+    return coefficients.any(axis=0)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_opened_sums_have_enough_noise_with_any_sizes_copies_and_absences(seed, monkeypatch):
+    generator = np.random.default_rng(seed)
+    consortium = create_consortium(generator.choice([5, 100, 1000, 5000, 25_000], (8, 2)).tolist())
+    for index, rows in enumerate(consortium.members):
+        if max(rows.row_counts) <= 5000 and generator.random() < 0.3:
+            consortium.members[index] = repeat_rows(rows, 6)
+    batch_rows = int(generator.choice([2000, 40_000]))
+    job = Job(consortium, TrainingSettings(model=MODEL, positive_batch_rows=batch_rows), 0, 1)
+    opened = [
+        run_checked_round(job, np.flatnonzero(generator.random(8) < 0.85).tolist(), monkeypatch)
+        for _ in range(6)
+    ]
+    assert np.sum(opened, axis=0).min() >= 3
+
+
+def test_sum_stays_closed_if_screening_removes_its_noise(monkeypatch):
+    consortium = create_consortium([(300, 300)] * 7 + [(900, 900)])
+    job, rows = Job(consortium, TrainingSettings()), consortium.members[7]
+    assert all(run_checked_round(job, range(8), monkeypatch).all() for _ in range(6))
+    reversed_rows = MemberRows(rows.negative, rows.positive, rows.row_counts)
+    plan = job.engine.create_member_plan(job.plan, 7)
+    job.members[7] = create_local_trainer(plan, reversed_rows, noise_seed=0)
+    opened = [run_checked_round(job, range(8), monkeypatch).all() for _ in range(4)]
+    assert opened.count(False) == 1 and job.snapshots[job.version].multipliers[7] == 0
+
+
+@pytest.mark.parametrize("row_count", [300, 4000])
+def test_member_that_misses_every_second_round_closes_one_sum(row_count, monkeypatch):
+    job, opened = Job(create_consortium([(row_count, 100)] * 6), UNSCREENED), []
+    for round_index in range(8):
+        opened.append(run_checked_round(job, range(6 - round_index % 2), monkeypatch).all())
+        job.restore_trainer()
+    assert opened == [True, False, *[True] * 6]
+
+
+def test_member_cannot_close_a_sum_or_raise_the_noise_by_declaring_a_short_batch():
+    job = Job(create_consortium([(100, 100)] * 20), UNSCREENED)
+    honest, updates = job.run_round(), job.compute_updates()
+    score_codes = tuple(codes[:40] for codes in updates[0].score_codes)
+    updates[0] = replace(updates[0], batch_sizes=(40, 40), score_codes=score_codes)
+    attacked = job.apply_updates(updates)
+    assert job.trace.opened.aggregate.coefficients[0] == pytest.approx([40 / 1940] * 2, rel=0.01)
+    before, after = (
+        decode_broadcast(item.broadcast).sum_noise.compute_unit_deviations()
+        for item in (honest, attacked)
+    )
+    assert (after < before * (20 / 19) ** 0.5).all()  # As if the member were absent.
+
+
+def test_copies_of_a_row_are_clipped_together(monkeypatch):
+    monkeypatch.setattr(SumNoise, "add_noise", Mock())
+    consortium = create_consortium([(1000, 1000)])
+    consortium.members[0].positive[100:] = consortium.members[0].positive[0]
+    job = Job(consortium, TrainingSettings(model=MODEL))
+    broadcast = decode_broadcast(job.snapshots[0].broadcast)
+    monkeypatch.setattr(SumNoise, "compute_coefficient_limits", lambda *_: np.ones(1000, "f4"))
+    data = encode_broadcast(broadcast._replace(tables=np.float32([[1e6], [1]]) + broadcast.tables))
+    update = job.members[0].compute_update(data, 0)
+    # The output bias's gradient is the mean coefficient, and each distinct row is at its limit.
+    mass = -update.gradients[0, broadcast.sum_noise.mass_indexes[0]]
+    assert (update.batch_sizes[0], mass) == pytest.approx((100, 1), rel=0.1)
+    spy = Mock(wraps=compute_class_gradients)
+    monkeypatch.setattr("fedauc.training.local.compute_class_gradients", spy)
+    job.members[0].compute_update(data, 0)
+    limit_factors = spy.call_args.args[2][0].limit_factors
+    assert limit_factors[0] + limit_factors[100:].sum() == pytest.approx(limit_factors[1])
+
+
+def test_member_clamps_the_scores_of_legitimate_rows_whose_copies_it_reuses():
+    consortium = create_consortium([(350, 300)])
+    consortium.members[0] = repeat_rows(consortium.members[0], 10)
+    job = Job(consortium, TrainingSettings(model=MODEL, negative_batch_rows=300))
+    broadcast = decode_broadcast(job.snapshots[0].broadcast)._replace(max_legitimate_score=-20.0)
+    update = job.members[0].compute_update(encode_broadcast(broadcast), 0)
+    assert dequantize_scores(update.score_codes[1]).max() < -15
+
+
+@pytest.mark.parametrize(("row_count", "batch_rows"), [(1200, 100), (20_000, 64_000)])
+@pytest.mark.parametrize("objective", ["pairwise", "pairwise-tail"])
+def test_legitimate_batch_of_a_noisy_sum_is_secret(row_count, batch_rows, objective, monkeypatch):
+    consortium = create_consortium([(100, row_count)])
+    settings = TrainingSettings(model=MODEL, negative_batch_rows=batch_rows, objective=objective)
+    weights = Job(consortium, settings).snapshots[0].weights  # A warm start has hard negatives.
+    job, spy = Job(consortium, settings, weights=weights), Mock(wraps=compute_class_gradients)
+    monkeypatch.setattr("fedauc.training.local.compute_class_gradients", spy)
+    plan = job.engine.create_member_plan(job.plan, 0)
+    for seed in range(2):
+        member = create_local_trainer(plan, consortium.members[0], noise_seed=seed)
+        size = member.compute_update(job.snapshots[0].broadcast, 0).batch_sizes[1]
+    first, second = (call.args[2][1].rows[:size, 0] for call in spy.mock_calls)
+    assert np.isin(first, second).mean() < 0.5
+
+
+@pytest.mark.parametrize(("ceiling", "expected_steps"), [(300, [True]), (9000, [False, True])])
+def test_job_of_one_round_takes_its_step_under_any_ceilings(ceiling, expected_steps, monkeypatch):
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: (ceiling, 300))
+    settings, steps = TrainingSettings(model=MODEL, rounds=1), []
+    with suppress(TrainingError):
+        for result in run_rounds(create_consortium([(250, 250)] * 4), settings):
+            steps.append(result.trace.step.state is not None)
+    assert steps == expected_steps
+
+
+def test_small_members_do_not_void_the_sum_of_a_limited_holder(monkeypatch):
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: None)
+    first = next(run_rounds(create_consortium([(500, 200)] + [(3, 200)] * 9), UNSCREENED))
+    assert first.trace.opened.aggregate.coefficients.all()
