@@ -20,7 +20,7 @@ from fedauc.replication.node import MAX_ENTRY_BYTES
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobStarted, MembersEnrolled, MembersReported
 from fedauc.rounds.records_archived import Validation
-from fedauc.rounds.report_collector import MAX_RECORDED_MESSAGES
+from fedauc.rounds.report_collector import MAX_DELAY_SECONDS, MAX_RECORDED_MESSAGES
 from tests.rounds.harness import System, generate_rows
 
 UNEVEN_ROW_COUNTS = [(1500, 3000)] * 3 + [(20, 40)] * 7
@@ -152,6 +152,29 @@ def test_member_cannot_fill_the_log_with_reports():
         report_data(system.members[0], data_digest=str(round_index))
         system.send_updates()
     assert len(system.list_records(MembersReported)) == MAX_RECORDED_MESSAGES
+
+
+@pytest.mark.parametrize(
+    "report_count", range(MAX_RECORDED_MESSAGES - 2, MAX_RECORDED_MESSAGES + 3)
+)
+@pytest.mark.parametrize("has_update", [False, True])
+def test_newest_report_is_recorded_after_any_number_of_retries(report_count, has_update):
+    system = System()
+    system.start_job(rounds=3)
+    member = system.members[0]
+    for index in range(1, report_count + 1):
+        report_data(member, data_digest=str(index))
+        member.session.decline_job(1, f"attempt {index}")
+        member.disconnect()  # One connection takes only MESSAGES_PER_MODEL messages.
+        member.connect()
+        system.run_until_idle(MAX_DELAY_SECONDS + 1)
+    if has_update:
+        system.send_updates()
+    else:
+        finish_job(system, range(1, len(system.members)))
+    outcome = get_outcomes(system)[0]
+    assert outcome.data_digest == str(report_count)
+    assert outcome.detail == ("" if has_update else f"attempt {report_count}")
 
 
 def test_reports_of_many_members_fit_the_log_entries_and_the_operator_connection():

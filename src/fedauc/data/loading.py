@@ -66,7 +66,9 @@ def count_member_rows(
     return _count_classes(labels for _, labels in parts)
 
 
-def check_member_rows(source: str | Path, label: str, spec: FeatureSpec | None) -> tuple[int, int]:
+def check_member_rows(
+    source: str | Path, label: str, spec: FeatureSpec | None, withheld_columns: Collection[str] = ()
+) -> tuple[int, int]:
     """Validate every label, and every feature cell if `spec` is given. Return the row counts."""
     if spec is None:
         return count_member_rows(source, label)
@@ -74,6 +76,7 @@ def check_member_rows(source: str | Path, label: str, spec: FeatureSpec | None) 
 
     def check_batches() -> Iterator[NDArray[np.bool_]]:
         selection = select_features(spec, [label], converts_all_rows=True)
+        selection = replace(selection, withheld_columns=withheld_columns)
         for batch, labels in _read_source(source, selection, label, spec.labels):
             encoder.encode_batch(batch)
             yield labels

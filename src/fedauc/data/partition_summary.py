@@ -23,7 +23,7 @@ from fedauc.data.profiling import hash_categories, measure_columns, read_texts
 from fedauc.data.spec import normalize_column_name
 
 SUMMARY_ROW_COUNT = 256  # Per class. No sample is smaller, unless it holds the whole class.
-MAX_HASHED_ROW_COUNT = 4096
+MAX_HASHED_ROW_COUNT = 4096  # A sample has all fraud rows of a partition with at most this many.
 _MIN_DEVIATION = 0.001  # Of a moment. A smaller one is a rounding error in a constant column.
 
 Column = tuple[str, bool]  # The normalized name, and whether the column is numeric.
@@ -40,7 +40,7 @@ class PartitionSummary:
     # A cell has two standardized moments: its rank in the column, and the square of that.
     class_differences: Values  # [column, moment]: the fraud rows' mean minus the legitimate rows'.
     legitimate_moments: NDArray[np.float16]  # [column, moment, row], for their covariance.
-    fraud_cells: Values  # [column, row], of all fraud rows if the sample has them. Else no rows.
+    fraud_cells: Values  # [column, row], of all fraud rows up to MAX_HASHED_ROW_COUNT, or of none.
 
     def select_columns(
         self, columns: list[Column], *others: "PartitionSummary"
@@ -75,7 +75,8 @@ def summarize_partitions(
 ) -> PartitionSummary:
     """Summarize one partition, or several that have fewer than SUMMARY_ROW_COUNT rows each.
 
-    `previous` is a summary of the same samples under another request, whose columns are reused.
+    `previous` is a summary of the same samples under another request with the same
+    `withheld_columns`. Its columns are reused.
     """
     request = partitions[0].request
     names = _list_columns(request, partitions[0].sample)
@@ -104,8 +105,7 @@ def _list_columns(request: ColumnRequest, sample: Batch) -> dict[Column, str]:
 
 def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) -> PartitionSummary:
     fraud_count = sum(partition.row_counts[0] for partition in partitions)
-    sampled_count = sum(partition.sample_sizes[0] for partition in partitions)
-    is_complete = sampled_count == fraud_count <= MAX_HASHED_ROW_COUNT
+    is_complete = fraud_count <= MAX_HASHED_ROW_COUNT
     limits = MAX_HASHED_ROW_COUNT if is_complete else SUMMARY_ROW_COUNT, SUMMARY_ROW_COUNT
     positive_parts, negative_parts = (
         [item.sample.take_rows(item.get_class_rows(index, limit)) for item in partitions]

@@ -8,6 +8,7 @@ from fedauc.data.profiling import PROFILE_ROW_COUNT
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import FedaucError
 from fedauc.member.connections import REPLICA_LIMITS
+from fedauc.member.consent import CONSENT_FILE, load_consent
 from fedauc.member.data_loader import DataLoader
 from fedauc.member.source_warnings import list_source_warnings
 from fedauc.protocol.job import JobSpec
@@ -53,12 +54,19 @@ def _check_files(
     label: str | None,
     report: Callable[[str], None],
 ) -> None:
-    origin = "--label" if label else f"job {schema.job_id}" if schema.label else "the default"
-    label, spec = label or schema.label or JobSpec().label, schema.feature_spec
+    consent, spec, origin = load_consent(config.directory), schema.feature_spec, "--label"
+    if not label:
+        if schema.label:
+            label, origin = schema.label, f"job {schema.job_id}"
+        elif consent.label:
+            label, origin = consent.label, CONSENT_FILE
+        else:
+            label, origin = JobSpec().label, "the default"
     report(f"the label column is {label!r}, from {origin}")
     if spec is None:
         report("no replica reported a job, so only the label column is checked")
-    row_counts = check_member_rows(loader.source, label, spec)
+    withheld_columns = consent.list_refused_columns(spec.optional_columns if spec else ())
+    row_counts = check_member_rows(loader.source, label, spec, withheld_columns)
     report(f"{loader.source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
     for warning in list_source_warnings(row_counts, config.min_class_rows):
         report(f"warning: {warning}")

@@ -4,7 +4,8 @@ The member's first job pins what the file does not state yet. The file is read b
 to join a job, so an edit needs no restart.
 """
 
-from collections.abc import Iterable, Sequence
+import fcntl
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -108,6 +109,21 @@ def save_consent(directory: Path, consent: Consent) -> None:
         temporary_path.write_text(tomli_w.dumps(fields), encoding="utf-8")
 
 
+def modify_consent(directory: Path, modify: Callable[[Consent], Consent]) -> Consent:
+    """Read, modify and write the file under an exclusive lock, and return the result.
+
+    The lock is on member.toml: each write replaces the inode of consent.toml, and a running member
+    holds the directory's lock.
+    """
+    with (directory / f"{MemberConfig.role}.toml").open("rb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        previous = load_consent(directory)
+        consent = modify(previous)
+        if consent != msgspec.structs.replace(previous, format_version=consent.format_version):
+            save_consent(directory, consent)
+        return consent
+
+
 def extend_consent(
     directory: str | Path,
     *,
@@ -117,27 +133,27 @@ def extend_consent(
 ) -> Consent:
     """Add to the member's labels, columns and waived findings."""
     directory = load_member_config(Path(directory)).directory
-    previous = load_consent(directory)
     for finding in findings:
         if finding.partition(":")[0] not in WAIVABLE_KINDS:
             raise ConsentError(
                 f"unknown finding {finding!r}; the kinds are {', '.join(WAIVABLE_KINDS)}"
             )
-    if columns and previous.columns is None:
-        raise ConsentError(
-            "no columns are pinned yet, so the next job may use any; to pin them now, "
-            f"list all of them as `columns` in {directory / CONSENT_FILE}"
+
+    def add_entries(previous: Consent) -> Consent:
+        if columns and previous.columns is None:
+            raise ConsentError(
+                "no columns are pinned yet, so the next job may use any; to pin them now, "
+                f"list all of them as `columns` in {directory / CONSENT_FILE}"
+            )
+        added_labels = _exclude_names(filter(None, [label]), filter(None, [previous.label]))
+        return Consent(
+            label=previous.label,
+            other_labels=_merge_names(previous.other_labels, added_labels),
+            columns=None if previous.columns is None else _merge_names(previous.columns, columns),
+            allowed_findings=_merge_names(previous.allowed_findings, findings),
         )
-    added_labels = [label] if label and not previous.allows_label(label) else []
-    consent = Consent(
-        label=previous.label or label,
-        other_labels=previous.other_labels + added_labels,
-        columns=None if previous.columns is None else _merge_names(previous.columns, columns),
-        allowed_findings=_merge_names(previous.allowed_findings, findings),
-    )
-    if consent != msgspec.structs.replace(previous, format_version=consent.format_version):
-        save_consent(directory, consent)
-    return consent
+
+    return modify_consent(directory, add_entries)
 
 
 def _merge_names(names: list[str], added: Iterable[str]) -> list[str]:

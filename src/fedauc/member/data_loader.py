@@ -25,11 +25,11 @@ from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.data.tables import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
-from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
-from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, save_consent
+from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, Fingerprint, JobRequest
+from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, modify_consent
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import JobRecord, load_history, save_history
-from fedauc.member.partition_cache import PartitionCache
+from fedauc.member.partition_cache import PartitionCache, read_statuses
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
@@ -49,6 +49,9 @@ class CheckedRows(NamedTuple):
     findings: list[LocalFinding]  # Faults first, and steady findings last.
     columns: list[str]
     pinned_consent: Consent
+    # The state before the rows were read.
+    consent: Consent
+    file_statuses: dict[Path, Fingerprint]
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -79,7 +82,7 @@ class CheckedRows(NamedTuple):
 
 
 class DataLoader:
-    """`prepare_partitions`, `load_rows` and `save_state` may run in threads."""
+    """Every method that reads or writes files may run in a thread."""
 
     def __init__(self, config: MemberConfig, is_read_only: bool = False) -> None:
         """`is_read_only` leaves the cache directory to the member process that may be running."""
@@ -89,6 +92,7 @@ class DataLoader:
         self._config = config
         self._history = load_history(config.directory)
         self._unsaved_consent = Consent()  # Holds the pins until they are in the file.
+        self._has_unsaved_state = False
         self._state_lock = threading.Lock()
         path = None if is_read_only else config.directory / CACHE_DIRECTORY
         self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
@@ -97,9 +101,15 @@ class DataLoader:
         self._cache_lock = threading.Lock()
         self._is_job_waiting = threading.Event()
 
-    def prepare_partitions(self) -> None:
-        """Raises no error about the files or the consent: the next job reports it."""
-        is_cancelled = self._is_job_waiting.is_set
+    def prepare_partitions(self, is_job_active: bool = False) -> None:
+        """Raises no error about the files or the consent: the next job reports it.
+
+        With `is_job_active`, it only deletes the samples that the files or the consent invalidate.
+        """
+
+        def is_cancelled() -> bool:
+            return is_job_active or self._is_job_waiting.is_set()
+
         with self._cache_lock:
             try:
                 job, paths = self._predict_job(), scan_source(self.source).paths
@@ -134,6 +144,7 @@ class DataLoader:
         with self._cache_lock:
             self._is_job_waiting.clear()
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
+            statuses = read_statuses(files.paths)
             self._cache.clear_errors()
             self._cache.update_entries(files.paths, request, row_limits)
             try:
@@ -152,7 +163,13 @@ class DataLoader:
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
         rows = remove_copies(rows, self._config.min_class_rows)
-        return CheckedRows(rows, job, findings, spec.column_names, consent.pin_job(label, spec))
+        pinned = consent.pin_job(label, spec)
+        return CheckedRows(rows, job, findings, spec.column_names, pinned, consent, statuses)
+
+    def is_current(self, checked: CheckedRows) -> bool:
+        """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
+        statuses = read_statuses(scan_source(self.source).paths)
+        return (checked.consent, checked.file_statuses) == (self._load_consent(), statuses)
 
     def register_rows(self, checked: CheckedRows) -> DataReport:
         """Pin the job's columns, and make its partitions a baseline, both in memory."""
@@ -161,6 +178,7 @@ class DataLoader:
         if checked.is_usable:
             history.add_job(job)
         self._unsaved_consent = checked.pinned_consent
+        self._has_unsaved_state = True
         return DataReport(
             job_id=job.job_id,
             row_counts=checked.rows.row_counts,
@@ -170,22 +188,25 @@ class DataLoader:
         )
 
     def save_state(self) -> DataFinding | None:
-        """Store what `register_rows` changed. Return a finding if that fails."""
+        """Store what `register_rows` changed, unless it is stored. Return a finding on failure."""
         directory = self._config.directory
-        try:
-            with self._state_lock:
-                stored, unsaved = load_consent(directory), self._unsaved_consent
-                if (pinned := stored.fill_pins(unsaved.label, unsaved.columns)) != stored:
-                    save_consent(directory, pinned)
+        with self._state_lock:
+            try:
+                if not self._has_unsaved_state:
+                    return None
+                self._has_unsaved_state = False
+                pins = self._unsaved_consent
+                modify_consent(directory, lambda stored: stored.fill_pins(pins.label, pins.columns))
                 self._unsaved_consent = Consent()
                 save_history(directory, self._history)
-        except (OSError, ConsentError) as error:
-            cause = error.strerror if isinstance(error, OSError) else f"invalid {CONSENT_FILE}"
-            text = (
-                f"the member cannot write to its directory ({cause}), so a restart "
-                "loses its pinned columns and data history"
-            )
-            return DataFinding(kind="source", text=text)
+            except (OSError, ConsentError) as error:
+                self._has_unsaved_state = True
+                cause = error.strerror if isinstance(error, OSError) else f"invalid {CONSENT_FILE}"
+                text = (
+                    f"the member cannot write to its directory ({cause}); until it can, a restart "
+                    "loses its pinned columns and data history"
+                )
+                return DataFinding(kind="source", text=text)
         return None
 
     def summarize_error(self, error: DataError) -> str:

@@ -8,14 +8,20 @@
 
 import math
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import xxhash
 
 from fedauc.data.errors import DataError
-from fedauc.data.partition_summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
+from fedauc.data.partition_summary import (
+    MAX_HASHED_ROW_COUNT,
+    SUMMARY_ROW_COUNT,
+    PartitionSummary,
+    summarize_partitions,
+)
 from fedauc.data.partitions import (
     ColumnRequest,
     Partition,
@@ -133,7 +139,8 @@ class PartitionCache:
                 return False
             if (partition := old.convert_sample(request)) is None:
                 return False
-            summary = entry.summary if entry else None
+            has_same_cells = old.request.withheld_columns == request.withheld_columns
+            summary = entry.summary if entry and has_same_cells else None
             if summary is None or partition is not old:
                 summary = summarize_partitions([partition], summary)
         except (DataError, OSError):
@@ -163,6 +170,7 @@ class PartitionCache:
             with report_read_errors(name):
                 fingerprint, status = _read_fingerprint(path), _read_status(path)
                 max_sizes = _compute_sample_sizes(unbounded, unbounded, row_limits)
+                max_sizes = max(max_sizes[0], MAX_HASHED_ROW_COUNT), max_sizes[1]
                 checksum = compute_checksum(path)
                 partition = read_partition(path, checksum, request, max_sizes, compute_sizes)
                 if _read_status(path) != status:
@@ -186,6 +194,15 @@ def compute_checksum(path: Path) -> str:
     return checksum.hexdigest()
 
 
+def read_statuses(paths: Iterable[Path]) -> dict[Path, Fingerprint]:
+    """Omits the paths for which `stat` fails."""
+    statuses = {}
+    for path in paths:
+        with suppress(OSError):
+            statuses[path] = _read_status(path)
+    return statuses
+
+
 def _read_status(path: Path) -> Fingerprint:
     status = path.stat()
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
@@ -207,4 +224,5 @@ def _compute_sample_sizes(
         size = math.ceil(HEADROOM_FACTOR * limit * (count / max(total, count, 1)))
         return min(max(size, SUMMARY_ROW_COUNT), count)
 
-    return compute_size(0), compute_size(1)
+    is_hashed = row_counts[0] <= MAX_HASHED_ROW_COUNT
+    return row_counts[0] if is_hashed else compute_size(0), compute_size(1)

@@ -1,6 +1,11 @@
-"""A member's own record of what it sent: one JSON Lines file per job, under records/."""
+"""A member's own record of what it sent: one JSON Lines file per job, under records/.
+
+A line is written before its message is sent. If the write fails, the line stays in memory until a
+later write succeeds, so a full disk does not stop the member.
+"""
 
 import logging
+from collections import deque
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -13,14 +18,18 @@ from fedauc.protocol.member_messages import Assignment, Receipt, compute_payload
 logger = logging.getLogger(__name__)
 
 RECORD_DIRECTORY = "records"
-FORMAT_VERSION = 2  # In format 1, `files_checksum` is that of the concatenated files.
+# In format 1, `files_checksum` is that of the concatenated files. Before 3, receipts lack `digest`.
+FORMAT_VERSION = 3
+MAX_PENDING_LINE_COUNT = 100_000
 
 
 class SentRecord:
     def __init__(self, member_directory: Path) -> None:
         self._directory = member_directory / RECORD_DIRECTORY
         self._job_id = 0
-        self._path = self._directory / "job-000000.jsonl"
+        self._pending_lines: deque[tuple[int, bytes]] = deque(maxlen=MAX_PENDING_LINE_COUNT)
+        self._update_id = (0, 0)
+        self._update_digests: set[str] = set()  # Of the payloads sent under `_update_id`.
         self._last_fields: dict[str, dict[str, object]] = {}  # By event.
         self._has_warned = False
 
@@ -43,33 +52,55 @@ class SentRecord:
     def add_update(
         self, job_id: int, base_version: int, payload: bytes, event: str = "update"
     ) -> None:
+        digest = compute_payload_digest(payload).hex()
+        if self._update_id != (job_id, base_version):
+            self._update_id, self._update_digests = (job_id, base_version), set()
+        self._update_digests.add(digest)
         self._append_event(
-            job_id,
-            event,
-            base_version=base_version,
-            byte_count=len(payload),
-            digest=compute_payload_digest(payload).hex(),
+            job_id, event, base_version=base_version, byte_count=len(payload), digest=digest
         )
 
     def add_receipt(self, receipt: Receipt) -> None:
-        self._append_event(
-            receipt.job_id, "receipt", base_version=receipt.base_version, status=receipt.status
-        )
+        """A `conflict` with this member's earlier copy of the update is that copy's acceptance."""
+        status, digest = receipt.status, receipt.digest.hex()
+        if status == "conflict" and receipt.detail in self._update_digests:
+            status, digest = "accepted", receipt.detail
+        fields = {"base_version": receipt.base_version, "status": status, "digest": digest}
+        if status == "conflict":
+            fields["accepted_digest"] = receipt.detail
+        self._append_event(receipt.job_id, "receipt", **fields)
 
-    def _append_event(self, job_id: int, event: str, **fields: object) -> None:
-        """A repetition is not recorded. A failure to write does not stop the member."""
+    def flush_lines(self) -> None:
+        """Write the pending lines, as far as possible."""
         try:
-            if job_id != self._job_id:
-                self._job_id, self._last_fields, self._has_warned = job_id, {}, False
-                self._path = self._directory / f"job-{job_id:06d}.jsonl"
-                self._directory.mkdir(exist_ok=True)
-            if self._last_fields.get(event) == fields:
-                return
-            self._last_fields[event] = fields
-            header = {"format_version": FORMAT_VERSION, "time": datetime.now(UTC), "event": event}
-            with self._path.open("ab", buffering=0) as file:
-                file.write(msgspec.json.encode(header | fields) + b"\n")
+            while self._pending_lines:
+                self._write_line(*self._pending_lines[0])
+                self._pending_lines.popleft()
+            self._has_warned = False
         except OSError as error:
             if not self._has_warned:
+                job_id = self._pending_lines[0][0]
                 logger.warning("cannot record what job %d sends: %s", job_id, describe_error(error))
             self._has_warned = True
+
+    def _append_event(self, job_id: int, event: str, **fields: object) -> None:
+        """A repetition is not recorded."""
+        if job_id != self._job_id:
+            self._job_id, self._last_fields = job_id, {}
+        if self._last_fields.get(event) != fields:
+            self._last_fields[event] = fields
+            header = {"format_version": FORMAT_VERSION, "time": datetime.now(UTC), "event": event}
+            self._pending_lines.append((job_id, msgspec.json.encode(header | fields) + b"\n"))
+            self.flush_lines()
+
+    def _write_line(self, job_id: int, line: bytes) -> None:
+        """Append all of `line`, or nothing."""
+        self._directory.mkdir(exist_ok=True)
+        with (self._directory / f"job-{job_id:06d}.jsonl").open("ab", buffering=0) as file:
+            original_size = file.tell()
+            try:
+                while line:
+                    line = line[file.write(line) :]
+            except OSError:
+                file.truncate(original_size)
+                raise

@@ -121,6 +121,7 @@ class Coordinator:
     def propose_record(self, record: Record) -> int:
         """Return the record's log index. It is committed once applied in the same serving term."""
         if isinstance(record, VersionCommitted | JobAborted):
+            self._get_reports().release_messages(record, self.state.roster)
             self._propose_reports()
         if isinstance(record, VersionCommitted):
             proposals = [proposal for proposal, _ in self._proposals.values()]

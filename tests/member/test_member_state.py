@@ -1,0 +1,274 @@
+"""A member's consent, history, records and cache under write failures and concurrent edits."""
+
+import asyncio
+import json
+import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, contextmanager, suppress
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedauc.api import extend_consent
+from fedauc.deployment.config import ReplicaAddress, load_member_config
+from fedauc.deployment.provisioning import create_deployment, enroll_members
+from fedauc.errors import FedaucError
+from fedauc.files import hold_directory_lock
+from fedauc.member import check, consent
+from fedauc.member import member as member_module
+from fedauc.member.consent import Consent, load_consent, save_consent
+from fedauc.member.data_history import load_history
+from fedauc.member.sent_record import SentRecord
+from fedauc.protocol.compressed_spec import compress_spec
+from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.member_messages import (
+    Assignment,
+    Leadership,
+    Receipt,
+    Reply,
+    RoundModel,
+    Schema,
+    Update,
+    compute_payload_digest,
+)
+from fedauc.training.interface import MemberPlan
+from fedauc.training.settings import TrainingSettings
+from tests.member.support import ROW_COUNT, WindowBank
+from tests.support import wait_until_async
+from tests.transport.support import run_in_loop
+
+
+class OfflineMember(member_module.Member):
+    """Has no connections. Its trainer records each call, and raises `training_errors` in turn."""
+
+    def __init__(self, config, bank):
+        super().__init__(config)
+        self.bank, self.reports, self.states_at_report = bank, [], []
+        self.training_errors, self.trained_versions = [], []
+        self.replicas.run = asyncio.Event().wait
+
+    def send_message(self, replica_id, message):
+        if isinstance(message, DataReport):
+            self.states_at_report.append(self.read_state())
+            self.reports.append(message)
+
+    def create_trainer(self, assignment, rows):
+        def compute_update(broadcast, version):
+            if self.training_errors:
+                raise self.training_errors.pop()
+            self.trained_versions.append(version)
+
+        return SimpleNamespace(compute_update=compute_update)
+
+    def read_state(self):
+        directory = self.config.directory
+        return load_consent(directory).label, len(load_history(directory).jobs)
+
+    def create_assignment(self, job_id=1):
+        spec = self.bank.spec
+        plan = MemberPlan(TrainingSettings(), spec.input_width, 0, 1, self.bank.row_limits)
+        return Assignment(job_id, "job", "label", compress_spec(spec), plan, str(job_id))
+
+    def start_job(self, job_id=1):
+        model = RoundModel(job_id, 0, b"", b"", b"weights")
+        self.handle_message(0, Reply(None, self.create_assignment(job_id), model))
+
+    @asynccontextmanager
+    async def run_in_background(self):
+        task = asyncio.create_task(self.run())
+        self.handle_message(0, Leadership(1))
+        try:
+            yield
+        finally:
+            task.cancel()
+
+
+@pytest.fixture
+def member(tmp_path, monkeypatch):
+    for name in "LOAD_RETRY_SECONDS", "WRITE_RETRY_SECONDS", "PREPARATION_INTERVAL_SECONDS":
+        monkeypatch.setattr(member_module, name, 0.02)
+    create_deployment(tmp_path / "deployment", [ReplicaAddress("127.0.0.1", 1, 2, 3)])
+    enroll_members(tmp_path / "deployment", [("bank", None)])
+    config = load_member_config(tmp_path / "deployment/members/bank")
+    config.data = str(tmp_path / "bank/data")
+    return OfflineMember(config, WindowBank(tmp_path / "bank", day_count=2))
+
+
+async def assert_condition_is_reached(get_result):
+    with suppress(TimeoutError):
+        await wait_until_async(get_result)
+    assert get_result()
+
+
+def read_events(directory):
+    lines = [line for path in directory.glob("records/*") for line in path.read_text().splitlines()]
+    assert all(line.count('"format_version"') == 1 and line.endswith("}") for line in lines)
+    return list(map(json.loads, lines))
+
+
+@contextmanager
+def limit_file_size(byte_count):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@run_in_loop
+async def test_pins_and_history_are_stored_before_the_first_message(member):
+    async with member.run_in_background():
+        member.start_job()
+        await wait_until_async(lambda: member.reports)
+    assert member.states_at_report == [("label", 1)]
+
+
+@run_in_loop
+async def test_failed_writes_are_retried(member):
+    async with member.run_in_background():
+        with limit_file_size(0):
+            member.start_job()
+            await wait_until_async(lambda: member.reports and member.reports[-1].findings)
+        await assert_condition_is_reached(lambda: member.read_state() == ("label", 1))
+        await assert_condition_is_reached(lambda: read_events(member.config.directory))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_records_are_whole_and_complete_after_short_writes(tmp_path, seed):
+    record, generator = SentRecord(tmp_path), np.random.default_rng(seed)
+    for version in range(30):
+        with limit_file_size(int(generator.integers(200 * (version + 1)))):
+            record.add_update(1, version, b"payload")
+    record.add_update(1, 30, b"payload")
+    assert [event["base_version"] for event in read_events(tmp_path)] == list(range(31))
+
+
+def test_update_is_recorded_before_it_is_sent(member):
+    recorded_events = []
+    member.send_message = lambda *_: recorded_events.extend(read_events(member.config.directory))
+    member._send_and_record(0, Update(1, 0, b"payload"))
+    assert [event["event"] for event in recorded_events] == ["update"]
+
+
+@pytest.mark.parametrize(("accepted", "status"), [(b"first", "accepted"), (b"other", "conflict")])
+def test_conflict_with_an_own_copy_is_recorded_as_its_acceptance(tmp_path, accepted, status):
+    record, digest = SentRecord(tmp_path), compute_payload_digest(accepted).hex()
+    for payload in b"first", b"second":
+        record.add_update(1, 0, payload)
+    record.add_receipt(Receipt(1, 0, "conflict", compute_payload_digest(b"second"), digest))
+    event = read_events(tmp_path)[-1]
+    assert event["status"] == status
+    assert event["digest" if status == "accepted" else "accepted_digest"] == digest
+
+
+def test_concurrent_additions_to_the_consent_are_all_kept(member, monkeypatch):
+    directory, columns = member.config.directory, ["a", "b", "c"]
+    save_consent(directory, Consent(label="label", columns=[]))
+    barrier = threading.Barrier(len(columns), timeout=0.5)
+
+    def save_after_all_reads(*arguments):
+        with suppress(threading.BrokenBarrierError):  # The lock keeps the others from reading.
+            barrier.wait()
+        save_consent(*arguments)
+
+    monkeypatch.setattr(consent, "save_consent", save_after_all_reads)
+    with hold_directory_lock(directory, RuntimeError()), ThreadPoolExecutor(3) as executor:
+        list(executor.map(lambda name: extend_consent(directory, columns=[name]), columns))
+    assert sorted(load_consent(directory).columns) == columns
+
+
+def test_label_that_is_allowed_before_the_first_job_is_an_addition(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    assert extend_consent(tmp_path, label="takeover").allows_label("label")
+    bank.run_job()
+    labels = ["label", "takeover", "other"]
+    assert list(filter(load_consent(tmp_path).allows_label, labels)) == labels[:2]
+
+
+@pytest.mark.parametrize("change", ["consent", "deletion"])
+@run_in_loop
+async def test_change_between_announcement_and_start_takes_effect(member, change):
+    member.bank.fit_spec(optional=("risk",))
+    async with member.run_in_background():
+        member.handle_message(0, member.create_assignment())
+        await member._prefetch[1]
+        if change == "consent":
+            columns = [name for name in member.bank.spec.column_names if name != "risk"]
+            save_consent(member.config.directory, Consent(columns=columns))
+        else:
+            member.bank.delete_oldest_day()
+        member.start_job()
+        await wait_until_async(lambda: member.reports)
+    (report,) = member.reports
+    expected = (["consent"], 2 * ROW_COUNT) if change == "consent" else ([], ROW_COUNT)
+    assert ([finding.kind for finding in report.findings], sum(report.row_counts)) == expected
+
+
+@pytest.mark.parametrize("change", ["consent", "deletion"])
+@run_in_loop
+async def test_invalid_samples_are_deleted_during_a_job(member, change):
+    directory = member.config.directory
+    member._read_files(member.create_assignment())
+    member._loader.prepare_partitions()
+    async with member.run_in_background():
+        member.start_job()
+        await wait_until_async(lambda: member.reports)
+        assert len(list(directory.glob("cache/*.partition"))) == 2
+        if change == "consent":
+            save_consent(directory, Consent(label="label", columns=[]))
+        else:
+            for _ in range(2):
+                member.bank.delete_oldest_day()
+        await assert_condition_is_reached(lambda: not list(directory.glob("cache/*.partition")))
+
+
+@run_in_loop
+async def test_member_retries_after_a_failed_computation(member):
+    member.training_errors = [MemoryError(), MemoryError()]
+    async with member.run_in_background():
+        member.start_job()
+        await assert_condition_is_reached(lambda: member.trained_versions)
+    assert member.trained_versions == [0] and member.read_state() == ("label", 1)
+
+
+@run_in_loop
+async def test_blocked_reads_leave_the_default_executor_to_the_model_file(member):
+    loop = asyncio.get_running_loop()
+    is_blocked, is_released = threading.Event(), threading.Event()
+    loop.set_default_executor(ThreadPoolExecutor(1))
+    member._read_files = lambda assignment: is_blocked.set() or is_released.wait()
+    try:
+        async with member.run_in_background():
+            member.start_job()
+            await wait_until_async(is_blocked.is_set)
+            future = loop.run_in_executor(None, member.promotion_follower.update_store)
+            await assert_condition_is_reached(future.done)
+    finally:
+        is_released.set()
+
+
+def run_file_check(bank, schema):
+    """Return the error, or None."""
+    try:
+        check._check_files(bank.config, bank.loader, schema, None, lambda line: None)
+    except FedaucError as error:
+        return error
+    return None
+
+
+def test_check_without_a_known_job_uses_the_pinned_label(tmp_path):
+    bank = WindowBank(tmp_path, change=lambda c: {"is_fraud": c["label"], "label": None})
+    save_consent(tmp_path, Consent(label="is_fraud"))
+    assert run_file_check(bank, Schema()) is None
+
+
+def test_check_does_not_read_withheld_columns(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1, change=lambda c: {"risk": c["channel"]})
+    bank.fit_spec(optional=("risk",))
+    schema = Schema(1, "label", bank.spec)
+    assert "'risk'" in str(run_file_check(bank, schema))
+    save_consent(tmp_path, Consent(columns=sorted(set(bank.spec.column_names) - {"risk"})))
+    assert run_file_check(bank, schema) is None
