@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import decode_segment
+from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.screening.cohort import Cohort, compute_mass_ratios
 from fedauc.screening.leader import LeaderScreening
 from fedauc.screening.messages import UPDATE_DTYPE, Request
@@ -89,3 +90,12 @@ def test_discrepancy_is_that_of_the_sum_after_its_levels_are_limited(monkeypatch
     expected = compute_mass_ratios(reference[:, -1], means[:, -1]) @ means - reference.sum(axis=0)
     actual = compare_to_reference(cohort, multipliers).discrepancy
     np.testing.assert_allclose(actual, expected, atol=1e-4 * abs(expected).max())
+
+
+def test_score_flood_of_the_largest_consortium_fits_a_log_entry():
+    counts = np.full((20_000, 2), 32)
+    counts[:1000] = MAX_BATCH_ROWS
+    sent = Summaries(np.arange(20_000), counts, counts, counts, np.zeros(counts.sum(), np.int16))
+    kept = subsample_scores(sent, np.ones(counts.shape), pool_capacity=10_000_000)
+    assert kept.score_codes.nbytes <= 2 * 2**20 < 14 * 2**20 < sent.score_codes.nbytes
+    assert (kept.score_counts == 2**20 // counts.size).all()

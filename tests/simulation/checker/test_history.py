@@ -53,6 +53,11 @@ def read_gradients(history, record, position):
     return gradients
 
 
+@pytest.mark.parametrize("pool_capacity", [3, 100, 900])
+def test_subsampled_scores_are_no_violation(pool_capacity):
+    assert record_history(pool_capacity=pool_capacity).find_violated_rules() == set()
+
+
 def test_correct_history_has_no_violation(history):
     assert history.find_violated_rules() == set()
     statuses = {event.status for event in history.events if isinstance(event, ReceiptReceived)}

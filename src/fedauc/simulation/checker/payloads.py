@@ -28,6 +28,7 @@ from fedauc.simulation.checker.violations import Rule, Violations
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
 POOL_FORMAT_VERSION = 1
+MAX_VERSION_SCORE_COUNT = 2**20
 COEFFICIENT_TOLERANCE = 1e-4
 
 
@@ -173,17 +174,26 @@ class PayloadChecker:
 
         coefficients = np.frombuffer(record.snapshot.coefficients, "<f4").reshape(-1, 2).tolist()
         unused_counts = np.zeros((2, masked_sum.HISTOGRAM_BYTES - 1), np.int64)
+        limit, limited_count = max((group[3] for group in groups), default=1), 0
         for update, payload, row in zip(record.updates, payloads, coefficients, strict=True):
             for index in payload.gradients:
-                source = update.base_version, update.member_index
-                codes = groups.pop((*source, row[index], payload.score_counts[index], index), b"")
+                source, count = (
+                    (update.base_version, update.member_index),
+                    payload.score_counts[index],
+                )
+                codes = groups.pop((*source, row[index], min(count, limit), index), b"")
+                limited_count += bool(codes) and count > limit
                 if index in payload.histograms:
                     unused_counts[index] += payload.histograms[index]
                     points, remainders = np.divmod(np.frombuffer(codes, "<i2") + 8192, 16)
                     np.subtract.at(unused_counts[index], points, 1)
                     is_valid &= not remainders.any() and (row[index] > 0 or not codes)
                 else:
-                    is_valid &= codes == (payload.score_codes[index] if row[index] > 0 else b"")
+                    expected = _select_quantiles(payload.score_codes[index], min(count, limit))
+                    is_valid &= codes == (expected if row[index] > 0 else b"")
+        capacity = min(self._spec.pool_capacity, MAX_VERSION_SCORE_COUNT)
+        is_valid &= len(scoring_versions) <= capacity or limit == 1
+        is_valid &= not limited_count or len(scoring_versions) + limited_count > capacity
         if groups or not is_valid or (unused_counts < 0).any():
             detail = "has pool_entries that differ from the scores and versions that were sent"
             self._add_violation("score-pool", record, detail)
@@ -204,3 +214,8 @@ class PayloadChecker:
         if actual != expected:
             detail = f"(pool_versions, pool_size, pool_mean_age) is {actual}, expected {expected}"
             self._violations.add_violation("score-pool", f"version {record.version}: {detail}")
+
+
+def _select_quantiles(data: bytes, count: int) -> bytes:
+    codes = np.frombuffer(data, "<i2")
+    return codes[(2 * np.arange(count) + 1) * len(codes) // (2 * count)].tobytes()
