@@ -1,0 +1,83 @@
+"""What masking still reveals, and what it still hides from screening."""
+
+from dataclasses import astuple
+from functools import partial
+
+import numpy as np
+import pytest
+from scipy.stats import kstest
+
+from fedauc.masking.plan import MIN_GROUP_ROWS_WITHOUT_SCREENER
+from fedauc.training.local import MemberTrainer
+from fedauc.training.masked_payload import admit_leader_payload
+from fedauc.training.payload import LocalUpdate
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.masking.test_plan import compute_full_levels, create_test_plan
+from tests.rounds.harness import System
+from tests.training.support import create_consortium
+from tests.training.test_local import MODEL
+
+expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
+
+
+def run_two_replica_job(spike, **settings):
+    """Member 0 of 12 adds `spike` to one integer of its fraud gradient in every round."""
+
+    class SpikedUpdate(LocalUpdate):
+        def encode_gradients(self, codec, rounding_seed):
+            values = super().encode_gradients(codec, rounding_seed)
+            values[0, 0] += spike
+            return values
+
+    class Member(MemberTrainer):
+        def compute_update(self, broadcast, base_version):
+            update = super().compute_update(broadcast, base_version)
+            return SpikedUpdate(*astuple(update))
+
+    def create_trainer(plan, rows):
+        return (MemberTrainer if plan.member_index else Member)(plan, rows, 1, noise_seed=0)
+
+    return list(
+        run_rounds(
+            create_consortium([(60, 600)] * 12),
+            TrainingSettings(model=MODEL, rounds=12, **settings),
+            create_trainer=create_trainer,
+            two_replica_versions=range(12),
+        )
+    )
+
+
+@expect_failure(reason="two groups and no reference give screening nothing to compare")
+def test_lasting_spike_stays_out_of_the_sums_with_two_replicas_and_no_reference():
+    results = run_two_replica_job(2**13, reference_fraction=0)
+    assert max(item.trace.opened.aggregate.coefficients[0, 0] for item in results[5:]) < 0.01
+
+
+@expect_failure(reason="a liar makes its whole group suspects, whose products the helper then sees")
+def test_liar_does_not_put_honest_members_into_small_groups_with_two_replicas():
+    for result in run_two_replica_job(2**19):
+        plan = result.trace.plan
+        assert (
+            plan.compute_group_totals(plan.row_counts)[1:, 0].min()
+            >= MIN_GROUP_ROWS_WITHOUT_SCREENER
+        )
+
+
+@expect_failure(reason="the opening rules count rows, not members")
+def test_sum_that_is_one_members_gradient_is_not_opened():
+    plan = create_test_plan([(3000, 100), (1, 500)] + [(0, 500)] * 7)
+    weights = plan.compute_shares()[:, 0] * plan.get_term_levels(compute_full_levels(plan))[:, 0]
+    assert weights.max() <= 0.99 * weights.sum()
+
+
+@expect_failure(reason="masks of 20 bits hide a gradient statistically, not perfectly")
+def test_masked_gradients_are_uniformly_distributed():
+    system = System()
+    system.start_job()
+    for _ in range(10):
+        system.send_updates()
+    length = len(system.list_records()[0].snapshot.aggregate) // 8
+    views = [admit_leader_payload(item.payload, 0, length) for item in system.members[1].updates]
+    values = np.concatenate([view.share.get_gradient(0) for view in views])
+    assert kstest(values / 2**32, "uniform").pvalue > 1e-6
