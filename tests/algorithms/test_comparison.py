@@ -42,3 +42,15 @@ def test_auc_interval_covers_the_true_auc(fraud_row_count):
         estimate = estimate_auc(generator.normal(2, 1, fraud_row_count), generator.normal(size=900))
         covered_count += estimate.low <= 0.92135 <= estimate.high  # Phi(2 / sqrt(2)).
     assert 930 <= covered_count < 1000
+
+
+@pytest.mark.parametrize("fraud_row_count", [3, 10, 30, 50])
+def test_interval_covers_the_loss_of_a_model_that_misses_a_tenth_of_the_fraud(fraud_row_count):
+    generator, covered_count = np.random.default_rng(3), 0
+    for _ in range(1000):
+        positive, negative = generator.normal(2, 1, fraud_row_count), generator.normal(size=500)
+        is_missed = generator.random(fraud_row_count) < 0.1
+        second = 1 + positive - 2 * is_missed, 1 + negative
+        estimate = compare_auc((positive, negative), second)
+        covered_count += estimate.low <= 0.1 * (0.5 - 0.92135) <= estimate.high
+    assert covered_count >= 940

@@ -13,7 +13,7 @@ from fedauc.data.spec import FeatureSpec
 from fedauc.training.holdout import compute_report_mask
 from testing.card_tables import CARD_COLUMNS, ID_COLUMN, TRANSACTION_COLUMNS, create_card_day
 from tests.client.support import create_basis_model
-from tests.data.support import replace_column
+from tests.data.support import replace_column, write_parquet
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
 
 
@@ -170,3 +170,22 @@ def test_table_of_a_distant_ancestor_is_recognized(tmp_path):
         spec = read_table(tmp_path, create_table(seed, 300), parent_spec=spec).spec
     last = read_table(tmp_path, table, parent_spec=spec, reference_fraction=0)
     assert list_report_rows(table, last, 0) == list_report_rows(table, first)
+
+
+def test_shared_legitimate_rows_stay_out_of_the_report(tmp_path):
+    old, new = create_table(0), create_table(1)
+    first = read_table(tmp_path, old)
+    table = pa.concat_tables([old.filter(~old["label"].to_numpy()), new.filter(new["label"])])
+    second = read_table(tmp_path, table, parent_spec=first.spec, reference_fraction=0.2)
+    assert list_report_rows(table, second, 0.2) & list_ids(old) <= list_report_rows(old, first)
+
+
+@pytest.mark.parametrize("rows_per_card", [1, 3])
+def test_separate_reference_of_the_same_cards_leaves_the_report_whole(tmp_path, rows_per_card):
+    spec = None
+    for day in (0, 0, 1, 2):
+        table = create_card_day(0, day, 800, 3200, rows_per_card)
+        path = write_parquet(tmp_path / "reference.parquet", table[:2000])
+        holdout = read_table(tmp_path, table[2000:], reference=path, parent_spec=spec)
+        assert compute_report_mask(holdout, None, True).all()
+        spec = holdout.spec

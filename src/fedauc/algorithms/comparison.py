@@ -55,10 +55,14 @@ def compare_auc(first: ClassScores, second: ClassScores) -> Estimate:
     positive, negative = _compute_placements(*second)
     differences = positive - first_positive, negative - first_negative
     value, error = float(differences[0].mean()), _compute_standard_error(differences)
-    # One more row could move the difference this far, unless the models rank all rows alike.
-    row_effect = 1 / min(map(len, differences)) if error else 0.0
-    margin = math.hypot(NORMAL_QUANTILE * error, row_effect)
-    return Estimate(value, error, max(value - margin, -1.0), min(value + margin, 1.0))
+    # One more row could move the difference this far, unless the models have the same scores.
+    row_effect = 0.0 if all(map(np.array_equal, first, second)) else 1 / min(map(len, differences))
+    inner_margin = math.hypot(NORMAL_QUANTILE * error, row_effect)
+    # Too few rows on which the models disagree understate both `value` and `error`.
+    outer_margin = NORMAL_QUANTILE * math.hypot(error, row_effect)
+    low = value - (inner_margin if value > 0 else outer_margin)
+    high = value + (inner_margin if value < 0 else outer_margin)
+    return Estimate(value, error, max(low, -1.0), min(high, 1.0))
 
 
 def _compute_placements(
