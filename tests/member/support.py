@@ -64,10 +64,12 @@ class WindowBank:
     def delete_oldest_day(self):
         shutil.rmtree(self.paths.pop(0).parent)
 
-    def run_job(self):
+    def run_job(self, label="label", job_id=None):
         """Return whether each finding is a fault, by `kind` or `kind:column`."""
-        job_id = next(self._job_ids)
-        self.checked = self.loader.load_rows(job_id, "label", self.spec, self.row_limits, 0)
+        attempt_id = next(self._job_ids)
+        self.checked = self.loader.load_rows(
+            job_id or attempt_id, label, self.spec, self.row_limits, 0, str(attempt_id)
+        )
         self.report = self.loader.register_rows(self.checked)
         assert self.loader.save_state() is None
         self.row_count = sum(self.report.row_counts)

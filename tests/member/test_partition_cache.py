@@ -83,6 +83,22 @@ def test_job_gets_the_rows_and_findings_of_a_full_read(tmp_path, monkeypatch, se
         np.testing.assert_equal(tuple(bank.checked.rows), tuple(expected.rows))
 
 
+def test_withheld_column_gives_no_finding_from_its_cached_summary(tmp_path):
+    bank, consent_path = WindowBank(tmp_path, day_count=2), tmp_path / "consent.toml"
+    bank.run_job()
+    consent_path.write_text(consent_path.read_text().replace('"channel",', ""))
+    bank.fit_spec(lambda c: {"channel": np.char.add("X", c["channel"])}, optional=("channel",))
+    assert set(bank.run_job()) == {"consent:channel", "unchanged"}
+
+
+def test_repeated_rows_are_recognized_whatever_the_size_of_the_sample(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1, row_count=2000, fraud_count=900)
+    bank.run_job()
+    bank.row_limits = (20, 20)
+    pq.write_table(pq.ParquetFile(bank.paths[0]).read()[::-1], bank.paths[0])
+    assert bank.run_job() == {"unchanged": False}
+
+
 def test_sample_is_uniform_over_partitions_of_unequal_size(tmp_path):
     bank, decile_counts = WindowBank(tmp_path, day_count=0), np.zeros(10)
     bank.fit_spec(lambda columns: {"country": [f"d{index % 10}" for index in range(2000)]})

@@ -39,7 +39,7 @@ def test_consent_history_and_digest_key_stay_in_force(tmp_path):
     assert sum(loader.register_rows(checked).row_counts) == 2 * len(table)
     assert loader.save_state() is None
     history = json.loads(history_path.read_text())
-    assert (old_history["format_version"], history["format_version"]) == (1, 2)
+    assert (old_history["format_version"], history["format_version"]) == (1, 3)
     assert history["digest_key"] == old_history["digest_key"]
     assert len(history["jobs"]) == len(old_history["profiles"]) + 1
 

@@ -2,7 +2,8 @@
 
 A difference from the held-out table is a finding. It is a fault, which leaves the partition out,
 only if it is gross and no baseline shares it. So a bank that is unusual but steady takes part, as
-does one whose change the held-out table shares. See journal/data-checks.md.
+does one whose change the held-out table shares. A fault lasts while the partition's content is the
+same and its difference is gross. See journal/data-checks.md.
 """
 
 import math
@@ -19,9 +20,13 @@ from fedauc.data.column_statistics import (
     MAGNITUDES,
     MIN_CONTINUOUS_DISTINCT_COUNT,
     MIN_ROW_COUNT,
+    MIN_SCALE_FACTOR,
     MISSING,
+    QUANTILES,
     UNIT_FACTOR,
     UNKNOWN,
+    ZERO,
+    Profile,
     Shift,
     Shifts,
     TableStatistics,
@@ -30,7 +35,13 @@ from fedauc.data.column_statistics import (
 )
 from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT
 from fedauc.data.spec import MAX_TEXT_LENGTH, FeatureSpec, normalize_column_name
-from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
+from fedauc.member.consent import Consent
+from fedauc.member.partition_profiles import (
+    FindingKey,
+    PartitionFinding,
+    PartitionProfile,
+    PartitionWindow,
+)
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
 
@@ -40,8 +51,15 @@ MIN_FAULT_DISTANCE = 0.75  # Halving the values of a narrow column gives about 0
 MIN_STABLE_BASELINE_COUNT = 3
 MIN_STABLE_ROW_COUNT = 50  # With fewer, MIN_DISTANCE is not significant, so a shift may be missed.
 MAX_COMPARED_COUNT = 32  # Baselines per shift. Bounds the time for a source of many files.
-
-_Key = tuple[str, str]  # The kind and the column.
+_EXACT_ROW_COUNT = 1 << 40  # Makes every difference significant.
+# For each kind of shift, a field that is NaN if a profile cannot show the shift.
+_REQUIRED_FIELDS = {
+    "missing_values": MISSING,
+    "unknown_values": UNKNOWN,
+    "zero_values": ZERO,
+    "scale": MAGNITUDES.start,
+    "distribution": QUANTILES.start,
+}
 
 
 class _Severity(IntEnum):
@@ -52,7 +70,7 @@ class _Severity(IntEnum):
 
 
 class _Result(NamedTuple):
-    key: _Key
+    key: FindingKey
     severity: _Severity
     profile: PartitionProfile
     class_index: int
@@ -62,10 +80,16 @@ class _Result(NamedTuple):
 class HoldoutComparison:
     """Compares each class of each profile with the held-out table at most once."""
 
-    def __init__(self, spec: FeatureSpec) -> None:
+    def __init__(self, spec: FeatureSpec, consent: Consent) -> None:
         self.columns = list(map(normalize_column_name, spec.column_names))
         self.optional_columns = set(map(normalize_column_name, spec.optional_columns))
         self.holdout = (spec.statistics or TableStatistics(0, {})).create_profile(self.columns)
+        medians = zip(self.columns, self.holdout.values[:, MAGNITUDES][:, 1].tolist(), strict=True)
+        self.median_magnitudes = {key: value for key, value in medians if 0 < value < math.inf}
+        # Their missing values are never a fault.
+        self.nullable_columns = self.optional_columns | {
+            key for key in self.columns if consent.allows_finding("missing_values", key)
+        }
         self._shifts: list[dict[PartitionProfile, Shifts]] = [{}, {}]
 
     def list_shifts(self, profiles: Sequence[PartitionProfile], class_index: int) -> list[Shifts]:
@@ -80,7 +104,7 @@ class HoldoutComparison:
 def check_columns(
     window: PartitionWindow, comparison: HoldoutComparison
 ) -> Iterator[PartitionFinding]:
-    results: dict[_Key, list[_Result]] = defaultdict(list)
+    results: dict[FindingKey, list[_Result]] = defaultdict(list)
     for class_index in 1, 0:
         for result in _ClassCheck(window, comparison, class_index).list_results():
             results[result.key].append(result)
@@ -124,25 +148,27 @@ class _ClassCheck:
         self, window: PartitionWindow, comparison: HoldoutComparison, class_index: int
     ) -> None:
         self._comparison, self._class_index = comparison, class_index
+        self._holdout_magnitudes = window.holdout_magnitudes
+        passed = [item for item in window.changed if item.get_passed_columns(class_index)]
         self._baselines = [
             item
-            for item in window.baselines
+            for item in (*window.column_baselines, *window.baselines, *passed)
             if item.classes[class_index].row_count >= MIN_ROW_COUNT
         ]
         # The held-out table is no baseline for the smaller class, so there only a change counts.
-        changed = [
-            item for item in window.changed if self._baselines or item.main_class == class_index
-        ]
         self._checked = [
-            item for item in window.accepted if item.main_class == class_index
-        ] + changed
-        self._changed = set(changed)
+            item
+            for item in window.present
+            if item.main_class == class_index
+            or (self._baselines and not item.state.label_columns.issuperset(comparison.columns))
+        ]
         self._pair_shifts: dict[tuple[PartitionProfile, PartitionProfile], Shifts] = {}
 
     def list_results(self) -> Iterator[_Result]:
         """Yield the most severe result of each partition's column."""
+        nullable_columns = self._comparison.nullable_columns
         for profile, shifts in zip(self._checked, self._checked_shifts, strict=True):
-            by_column: dict[str, list[_Result]] = defaultdict(list)
+            by_column: dict[tuple[str, bool], list[_Result]] = defaultdict(list)
             for key, shift in shifts.items():
                 severity = self._classify_shift(profile, key, shift)
                 if self._has_other_unit(profile, key, shift, severity):
@@ -152,19 +178,30 @@ class _ClassCheck:
                 if severity >= _Severity.NEW or (
                     is_notable and profile.main_class == self._class_index
                 ):
-                    by_column[key[1]].append(
+                    # Permitted missing values must not hide a fault of the other values.
+                    is_permitted = key[0] == "missing_values" and key[1] in nullable_columns
+                    by_column[key[1], is_permitted].append(
                         _Result(key, severity, profile, self._class_index, shift)
                     )
             for results in by_column.values():
                 yield max(results, key=lambda item: (item.severity, item.shift.is_gross))
 
-    def _classify_shift(self, profile: PartitionProfile, key: _Key, shift: Shift) -> _Severity:
-        if profile not in self._changed:
-            return _Severity.STEADY
+    def _classify_shift(
+        self, profile: PartitionProfile, key: FindingKey, shift: Shift
+    ) -> _Severity:
         kind, column = key
-        earlier = [item for item in self._baselines if self._get_values(item, column)[MISSING] >= 0]
-        if kind == "distribution":
-            earlier = [item for item in earlier if item.has_quantiles]
+        values = self._get_values(profile, column)
+        is_gross = shift.is_gross if self._class_index else _is_fault(kind, [shift], 0, values)
+        if is_gross and key in profile.state.faults:
+            return _Severity.FAULT
+        if column in profile.get_passed_columns(self._class_index):
+            return _Severity.STEADY
+        earlier = []
+        for item in self._list_baselines(column):
+            if self._has_statistic(item, key):
+                earlier.append(item)
+            elif kind == "scale" and self._has_same_quantiles(profile, item, column):
+                return _Severity.STEADY  # `item` has too few distinct values for magnitudes.
         if not earlier:
             return _Severity.FIRST
         is_volatile = kind == "distribution" and not self._is_stable(key, shift, earlier)
@@ -178,14 +215,52 @@ class _ClassCheck:
                 item: abs(shifts[key].size - shift.size) for item, shifts in pairs if key in shifts
             }
             earlier = earlier[::step] + sorted(gaps, key=gaps.__getitem__)[:MAX_COMPARED_COUNT]
-        if not all(key in self._compare_pair(profile, item) for item in reversed(earlier)):
+        changes = []
+        for item in reversed(earlier):
+            if change := self._compare_pair(profile, item).get(key):
+                changes.append(change)
+            elif self._may_share_shift(profile, item, key):
+                return _Severity.STEADY
+        if not changes:
             return _Severity.STEADY
-        changes = sorted(self._compare_pair(profile, item)[key] for item in earlier)
-        changes, values = [shift, changes[len(changes) // 2]], self._get_values(profile, column)
+        changes = [shift, sorted(changes)[len(changes) // 2]]
         is_fault = not is_volatile and _is_fault(kind, changes, self._class_index, values)
         return _Severity.FAULT if is_fault else _Severity.NEW
 
-    def _is_stable(self, key: _Key, shift: Shift, earlier: list[PartitionProfile]) -> bool:
+    def _list_baselines(self, column: str) -> list[PartitionProfile]:
+        """A profile from the history has statistics only of the columns on which it passed."""
+        return [
+            item
+            for item in self._baselines
+            if not item.partitions or column in item.get_passed_columns(self._class_index)
+        ]
+
+    def _has_statistic(self, profile: PartitionProfile, key: FindingKey) -> bool:
+        return not math.isnan(self._get_values(profile, key[1])[_REQUIRED_FIELDS[key[0]]])
+
+    def _has_same_quantiles(
+        self, profile: PartitionProfile, baseline: PartitionProfile, column: str
+    ) -> bool:
+        key = "distribution", column
+        return self._has_statistic(baseline, key) and not self._has_shift(profile, baseline, key)
+
+    def _may_share_shift(
+        self, profile: PartitionProfile, baseline: PartitionProfile, key: FindingKey
+    ) -> bool:
+        """False if `baseline` is like the held-out table, and only too small to differ."""
+        return not self._has_shift(profile, baseline, key) or self._has_shift(baseline, None, key)
+
+    def _has_shift(
+        self, profile: PartitionProfile, baseline: PartitionProfile | None, key: FindingKey
+    ) -> bool:
+        """Compare the measured statistics, without a test of significance."""
+        first, second = (
+            Profile(_EXACT_ROW_COUNT, self._get_values(item, key[1])[None])
+            for item in (profile, baseline)
+        )
+        return key in compare_profiles([first], second, [key[1]])[0]
+
+    def _is_stable(self, key: FindingKey, shift: Shift, earlier: list[PartitionProfile]) -> bool:
         is_continuous = self._get_values(None, key[1])[DISTINCT] >= MIN_CONTINUOUS_DISTINCT_COUNT
         min_count = 1 if is_continuous or shift.is_gross else MIN_STABLE_BASELINE_COUNT
         row_counts = [
@@ -197,19 +272,44 @@ class _ClassCheck:
         return stable_count >= min_count and stable_count > len(earlier) - len(row_counts)
 
     def _has_other_unit(
-        self, profile: PartitionProfile, key: _Key, shift: Shift, severity: _Severity
+        self, profile: PartitionProfile, key: FindingKey, shift: Shift, severity: _Severity
     ) -> bool:
         """Needs no earlier job, so it also finds the old unit after all tables have changed it."""
-        if (key[0], self._class_index) != ("scale", 1) or shift.size < UNIT_FACTOR:
+        if (key[0], self._class_index) != ("scale", 1) or not shift.is_gross:
             return False
         values = self._get_values(profile, key[1])
+        if values[DISTINCT] < MIN_TAIL_DISTINCT_COUNT:
+            return False
+        if self._has_unit_changed(profile, key, shift):
+            return True
+        if shift.size < UNIT_FACTOR:
+            return False
         low, high = self._get_values(None, key[1])[EXTREME_MAGNITUDES]
         # One of several partitions may hold the table's largest amounts, such as wire transfers.
-        is_segment = len(self._checked) > 1 and low <= values[MAGNITUDES][1] <= high
-        if is_segment or values[DISTINCT] < MIN_TAIL_DISTINCT_COUNT:
+        is_segment = low <= values[MAGNITUDES][1] <= high and not all(
+            key in shifts and shifts[key].size >= UNIT_FACTOR for shifts in self._checked_shifts
+        )
+        if is_segment:
             return False
         return severity is _Severity.FIRST or any(
             key not in shifts and key in self._compare_pair(profile, item)
+            for item, shifts in zip(self._checked, self._checked_shifts, strict=True)
+        )
+
+    def _has_unit_changed(self, profile: PartitionProfile, key: FindingKey, shift: Shift) -> bool:
+        """Whether the held-out table and a new partition have left the unit of all baselines."""
+        median = self._comparison.median_magnitudes.get(key[1], math.nan)
+        ratios = (item.get(key[1], math.nan) / median for item in self._holdout_magnitudes)
+        if not any(ratio**shift.direction >= MIN_SCALE_FACTOR for ratio in ratios):
+            return False
+        earlier = [item for item in self._list_baselines(key[1]) if self._has_statistic(item, key)]
+
+        def has_new_unit(item: PartitionProfile) -> bool:
+            changes = (self._compare_pair(old, item).get(key) for old in (profile, *earlier))
+            return all(change and change.is_gross for change in changes)
+
+        return bool(earlier) and any(
+            key not in shifts and has_new_unit(item)
             for item, shifts in zip(self._checked, self._checked_shifts, strict=True)
         )
 

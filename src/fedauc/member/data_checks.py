@@ -5,9 +5,11 @@ out its partitions, not the member. Rows that are old but valid are a finding, a
 Findings hold coarse shares, counts and powers of ten, but no cell value and no file name.
 """
 
+import dataclasses
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,12 +19,20 @@ from fedauc.data.partition_summary import summarize_partitions
 from fedauc.data.partitions import Partition, sum_row_counts
 from fedauc.data.spec import FeatureSpec
 from fedauc.member import label_checks
+from fedauc.member.baselines import Baselines
 from fedauc.member.column_checks import HoldoutComparison, check_columns
 from fedauc.member.consent import Consent
-from fedauc.member.data_history import JobRecord, PartitionRecord, ProfileRecord
+from fedauc.member.data_history import (
+    MAX_JOB_COUNT,
+    FaultRecord,
+    JobRecord,
+    PartitionRecord,
+    ProfileRecord,
+)
 from fedauc.member.file_end_check import check_file_end, profile_file_end
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_profiles import (
+    CheckState,
     PartitionFinding,
     PartitionProfile,
     PartitionWindow,
@@ -33,6 +43,7 @@ from fedauc.protocol.data_report import DataFinding
 # A file that holds a 30-day window with this many fraud rows gains one on 99% of the days.
 MIN_STALE_FRAUD_COUNT = 150
 MAX_PARTITION_KIND_COUNT = 32
+MAX_ABSENT_FAULT_COUNT = 1000  # Stored faults of files that are gone, but may return.
 
 
 class LocalFinding(NamedTuple):
@@ -47,32 +58,41 @@ class CheckResult(NamedTuple):
     partitions: list[Partition]  # Those that have rows and no fault.
     findings: list[LocalFinding]
     job: JobRecord
+    has_new_data: bool  # False in a first job.
+    faults: list[FaultRecord]  # With those of earlier jobs that still apply.
 
 
 def check_partitions(
     job_id: int,
     entries: Sequence[CacheEntry],
-    earlier_jobs: Sequence[JobRecord],
+    unreadable_paths: Collection[str],
+    baselines: Baselines,
     spec: FeatureSpec,
     consent: Consent,
 ) -> CheckResult:
-    findings = _check_emptied_partitions(entries, earlier_jobs, consent)
+    earlier_jobs = baselines.all_jobs
+    findings = _check_emptied_partitions(entries, baselines.recent_jobs, consent)
     entries = [entry for entry in entries if any(entry.partition.row_counts)]
-    comparison = HoldoutComparison(spec)
-    column_keys = comparison.columns
-    window = _create_window(entries, earlier_jobs, spec, column_keys)
+    comparison = HoldoutComparison(spec, consent)
+    window = _create_window(entries, baselines, spec)
     faulty: set[Partition] = set()
-    for message, profiles in _run_checks(window, earlier_jobs, spec, comparison):
+    faults: list[FaultRecord] = []
+    for message, profiles in _run_checks(window, baselines, spec, comparison):
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
             message = replace(message, is_fault=False, is_steady=True)
         if message.is_fault:
             faulty.update(partitions)
+            key = message.kind, message.column
+            faults += [
+                FaultRecord(item.checksum, baselines.label, item.row_counts, *key)
+                for item in partitions
+            ]
         findings.append(_name_partitions(message, partitions, len(entries)))
     file_end = profile_file_end(window, spec) if earlier_jobs and not faulty else None
     if file_end:
         columns = {message.column for message, _ in findings if not message.is_steady}
-        messages = check_file_end(file_end, window, earlier_jobs, comparison)
+        messages = check_file_end(file_end, window, baselines.recent_jobs, comparison)
         findings += [
             LocalFinding(item)
             for item in messages
@@ -81,7 +101,8 @@ def check_partitions(
 
     records = {entry.partition: _create_record(entry) for entry in entries}
     new_data_job_id = job_id
-    if earlier_jobs and not _has_new_rows(list(records.values()), earlier_jobs):
+    has_new_data = bool(earlier_jobs) and _has_new_rows(list(records.values()), earlier_jobs)
+    if earlier_jobs and not has_new_data:
         new_data_job_id = earlier_jobs[-1].new_data_job_id
         # A file of fraud cases may have no new case. A file of transactions changes daily.
         is_case_file = not any(profile.main_class for profile in window.present)
@@ -92,51 +113,100 @@ def check_partitions(
                 LocalFinding(DataFinding(kind="unchanged", text=text, is_steady=is_steady))
             )
     used = [partition for partition in records if partition not in faulty]
-    changed = [profile for profile in window.changed if faulty.isdisjoint(profile.partitions)]
-    accepted = [profile for profile in window.accepted if faulty.isdisjoint(profile.partitions)]
+    passed = [profile for profile in window.present if faulty.isdisjoint(profile.partitions)]
+    checked = [item for item in passed if not baselines.read_keys <= item.state.label_columns]
+    left_out_paths = {*unreadable_paths, *(partition.path for partition in faulty)}
+    column_sets: dict[frozenset[str], int] = {}
+    for partition in used:
+        keys = baselines.read_keys | baselines.get_passed_columns(partition)
+        index = column_sets.setdefault(keys, len(column_sets))
+        records[partition] = replace(records[partition], column_set_index=index)
     job = JobRecord(
         job_id=job_id,
+        label=baselines.label,
+        label_values=baselines.label_values,
+        column_keys=baselines.read_keys,
+        holdout_magnitudes=comparison.median_magnitudes,
         new_data_job_id=new_data_job_id,
         row_count=sum(sum_row_counts(list(records))),
         partitions=[records[partition] for partition in used],
-        profile=ProfileRecord.encode_profile(changed[-1], column_keys) if changed else None,
-        other_profiles={
-            profile.partitions[0].checksum: ProfileRecord.encode_profile(profile, column_keys)
-            for profile in _select_distinct_profiles(accepted + changed, comparison)
-            if profile not in changed[-1:]
-        },
-        end_profile=ProfileRecord.encode_profile(file_end, column_keys) if file_end else None,
+        column_sets=list(column_sets),
+        superseded_partitions=[
+            record for path, record in baselines.previous_records.items() if path in left_out_paths
+        ],
+        profile=_encode_profile(checked[-1], baselines) if checked else None,
+        other_profiles=_encode_partition_kinds(
+            passed, baselines, comparison, is_aging=bool(checked) and not left_out_paths
+        ),
+        end_profile=_encode_profile(file_end, baselines) if file_end else None,
     )
-    return CheckResult(used, findings, job)
+    faults = _merge_faults(baselines, faults, used, faulty)
+    return CheckResult(used, findings, job, has_new_data, faults)
 
 
 def _create_window(
-    entries: Sequence[CacheEntry],
-    earlier_jobs: Sequence[JobRecord],
-    spec: FeatureSpec,
-    column_keys: list[str],
+    entries: Sequence[CacheEntry], baselines: Baselines, spec: FeatureSpec
 ) -> PartitionWindow:
-    checksums = {record.checksum for job in earlier_jobs for record in job.partitions}
-    small = [e.partition for e in entries if sum(e.partition.row_counts) < MIN_ROW_COUNT]
-    groups = [
-        group
-        for is_accepted in (True, False)
-        if (group := [item for item in small if (item.checksum in checksums) == is_accepted])
-    ]
+    small_partitions: dict[CheckState, list[Partition]] = defaultdict(list)
+    for entry in entries:
+        if sum(entry.partition.row_counts) < MIN_ROW_COUNT:
+            small_partitions[baselines.get_check_state(entry.partition)].append(entry.partition)
+    groups = list(small_partitions.values())
     summaries = list(map(summarize_partitions, groups))
     for entry in entries:
         if sum(entry.partition.row_counts) >= MIN_ROW_COUNT:
             groups.append([entry.partition])
             summaries.append(entry.summary)
-    profiles = create_profiles(groups, summaries, spec)
-    replaced = dict(earlier_jobs[-1].other_profiles) if earlier_jobs else {}
-    for entry in entries:
-        replaced.pop(entry.partition.checksum, None)
+    profiles = [
+        dataclasses.replace(profile, state=baselines.get_check_state(profile.partitions[0]))
+        for profile in create_profiles(groups, summaries, spec)
+    ]
     return PartitionWindow(
-        [profile for profile in profiles if profile.partitions[0].checksum not in checksums],
-        [profile for profile in profiles if profile.partitions[0].checksum in checksums],
-        [job.profile.decode_profile(column_keys) for job in earlier_jobs if job.profile],
-        [record.decode_profile(column_keys) for record in replaced.values()],
+        [profile for profile in profiles if not profile.state.is_accepted],
+        [profile for profile in profiles if profile.state.is_accepted],
+        baselines.historical,
+        list(baselines.replaced),
+        list(baselines.list_column_baselines()),
+        [job.holdout_magnitudes for job in baselines.recent_jobs],
+    )
+
+
+def _merge_faults(
+    baselines: Baselines, added: list[FaultRecord], used: list[Partition], faulty: set[Partition]
+) -> list[FaultRecord]:
+    """A fault ends when a job with its label and its column uses the partition."""
+    used_keys = {(item.checksum, baselines.label, item.row_counts) for item in used}
+    faults = [
+        fault
+        for fault in dict.fromkeys(baselines.faults + added)
+        if (fault.checksum, fault.label, fault.row_counts) not in used_keys
+        or (fault.column and fault.column not in baselines.read_keys)
+    ]
+    checksums = {partition.checksum for partition in (*used, *faulty)}
+    absent = [fault for fault in faults if fault.checksum not in checksums]
+    present = [fault for fault in faults if fault.checksum in checksums]
+    return absent[-MAX_ABSENT_FAULT_COUNT:] + present
+
+
+def _encode_profile(profile: PartitionProfile, baselines: Baselines) -> ProfileRecord:
+    return ProfileRecord.encode_profile(profile, baselines.column_keys, baselines.read_keys)
+
+
+def _encode_partition_kinds(
+    passed: list[PartitionProfile],
+    baselines: Baselines,
+    comparison: HoldoutComparison,
+    is_aging: bool,
+) -> dict[str, ProfileRecord]:
+    """A kind that `passed` lacks stays for MAX_JOB_COUNT jobs with `is_aging`."""
+    absent = {
+        profile: (checksum, replace(record, absent_job_count=count))
+        for profile, (checksum, record) in baselines.replaced.items()
+        if (count := record.absent_job_count + is_aging) < MAX_JOB_COUNT
+    }
+    return dict(
+        absent.get(profile) or (profile.partitions[0].checksum, _encode_profile(profile, baselines))
+        for profile in _select_distinct_profiles([*absent, *passed], comparison)
     )
 
 
@@ -154,20 +224,17 @@ def _select_distinct_profiles(
             order = round(math.log10((positive_count + 1) / (negative_count + 1)))
             kinds = frozenset((key, item.direction, item.is_gross) for key, item in shifts.items())
             by_kind[order, kinds] = profile
-    return list(by_kind.values())[-MAX_PARTITION_KIND_COUNT:]
+    return list(filter(set(by_kind.values()).__contains__, profiles))[-MAX_PARTITION_KIND_COUNT:]
 
 
 def _run_checks(
     window: PartitionWindow,
-    earlier_jobs: Sequence[JobRecord],
+    baselines: Baselines,
     spec: FeatureSpec,
     comparison: HoldoutComparison,
 ) -> Iterator[PartitionFinding]:
-    counts = {
-        os.fsdecode(record.path): record.row_counts
-        for job in earlier_jobs
-        for record in job.partitions
-    }
+    counts = {path: record.row_counts for path, record in baselines.previous_records.items()}
+    earlier_jobs = baselines.recent_jobs
     yield from label_checks.check_label_spellings(window, spec)
     yield from label_checks.check_label_rates(window, counts)
     yield from label_checks.check_label_signal(window, counts)

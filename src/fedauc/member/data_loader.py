@@ -25,10 +25,11 @@ from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.data.tables import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
+from fedauc.member.baselines import Baselines
 from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, Fingerprint, JobRequest
 from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, modify_consent
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
-from fedauc.member.data_history import JobRecord, load_history, save_history
+from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
 from fedauc.member.partition_cache import PartitionCache, read_statuses
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
@@ -49,6 +50,8 @@ class CheckedRows(NamedTuple):
     findings: list[LocalFinding]  # Faults first, and steady findings last.
     columns: list[str]
     pinned_consent: Consent
+    history: DataHistory  # The earlier jobs, and the faults with those of `job`.
+    has_new_data: bool
     # The state before the rows were read.
     consent: Consent
     file_statuses: dict[Path, Fingerprint]
@@ -126,7 +129,13 @@ class DataLoader:
             return None
 
     def load_rows(
-        self, job_id: int, label: str, spec: FeatureSpec, row_limits: RowCounts, seed: int
+        self,
+        job_id: int,
+        label: str,
+        spec: FeatureSpec,
+        row_limits: RowCounts,
+        seed: int,
+        attempt_id: str = "",
     ) -> CheckedRows:
         """Changes only the cache, so a job that never starts leaves no trace."""
         consent = self._load_consent()
@@ -140,6 +149,8 @@ class DataLoader:
             ),
             tuple(withheld_columns),
         )
+        pinned_label = normalize_column_name(consent.label or label)
+        history = self._history.select_earlier_jobs(job_id, attempt_id, pinned_label)
         self._is_job_waiting.set()
         with self._cache_lock:
             self._is_job_waiting.clear()
@@ -148,7 +159,9 @@ class DataLoader:
             self._cache.clear_errors()
             self._cache.update_entries(files.paths, request, row_limits)
             try:
-                rows, result = self._select_rows(job_id, files, spec, consent, row_limits, seed)
+                rows, result = self._select_rows(
+                    job_id, files, history, request, spec, consent, row_limits, seed
+                )
             finally:
                 if self._config.cache == "off":
                     self._cache.clear_entries()
@@ -159,12 +172,16 @@ class DataLoader:
             raise create_empty_source_error(self.source)
         if errors and not result.job.row_count:
             raise errors[0]
-        findings = result.findings + self._list_source_findings(job_id, files, errors, request)
+        findings = result.findings + self._list_source_findings(history, files, errors, request)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
-        job = replace(result.job, skipped_file_count=len(files.skipped_paths))
+        job = replace(
+            result.job, attempt_id=attempt_id, skipped_file_count=len(files.skipped_paths)
+        )
         rows = remove_copies(rows, self._config.min_class_rows)
-        pinned = consent.pin_job(label, spec)
-        return CheckedRows(rows, job, findings, spec.column_names, pinned, consent, statuses)
+        return CheckedRows(
+            *(rows, job, findings, spec.column_names, consent.pin_job(label, spec)),
+            *(replace(history, faults=result.faults), result.has_new_data, consent, statuses),
+        )
 
     def is_current(self, checked: CheckedRows) -> bool:
         """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
@@ -173,10 +190,8 @@ class DataLoader:
 
     def register_rows(self, checked: CheckedRows) -> DataReport:
         """Pin the job's columns, and make its partitions a baseline, both in memory."""
-        history, job = self._history, checked.job
-        has_earlier_job = bool(history.list_jobs_before(job.job_id))
-        if checked.is_usable:
-            history.add_job(job)
+        history, job = checked.history, checked.job
+        self._history = history.append_job(job) if checked.is_usable else history
         self._unsaved_consent = checked.pinned_consent
         self._has_unsaved_state = True
         return DataReport(
@@ -184,7 +199,7 @@ class DataLoader:
             row_counts=checked.rows.row_counts,
             data_digest=history.compute_digest(checked.checksum),
             findings=[message for message, _ in checked.findings[:MAX_FINDING_COUNT]],
-            has_new_data=has_earlier_job and job.new_data_job_id == job.job_id,
+            has_new_data=checked.has_new_data,
         )
 
     def save_state(self) -> DataFinding | None:
@@ -217,13 +232,15 @@ class DataLoader:
         self,
         job_id: int,
         files: SourceFiles,
+        history: DataHistory,
+        request: ColumnRequest,
         spec: FeatureSpec,
         consent: Consent,
         row_limits: RowCounts,
         seed: int,
     ) -> tuple[MemberRows, CheckResult]:
         """Adds the partitions that lack a column or have an invalid cell to the cache's errors."""
-        cache, earlier_jobs = self._cache, self._history.list_jobs_before(job_id)
+        cache = self._cache
         required_columns = [name for name in spec.column_names if name not in spec.optional_columns]
         required_keys = set(map(normalize_column_name, required_columns))
         for name, entry in cache.entries.items():
@@ -232,8 +249,10 @@ class DataLoader:
         while True:
             names = [name for name in map(str, files.paths) if name not in cache.errors]
             entries = [cache.entries[name] for name in names]
+            baselines = Baselines(history, request, [entry.partition for entry in entries])
+            unreadable = [*cache.errors, *(str(error.path) for error in files.errors)]
             try:
-                result = check_partitions(job_id, entries, earlier_jobs, spec, consent)
+                result = check_partitions(job_id, entries, unreadable, baselines, spec, consent)
                 if not cache.extend_samples(result.partitions, row_limits):
                     return encode_partitions(result.partitions, spec, row_limits, seed), result
             except DataError as error:
@@ -242,9 +261,13 @@ class DataLoader:
                 cache.errors[error.path] = error.with_traceback(None)
 
     def _list_source_findings(
-        self, job_id: int, files: SourceFiles, errors: list[DataError], request: ColumnRequest
+        self,
+        history: DataHistory,
+        files: SourceFiles,
+        errors: list[DataError],
+        request: ColumnRequest,
     ) -> list[LocalFinding]:
-        earlier_jobs, findings = self._history.list_jobs_before(job_id), []
+        earlier_jobs, findings = history.jobs, []
         if errors:
             total = len(files.paths) + len(files.errors)
             text = f"partitions left out as unreadable: {len(errors)} of {total}; the first: "

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import dropwhile, takewhile
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,6 +21,13 @@ WARNING_STANDARD_ERRORS = 3.5
 FAULT_STANDARD_ERRORS = 5.0
 SIGNAL_WARNING_STANDARD_ERRORS = 4.0
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
+
+
+class _SignalLoss(NamedTuple):
+    # By which the class differences fall short of the baselines'. 0 if they are not consistent
+    # with random labels, as those of a new fraud pattern are not.
+    standard_errors: float
+    log_odds: float  # The log-likelihood ratio of valid labels to random ones.
 
 
 def check_label_spellings(window: PartitionWindow, spec: FeatureSpec) -> Iterator[PartitionFinding]:
@@ -68,9 +76,8 @@ def check_label_rates(
 
     `previous_counts` are those that the file at each path had in an earlier job.
     """
-    if not window.baselines:
-        return
-    minima = {item: _compute_min_counts(item, window, previous_counts) for item in window.changed}
+    faulty, candidates = _split_known_faults(window, "label_rate")
+    minima = {item: _compute_min_counts(item, window, previous_counts) for item in candidates}
 
     def has_vanished(profiles: list[PartitionProfile], index: int) -> bool:
         count = sum(profile.row_counts[index] for profile in profiles)
@@ -78,14 +85,18 @@ def check_label_rates(
         is_low = FAULT_LABEL_RATE_FACTOR * (count + 1) <= minimum
         return is_low and _has_changed(count, minimum, 1, FAULT_STANDARD_ERRORS)
 
-    faulty: list[PartitionProfile] = []
     for index in range(2):
-        low = [item for item in window.changed if item.row_counts[index] < minima[item][index]]
-        is_general = has_vanished(window.changed, index)
-        faulty += [item for item in low if is_general or has_vanished([item], index)]
+        is_general = has_vanished(candidates, index)
+        faulty += [
+            item
+            for item in candidates
+            if has_vanished([item], index)
+            or (is_general and LABEL_RATE_FACTOR * item.row_counts[index] < minima[item][index])
+        ]
+    faulty = list(dict.fromkeys(faulty))
     unusual = [
         profile
-        for profile in window.changed
+        for profile in candidates
         if all(_has_other_rate(profile, baseline) for baseline in window.baselines)
     ]
     if profiles := faulty or unusual or _list_unlabelled_profiles(window):
@@ -103,47 +114,70 @@ def check_label_signal(
     window: PartitionWindow, known_paths: Collection[str]
 ) -> Iterator[PartitionFinding]:
     """Finds labels that belong to other rows: the fraud rows then are like the legitimate ones."""
-    weights = np.array(list(map(_compute_pair_count, window.baselines)))
-    candidates = [profile for profile in window.changed if _compute_pair_count(profile)]
-    if not (candidates and weights.any()):
-        return
-    differences = [profile.class_differences for profile in window.baselines]
-    signal = np.average(differences, axis=0, weights=weights).ravel()
-    joint_loss = _measure_signal_loss(candidates, signal, weights.sum())
-    losses = {}
-    for profile in candidates:
-        loss = _measure_signal_loss([profile], signal, weights.sum())
-        # Late labels rewrite a partition daily, and each further test may give a false warning.
-        is_repeated = profile.partitions[0].path in known_paths and loss < FAULT_STANDARD_ERRORS
-        losses[profile] = joint_loss if is_repeated else max(loss, joint_loss)
-    is_fault = max(losses.values()) >= FAULT_STANDARD_ERRORS
-    limit = FAULT_STANDARD_ERRORS if is_fault else SIGNAL_WARNING_STANDARD_ERRORS
-    if profiles := [profile for profile in candidates if losses[profile] >= limit]:
+    known, candidates = _split_known_faults(window, "label_signal")
+    losses = _measure_signal_losses(candidates, window.baselines, known_paths)
+    # Unrepaired partitions are further evidence against a new one that gives a warning.
+    limit = SIGNAL_WARNING_STANDARD_ERRORS if known else FAULT_STANDARD_ERRORS
+    faulty = known + [profile for profile, loss in losses.items() if loss >= limit]
+    unusual = [item for item, loss in losses.items() if loss >= SIGNAL_WARNING_STANDARD_ERRORS]
+    if profiles := faulty or unusual:
         text = (
             "no column distinguishes the fraud rows from the legitimate rows, as some did in "
             "earlier files, so the labels may belong to other rows"
         )
         yield PartitionFinding(
-            DataFinding(kind="label_signal", text=text, is_fault=is_fault), profiles
+            DataFinding(kind="label_signal", text=text, is_fault=bool(faulty)), profiles
         )
+
+
+def _split_known_faults(
+    window: PartitionWindow, kind: str
+) -> tuple[list[PartitionProfile], list[PartitionProfile]]:
+    """Return the changed profiles that had this fault in an earlier job, and those to check.
+
+    A joint test that included the former would fail for every valid partition.
+    """
+    known = [item for item in window.changed if (kind, "") in item.state.faults]
+    others = [item for item in window.changed if (kind, "") not in item.state.faults]
+    return known, others if window.baselines else []
+
+
+def _measure_signal_losses(
+    profiles: list[PartitionProfile],
+    baselines: list[PartitionProfile],
+    known_paths: Collection[str],
+) -> dict[PartitionProfile, float]:
+    """Return each profile's loss in standard errors: its own, or the joint one of `profiles`."""
+    weights = np.array(list(map(_compute_pair_count, baselines)))
+    candidates = [profile for profile in profiles if _compute_pair_count(profile)]
+    if not (candidates and weights.any()):
+        return {}
+    differences = [profile.class_differences for profile in baselines]
+    signal = np.average(differences, axis=0, weights=weights).ravel()
+    joint_loss = _measure_signal_loss(candidates, signal, weights.sum()).standard_errors
+    losses = {}
+    for profile in candidates:
+        loss, log_odds = _measure_signal_loss([profile], signal, weights.sum())
+        # Late labels rewrite a partition daily, and each further test may give a false warning.
+        is_repeated = profile.partitions[0].path in known_paths and loss < FAULT_STANDARD_ERRORS
+        # If the joint test fails, the prior probability of valid labels is one in `candidates`.
+        has_signal = len(candidates) > 1 and log_odds > math.log(len(candidates))
+        losses[profile] = max(0 if is_repeated else loss, 0 if has_signal else joint_loss)
+    return losses
 
 
 def _measure_signal_loss(
     profiles: Sequence[PartitionProfile], signal: Values, pair_count: float
-) -> float:
-    """Return how many standard errors the class differences fall short of `signal`.
-
-    `signal` holds the class differences of the baselines, with the variance 1 / `pair_count`.
-    Return 0 if they are not consistent with random labels, as those of a new fraud pattern are not.
-    """
+) -> _SignalLoss:
+    """`signal` holds the class differences of the baselines, with the variance 1 / `pair_count`."""
     if min(_sum_counts(profiles)) < MIN_ROW_COUNT:
-        return 0
+        return _SignalLoss(0, 0)
     weights = list(map(_compute_pair_count, profiles))
     scale = math.sqrt(sum(weights))
     scores = np.dot(weights, [item.class_differences.ravel() for item in profiles]) / scale
     direction = np.sign(signal) * np.maximum(np.abs(signal) - pair_count**-0.5, 0)
     if not direction.any() or np.abs(scores).max() >= FAULT_STANDARD_ERRORS:
-        return 0
+        return _SignalLoss(0, math.inf)
     projections = [
         direction @ profile.legitimate_moments.reshape(len(direction), -1)
         for profile in profiles
@@ -153,9 +187,11 @@ def _measure_signal_loss(
     # Stein's unbiased estimate, because `direction` was fitted to the noise of `signal`.
     expected = (direction @ signal - np.count_nonzero(direction) / pair_count) * scale / deviation
     observed = direction @ scores / deviation
+    log_odds = float(expected * (observed - expected / 2))
     if observed >= min(expected / 3, WARNING_STANDARD_ERRORS):
-        return 0
-    return float((expected - observed) / math.sqrt(1 + sum(weights) / pair_count))
+        return _SignalLoss(0, math.inf if observed >= WARNING_STANDARD_ERRORS else log_odds)
+    loss = (expected - observed) / math.sqrt(1 + sum(weights) / pair_count)
+    return _SignalLoss(float(loss), log_odds)
 
 
 def _compute_pair_count(profile: PartitionProfile) -> float:

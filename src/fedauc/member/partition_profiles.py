@@ -1,15 +1,14 @@
 """The input and the output of the data checks: partitions under one job's spec, and findings."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.column_statistics import QUANTILES, UNKNOWN, Profile, Values
+from fedauc.data.column_statistics import UNKNOWN, Profile, Values
 from fedauc.data.partition_summary import PartitionSummary
 from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
 from fedauc.data.profiling import measure_unknown_shares
@@ -19,6 +18,17 @@ from fedauc.protocol.data_report import DataFinding
 # The operator chooses the categories, so an exact share of unknown values would answer any count
 # query. It is rounded to a multiple of this before any check uses it.
 UNKNOWN_SHARE_STEP = 1 / 8
+
+FindingKey = tuple[str, str]  # The kind and the column.
+
+
+class CheckState(NamedTuple):
+    """The results of earlier jobs for a partition's content. A withheld column counts as passed."""
+
+    is_accepted: bool = False  # Whether a job with this label has used it.
+    main_class_columns: frozenset[str] = frozenset()  # Those that passed under any label.
+    label_columns: frozenset[str] = frozenset()  # Those that passed under this label.
+    faults: frozenset[FindingKey] = frozenset()
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,25 +41,35 @@ class PartitionProfile:
     # A profile from the history has none of the following.
     legitimate_moments: NDArray[np.float16] | None = None
     partitions: Sequence[Partition] = field(default_factory=list)
+    state: CheckState = field(default_factory=CheckState)
 
     @property
     def main_class(self) -> int:
         """The index of the larger class: fraud at an investigation unit."""
         return int(self.row_counts[1] >= self.row_counts[0])
 
-    @cached_property
-    def has_quantiles(self) -> bool:
-        """False for a profile that fedauc 0.2 stored."""
-        return not all(np.isnan(item.values[:, QUANTILES]).all() for item in self.classes)
+    def get_passed_columns(self, class_index: int) -> frozenset[str]:
+        state = self.state
+        return state.main_class_columns if class_index == self.main_class else state.label_columns
+
+    def remove_labels(self) -> "PartitionProfile":
+        """Return the profile of the larger class alone, as legitimate rows."""
+        main = self.classes[self.main_class]
+        classes = Profile(0, np.full_like(main.values, np.nan)), main
+        differences = np.zeros_like(self.class_differences)
+        return PartitionProfile((0, max(self.row_counts)), classes, differences)
 
 
 class PartitionWindow(NamedTuple):
     """Each list is sorted from old to new, as far as the paths show that."""
 
-    changed: list[PartitionProfile]  # No earlier job has used these files.
+    changed: list[PartitionProfile]  # No earlier job with this label has used these files.
     accepted: list[PartitionProfile]  # The other files of the source.
     historical: list[PartitionProfile]  # The last changed partition of each recent job.
-    replaced: list[PartitionProfile]  # The kinds of partitions that the last job had, if gone.
+    replaced: list[PartitionProfile]  # The kinds of partitions that recent jobs had, if gone.
+    # For the column checks only: of jobs with another label, or before jobs with fewer columns.
+    column_baselines: Sequence[PartitionProfile] = ()
+    holdout_magnitudes: Sequence[Mapping[str, float]] = ()  # Of each recent job.
 
     @property
     def present(self) -> list[PartitionProfile]:
@@ -57,7 +77,7 @@ class PartitionWindow(NamedTuple):
 
     @property
     def baselines(self) -> list[PartitionProfile]:
-        return self.historical + self.replaced + self.accepted
+        return list(dict.fromkeys(self.historical + self.replaced + self.accepted))
 
 
 class PartitionFinding(NamedTuple):

@@ -1,0 +1,116 @@
+"""Selects the part of a member's history that applies to one job.
+
+A partition is a baseline only for the label and the columns on which it passed the checks. Its
+larger class is nearly the same under every label, so the column checks of that class use the jobs
+of all labels.
+"""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from fedauc.data.partitions import ColumnRequest, Partition
+from fedauc.data.spec import normalize_column_name
+from fedauc.member.data_history import MAX_JOB_COUNT, DataHistory, JobRecord, ProfileRecord
+from fedauc.member.partition_profiles import CheckState, FindingKey, PartitionProfile
+
+
+class Baselines:
+    def __init__(
+        self, history: DataHistory, request: ColumnRequest, partitions: Sequence[Partition]
+    ) -> None:
+        """`history` has only the earlier jobs. `partitions` are the readable ones of the source."""
+        self.label, self.label_values = normalize_column_name(request.label), request.label_values
+        self.column_keys = list(map(normalize_column_name, request.columns or ()))
+        self._withheld_keys = frozenset(map(normalize_column_name, request.withheld_columns))
+        self.read_keys = frozenset(self.column_keys) - self._withheld_keys
+        self._row_counts = {partition.checksum: partition.row_counts for partition in partitions}
+
+        self.all_jobs, self.faults = history.jobs, history.faults
+        self._label_jobs = list(filter(self._has_same_labels, history.jobs))
+        self.recent_jobs = self._label_jobs[-MAX_JOB_COUNT:]
+        # The last version of each path that a job with this label used.
+        self.previous_records = {
+            os.fsdecode(record.path): record
+            for job in self.recent_jobs
+            for record in job.superseded_partitions + job.partitions
+        }
+        self._label_columns = self._collect_checked_columns(self._label_jobs)
+        self._any_label_columns = self._collect_checked_columns(history.jobs)
+        self._fault_keys: dict[str, set[FindingKey]] = defaultdict(set)
+        for fault in history.faults:
+            row_counts = self._row_counts.get(fault.checksum)
+            if fault.column or (fault.label, fault.row_counts) == (self.label, row_counts):
+                self._fault_keys[fault.checksum].add((fault.kind, fault.column))
+
+        records = [job.profile for job in self.recent_jobs if job.profile]
+        self.historical = [record.decode_profile(self.column_keys) for record in records]
+        decoded = {
+            (record.row_counts, record.values): profile
+            for record, profile in zip(records, self.historical, strict=True)
+        }
+        # The kinds of partitions that are gone, with the checksum and the record of each.
+        self.replaced: dict[PartitionProfile, tuple[str, ProfileRecord]] = {}
+        for job in self.recent_jobs[-1:]:
+            for checksum, record in self._list_absent_records(job):
+                profile = decoded.get((record.row_counts, record.values))
+                self.replaced[profile or record.decode_profile(self.column_keys)] = checksum, record
+
+    def get_check_state(self, partition: Partition) -> CheckState:
+        checksum = partition.checksum
+        return CheckState(
+            checksum in self._label_columns,
+            self._withheld_keys.union(self._any_label_columns.get(checksum, ())),
+            self._withheld_keys.union(self._label_columns.get(checksum, ())),
+            frozenset(self._fault_keys.get(checksum, ())),
+        )
+
+    def get_passed_columns(self, partition: Partition) -> frozenset[str]:
+        """Return the columns on which `partition` passed an earlier job with this label."""
+        return self._label_columns.get(partition.checksum, frozenset())
+
+    def list_column_baselines(self) -> Iterator[PartitionProfile]:
+        """Yield the absent partitions of each column's last job, unless `replaced` has them."""
+        for job, keys in self._list_last_jobs(self._label_jobs):
+            if job is not self._label_jobs[-1]:
+                for _, record in self._list_absent_records(job):
+                    yield record.decode_profile(self.column_keys, keys)
+        for job, keys in self._list_last_jobs(self.all_jobs):
+            if not self._has_same_labels(job):
+                for _, record in self._list_absent_records(job):
+                    yield record.decode_profile(self.column_keys, keys).remove_labels()
+
+    def _has_same_labels(self, job: JobRecord) -> bool:
+        """Other `label_values` are equivalent if the job's remaining files have the same counts."""
+        if job.label != self.label:
+            return False
+        return job.label_values in (None, self.label_values) or {True} == {
+            record.row_counts == self._row_counts[record.checksum]
+            for record in job.partitions
+            if record.checksum in self._row_counts
+        }
+
+    def _get_read_keys(self, job: JobRecord) -> frozenset[str]:
+        return self.read_keys if job.column_keys is None else job.column_keys
+
+    def _collect_checked_columns(self, jobs: Sequence[JobRecord]) -> dict[str, frozenset[str]]:
+        columns: dict[str, frozenset[str]] = {}
+        for job in jobs:
+            for record in job.partitions:
+                index, known = record.column_set_index, columns.get(record.checksum, frozenset())
+                keys = self._get_read_keys(job) if index is None else job.column_sets[index]
+                columns[record.checksum] = keys if known <= keys else known | keys
+        return columns
+
+    def _list_last_jobs(
+        self, jobs: Sequence[JobRecord]
+    ) -> Iterator[tuple[JobRecord, frozenset[str]]]:
+        """Yield each job that was the last to read some of `read_keys`, with those keys."""
+        remaining_keys = self.read_keys
+        for job in reversed(jobs):
+            if keys := remaining_keys & self._get_read_keys(job):
+                remaining_keys -= keys
+                yield job, keys
+
+    def _list_absent_records(self, job: JobRecord) -> list[tuple[str, ProfileRecord]]:
+        return [item for item in job.other_profiles.items() if item[0] not in self._row_counts]
