@@ -28,5 +28,6 @@ The first version kept the regularization of the held rows, and the large holder
 Small sums have 5% more deviation, and up to 41% more in a first round. The plan between replicas has three more fields. Speed was not measured.
 
 - **Not built.** Noise that the leader and the helper each add would save the closed rounds, but no checker could recompute the aggregate.
+- The script for the copies expected scores in every version. A copy that skips closed sums, and allows at most 4 of 20, passes; one stayed closed.
 - **Tests.** `tests/training/test_opened_sums.py` compares the noise with the batches that members really used. The history checker's
   rule `sum-noise` verifies every opened sum of an audited run.

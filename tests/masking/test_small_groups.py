@@ -12,7 +12,7 @@ ROW_COUNTS = [(10, 500), (10, 500), (600, 500)]
 
 
 def run_round_without_the_large_member():
-    job = Job(create_consortium(ROW_COUNTS), TrainingSettings(sum_noise=0))
+    job = Job(create_consortium(ROW_COUNTS), TrainingSettings())
     updates = job.compute_updates()
     del updates[2]
     return job, job.apply_updates(updates)

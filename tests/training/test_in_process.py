@@ -39,7 +39,6 @@ def test_permuting_report_labels_changes_no_snapshot(reference_fraction):
     assert permuted[-1].metrics.auc < 0.6 < original[-1].metrics.auc
 
 
-# With noise in the sums, one job's loss has a standard deviation of 0.002.
 @pytest.mark.parametrize(("sum_noise", "seed_count"), [(0, 1), (1, 5)])
 def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise, seed_count):
     consortium = create_consortium([(400, 2000)] * 4 + [(400, 500)])
@@ -54,7 +53,7 @@ def test_pattern_that_only_a_slow_member_holds_is_learned(sum_noise, seed_count)
         assert 4 in results[-1].member_indexes
         assert sum(4 in result.member_indexes for result in results) < len(results) / 2
         auc_losses.append(prompt.metrics.auc - results[-1].metrics.auc)
-    assert np.mean(auc_losses) < 0.005
+    assert auc_losses[0] < 0.005 and np.mean(auc_losses) < 0.005
 
 
 @pytest.mark.parametrize("first_absent_version", [0, 1])

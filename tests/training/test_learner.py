@@ -24,7 +24,6 @@ SETTINGS = TrainingSettings(
     model=ModelSettings(unit_count=8, head_count=1, head_size=8),
     positive_batch_rows=4000,
     negative_batch_rows=4000,
-    sum_noise=0,
     screening=ScreeningSettings(enabled=False),
 )
 MODEL = create_model(SETTINGS.model, INPUT_WIDTH, range(INPUT_WIDTH))

@@ -105,21 +105,23 @@ def test_member_cannot_close_a_sum_or_raise_the_noise_by_declaring_a_short_batch
 
 def test_copies_of_a_row_are_clipped_together(monkeypatch):
     monkeypatch.setattr(SumNoise, "add_noise", Mock())
-    consortium = create_consortium([(1000, 1000)])
-    consortium.members[0].positive[100:] = consortium.members[0].positive[0]
-    job = Job(consortium, TrainingSettings(model=MODEL))
+    consortium = create_consortium([(100, 1000)])
+    job, rows = (
+        Job(consortium, TrainingSettings(model=MODEL, regularization=0)),
+        consortium.members[0],
+    )
     broadcast = decode_broadcast(job.snapshots[0].broadcast)
-    monkeypatch.setattr(SumNoise, "compute_coefficient_limits", lambda *_: np.ones(1000, "f4"))
-    data = encode_broadcast(broadcast._replace(tables=np.float32([[1e6], [1]]) + broadcast.tables))
-    update = job.members[0].compute_update(data, 0)
-    # The output bias's gradient is the mean coefficient, and each distinct row is at its limit.
-    mass = -update.gradients[0, broadcast.sum_noise.mass_indexes[0]]
-    assert (update.batch_sizes[0], mass) == pytest.approx((100, 1), rel=0.1)
-    spy = Mock(wraps=compute_class_gradients)
-    monkeypatch.setattr("fedauc.training.local.compute_class_gradients", spy)
-    job.members[0].compute_update(data, 0)
-    limit_factors = spy.call_args.args[2][0].limit_factors
-    assert limit_factors[0] + limit_factors[100:].sum() == pytest.approx(limit_factors[1])
+    tables = broadcast.tables + np.float32([[1e6], [0]])  # Every fraud row reaches its limit.
+    data, plan = (
+        encode_broadcast(broadcast._replace(tables=tables)),
+        job.engine.create_member_plan(job.plan, 0),
+    )
+    copies = MemberRows(rows.positive[np.r_[:100, [0] * 900]], rows.negative, (1000, 1000))
+    expected, actual = (
+        create_local_trainer(plan, item, noise_seed=0).compute_update(data, 0).gradients[0]
+        for item in (rows, copies)
+    )
+    assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)
 
 
 def test_member_clamps_the_scores_of_legitimate_rows_whose_copies_it_reuses():

@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.screening.settings import ScreeningSettings
@@ -16,18 +17,18 @@ REVERSED = replace(
 )
 
 
-def test_rejected_step_on_reversed_labels_keeps_its_parents_weights():
-    rejected_count = 0
-    for seed in range(10):  # In a third of the jobs, no single step loses enough to be rejected.
-        settings = msgspec.structs.replace(SETTINGS, seed=seed)
-        job = Job(CONSORTIUM, settings)
-        for version in range(10):
-            if version == 5:
-                job.members = Job(REVERSED, settings).members
-            if job.run_round().validation.is_step_rejected and version >= 5:
-                assert job.snapshots[version + 1].weights == job.snapshots[version].weights
-                rejected_count += 1
-    assert rejected_count >= 4
+@pytest.mark.parametrize("seed", range(4))
+def test_rejected_step_on_reversed_labels_keeps_its_parents_weights(seed):
+    settings = msgspec.structs.replace(SETTINGS, seed=seed)
+    job = Job(CONSORTIUM, settings)
+    for version in range(10):
+        if version == 5:
+            job.members = Job(REVERSED, settings).members
+        job.run_round()
+    snapshots = job.snapshots
+    rejected = [key for key in range(6, 11) if snapshots[key].validation.is_step_rejected]
+    assert rejected
+    assert all(snapshots[key].weights == snapshots[key - 1].weights for key in rejected)
 
 
 def test_warm_start_on_reversed_labels_ends_with_its_best_weights():

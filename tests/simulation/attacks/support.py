@@ -16,7 +16,7 @@ class Member:
                 self.plan, self.rows = plan, rows
             return create_local_trainer(plan, rows, noise_seed=0)
 
-        results = consortium.run_job(create_trainer=record_member, rounds=6, sum_noise=0)
+        results = consortium.run_job(create_trainer=record_member, rounds=6)
         self.consortium, self.broadcast = consortium, results[4].snapshot.broadcast
         self.next_aggregate = np.frombuffer(results[5].snapshot.aggregate, np.float32)
         self.model = create_model(
