@@ -78,6 +78,16 @@ def test_baseline_without_the_column_hides_no_fault(tmp_path, valid_day_count, f
     assert bank.run_day(lambda c: {"risk": factor * c["risk"]}).get(expected)
 
 
+@pytest.mark.parametrize(
+    ("column", "change"),
+    [("velocity", set_placeholder), ("amount", remove_values("amount", 0, -1))],
+)
+def test_first_job_reports_a_partition_with_disjoint_values(tmp_path, column, change):
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.add_day(change)
+    assert bank.run_job() == {f"distribution:{column}": False}
+
+
 def test_small_baseline_hides_no_fault(tmp_path):
     bank = WindowBank(tmp_path, day_count=3)
     bank.add_day(row_count=10, fraud_count=0)

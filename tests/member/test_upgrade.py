@@ -1,4 +1,4 @@
-"""A member's directory that fedauc 0.2.0 wrote."""
+"""A member's directory that fedauc 0.2.0 or 0.3.0 wrote."""
 
 import json
 
@@ -15,8 +15,9 @@ from tests.member.support import WindowBank, replace_column
 from tests.upgrade.support import extract_fixture
 
 
-def test_consent_history_and_digest_key_stay_in_force(tmp_path):
-    root = extract_fixture("0.2.0", tmp_path)
+@pytest.mark.parametrize(("release", "format_version"), [("0.2.0", 1), ("0.3.0", 2)])
+def test_consent_history_and_digest_key_stay_in_force(tmp_path, release, format_version):
+    root = extract_fixture(release, tmp_path)
     config = load_member_config(root / "deployment/members/bank_0")
     config.data, history_path = (
         str(root / "data/members/bank_0"),
@@ -39,7 +40,7 @@ def test_consent_history_and_digest_key_stay_in_force(tmp_path):
     assert sum(loader.register_rows(checked).row_counts) == 2 * len(table)
     assert loader.save_state() is None
     history = json.loads(history_path.read_text())
-    assert (old_history["format_version"], history["format_version"]) == (1, 3)
+    assert (old_history["format_version"], history["format_version"]) == (format_version, 3)
     assert history["digest_key"] == old_history["digest_key"]
     assert len(history["jobs"]) == len(old_history["profiles"]) + 1
 

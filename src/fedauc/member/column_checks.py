@@ -7,7 +7,7 @@ same and its difference is gross. See journal/data-checks.md.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from functools import cached_property
@@ -75,6 +75,7 @@ class _Result(NamedTuple):
     profile: PartitionProfile
     class_index: int
     shift: Shift  # From the held-out table.
+    is_outlier: bool  # Whether most of the source's partitions have no shift of this key.
 
 
 class HoldoutComparison:
@@ -117,7 +118,7 @@ def _summarize_results(
     results: list[_Result], present: list[PartitionProfile]
 ) -> Iterator[PartitionFinding]:
     """Yield the finding of one kind and column, unless it is steady and concerns few rows."""
-    (kind, column), severity, profile, class_index, shift = max(
+    (kind, column), severity, profile, class_index, shift, is_outlier = max(
         results, key=lambda item: item.severity
     )
     alike = [item for item in results if item.shift.direction == shift.direction]
@@ -125,7 +126,8 @@ def _summarize_results(
     is_widespread = 2 * shifted_count > sum(sum(item.row_counts) for item in present)
     is_widespread &= any(item.profile is present[-1] for item in alike)
     # Each partition has its own distribution of a calendar column.
-    if is_widespread or severity >= (_Severity.NEW if kind == "distribution" else _Severity.FIRST):
+    may_be_calendar = kind == "distribution" and not is_outlier
+    if is_widespread or severity >= (_Severity.NEW if may_be_calendar else _Severity.FIRST):
         rows = "" if class_index == profile.main_class else f" in {CLASS_NAMES[class_index]} rows"
         text = f"column {column!r:.200}{rows}: {shift.description} the held-out table"
         message = DataFinding(
@@ -166,6 +168,9 @@ class _ClassCheck:
 
     def list_results(self) -> Iterator[_Result]:
         """Yield the most severe result of each partition's column."""
+        shift_counts = Counter(key for shifts in self._checked_shifts for key in shifts)
+        row_counts = (item.classes[self._class_index].row_count for item in self._checked)
+        large_count = sum(count >= MIN_STABLE_ROW_COUNT for count in row_counts)
         nullable_columns = self._comparison.nullable_columns
         for profile, shifts in zip(self._checked, self._checked_shifts, strict=True):
             by_column: dict[tuple[str, bool], list[_Result]] = defaultdict(list)
@@ -178,10 +183,12 @@ class _ClassCheck:
                 if severity >= _Severity.NEW or (
                     is_notable and profile.main_class == self._class_index
                 ):
+                    is_first = severity is _Severity.FIRST
+                    is_outlier = is_first and 2 * shift_counts[key] < large_count
                     # Permitted missing values must not hide a fault of the other values.
                     is_permitted = key[0] == "missing_values" and key[1] in nullable_columns
                     by_column[key[1], is_permitted].append(
-                        _Result(key, severity, profile, self._class_index, shift)
+                        _Result(key, severity, profile, self._class_index, shift, is_outlier)
                     )
             for results in by_column.values():
                 yield max(results, key=lambda item: (item.severity, item.shift.is_gross))
