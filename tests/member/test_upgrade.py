@@ -42,7 +42,7 @@ def test_consent_history_and_digest_key_stay_in_force(tmp_path, release, format_
     history = json.loads(history_path.read_text())
     assert (old_history["format_version"], history["format_version"]) == (format_version, 3)
     assert history["digest_key"] == old_history["digest_key"]
-    assert len(history["jobs"]) == len(old_history["profiles"]) + 1
+    assert len(history["jobs"]) == len(old_history.get("profiles") or old_history["jobs"]) + 1
 
 
 @pytest.mark.parametrize("factor, offset", [(-1, 0), (0, -999)])
