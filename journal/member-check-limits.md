@@ -1,0 +1,17 @@
+# Bad rows that still train, and findings as queries
+
+**Found by** earlier reviews of the checks. What is open has tests in `tests/known_issues/test_member_checks.py`.
+
+| Case | Attempt | Result |
+|---|---|---|
+| Old partitions after a change of unit by 5 to 25 | Store the held-out table's medians. A fault if the table has moved, and a new partition has left the unit of all baselines | **Kept:** `test_unit_change_by_a_factor_of_ten_leaves_out_the_old_unit` |
+| One negated or -999 partition in a first job gave no finding | Report disjoint values if most other partitions are like the table | **Kept:** `test_first_job_reports_a_partition_with_disjoint_values` |
+| That partition trains | Make gross findings of a first job faults | Seven tests fail, among them a bank that never has a column, a date column and files per kind of transaction |
+| 35% of a file in cents | Make a tail shift a fault | Five tests fail: days with salaries or card testing are left out |
+| A bad last day in a single file | Not tried. The file has no day boundary, and leaving it out whole discards 29 valid days | Open |
+| All-zero labels in a first job | Not tried. The file is the same as that of a bank without fraud | Open |
+| Random or offset labels with few or clustered fraud rows | Not tried. A lower limit would leave valid partitions out | Open |
+| A reordered repeat of a file without fraud | Not tried. It needs a digest of every cell | Open |
+| Findings give a chosen value's share to an eighth | Round to quarters | 15% unknown values give a finding, and 61% no fault, against the documented 25 and 60 points. Any exact threshold can be searched over several jobs |
+
+**Cost** of the kept changes: one number per column and job in the history. Time not measured.
