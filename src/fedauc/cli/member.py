@@ -27,8 +27,9 @@ def run_member(
     from fedauc.files import hold_directory_lock
     from fedauc.member.check import check_member
     from fedauc.member.member import Member
-    from fedauc.process import run_service
+    from fedauc.process import disable_core_dumps, run_service
 
+    disable_core_dumps()  # `--check` reads the rows too, but is no service.
     if label is not None and not check:
         raise typer.BadParameter(
             "requires --check; a job names its own label", param_hint="--label"
