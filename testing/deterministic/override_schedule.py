@@ -55,10 +55,13 @@ def run_override_schedule(cluster: Cluster) -> None:
     workload.check_results()
 
 
-def stop_and_override(cluster: Cluster, replica_id: int, discard_index: int = 0) -> OverrideResult:
+def stop_and_override(
+    cluster: Cluster, replica_id: int, discard_index: int = 0, clock_offset_seconds: float = 0.0
+) -> OverrideResult:
     cluster.stop_replica(replica_id)
-    wall_time = _WALL_TIME + cluster.scheduler.now
-    return write_override(_get_store(cluster, replica_id), wall_time, discard_index)
+    wall_time = _WALL_TIME + cluster.scheduler.now + clock_offset_seconds
+    store = _get_store(cluster, replica_id)
+    return write_override(store, wall_time, cluster.scheduler.random, discard_index)
 
 
 def _override_replicas(cluster: Cluster, replica_ids: list[int]) -> None:

@@ -53,3 +53,12 @@ def test_backup_with_a_nested_copy_is_refused(replica_directory, tmp_path, comma
     shutil.copytree(replica_directory, tmp_path / "backup" / "replica")
     result = CliRunner().invoke(app, [*command, str(tmp_path / "backup")])
     assert "contains another replica directory" in str(result.exception)
+
+
+def test_backup_of_a_replica_that_has_not_caught_up_is_refused(replica_directory):
+    shutil.rmtree(replica_directory / "log")
+    with lock_directory(replica_directory / "log") as filesystem:
+        LogStore(filesystem, records.create_metadata("test", 0, 1), StoreLimits())
+    result = CliRunner().invoke(app, ["verify", str(replica_directory)])
+    assert result.exit_code == 1
+    assert "had not caught up" in result.output

@@ -55,6 +55,9 @@ class ScriptedCluster(Cluster):
         self.wait_for_convergence()
         return {process.node.read_entry(index) for process in self.processes.values()}
 
+    def isolate_replica(self, replica_id):
+        self.intercept = lambda *link: DROP if replica_id in link[:2] else 0
+
     def override_recovery(self, replica_id, discard_index=0):
         result = stop_and_override(self, replica_id, discard_index)
         self.start_replica(replica_id)

@@ -2,12 +2,14 @@
 
 import asyncio
 import errno
+import os
 import shutil
 from contextlib import suppress
 
 import pytest
 
 from fedauc.replication.filesystem import LocalFileSystem, StorageError
+from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.offline import open_log_read_only
 from fedauc.replication.override import override_recovery
 from fedauc.replication.records import RECORD_PREFIX_BYTES
@@ -139,3 +141,47 @@ def test_unreadable_block_reads_as_zeros(tmp_path, monkeypatch):
 
     monkeypatch.setattr(LocalFileSystem, "_read_range", fail_on_second_block)
     assert LocalFileSystem(tmp_path).read("file", 96) == b"x" * 4000 + bytes(4096) + b"x" * 11_808
+
+
+def test_write_into_an_unreadable_block_replaces_the_block(tmp_path, monkeypatch):
+    (tmp_path / "file").write_bytes(b"x" * 20_000)
+    read_range, write_buffers = LocalFileSystem._read_range, os.pwritev
+
+    def fail_on_second_block(filesystem, name, offset, length):
+        if offset < 8192 and offset + length > 4096:
+            raise OSError(errno.EIO, "bad sector")
+        return read_range(filesystem, name, offset, length)
+
+    def fail_on_part_of_second_block(descriptor, buffers, offset):
+        if any(4096 < end < 8192 for end in (offset, offset + sum(map(len, buffers)))):
+            raise OSError(errno.EIO, "bad sector")
+        return write_buffers(descriptor, buffers, offset)
+
+    monkeypatch.setattr(LocalFileSystem, "_read_range", fail_on_second_block)
+    monkeypatch.setattr(os, "pwritev", fail_on_part_of_second_block)
+    with suppress(OSError):
+        LocalFileSystem(tmp_path).write("file", 4000, [b"y" * 1000])
+    assert (tmp_path / "file").read_bytes() == b"x" * 4000 + b"y" * 1000 + bytes(
+        3192
+    ) + b"x" * 11_808
+
+
+def test_read_error_stops_the_replica_and_not_its_caller(tmp_path, monkeypatch):
+    def fail_to_open(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    async def run_test():
+        async with run_cluster(tmp_path, 1) as cluster:
+            index = await cluster.commit_entry(b"data")
+            await cluster.stop_replica(0)
+            cluster.start_replica(0)
+            await cluster.commit_entry(b"later")
+            with monkeypatch.context() as patch:
+                patch.setattr(LocalFileSystem, "_read_range", fail_to_open)
+                with pytest.raises((OSError, EntryUnavailableError)) as error:
+                    cluster.services[0].read_entry(index)
+            assert error.type is EntryUnavailableError
+            with pytest.raises(StorageError, match="this replica stops"):
+                await cluster.tasks[0]
+
+    asyncio.run(run_test())

@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
+from testing.deterministic.override_schedule import stop_and_override
 from tests.replication.support import ScriptedCluster
 
 
@@ -84,3 +85,67 @@ def test_loss_of_own_committed_entries_needs_their_last_index(suffixes):
     del cluster.checker.committed[8:]
     assert cluster.override_recovery(0, 11).discarded_indexes == range(9, 12)
     assert cluster.commit_entry(b"replacement") == 10
+
+
+def create_diverged_cluster():
+    """Replica 2 is stopped, and has a discarded history with a higher term than the live one."""
+    cluster = ScriptedCluster(3)
+    cluster.scheduler.run_for(1)
+    committed, leader_logs = list(cluster.checker.committed), dict(cluster.checker.leader_logs)
+    cluster.stop_replica(0)
+    for replica_id in (1, 2):
+        stop_and_override(cluster, replica_id, clock_offset_seconds=600)
+        cluster.start_replica(replica_id)
+    cluster.commit_entry(b"discarded")
+    cluster.scheduler.run_for(1)
+    cluster.stop_replica(2)
+    cluster.replace_disk(1, {})
+    cluster.checker.committed, cluster.checker.leader_logs = committed, leader_logs
+    for replica_id in (0, 1):
+        cluster.override_recovery(replica_id)
+    index = cluster.commit_entry(b"confirmed")
+    cluster.scheduler.run_for(1)
+    assert records.read_metadata(cluster.disks[2]).term > cluster.get_status(0).term
+    cluster.checker.check_commit = lambda node, index: None  # Replica 2 breaks the invariant.
+    return cluster, index
+
+
+def test_returning_replica_with_a_higher_term_does_not_depose_the_live_history():
+    cluster, index = create_diverged_cluster()
+    cluster.start_replica(2)
+    with pytest.raises(StorageError, match=r"differ from those of leader [01]"):
+        cluster.scheduler.run_for(5)
+    assert cluster.find_leader().node.read_entry(index) == b"confirmed"
+
+
+def test_status_names_the_other_history_after_all_replicas_restart():
+    cluster, _ = create_diverged_cluster()
+    for replica_id in (0, 1):
+        cluster.stop_replica(replica_id)
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(5)
+    assert "replicas [2] have a history without" in cluster.get_status(0).detail
+
+
+def roll_back_to_override(is_third_replica_informed):
+    """Replica 1 returns to its state just after `recover`. Return the leader of 1 and 2, if any."""
+    cluster = ScriptedCluster(3)
+    if not is_third_replica_informed:
+        cluster.isolate_replica(2)
+    stop_and_override(cluster, 1)
+    snapshot = cluster.disks[1].copy_durable_contents()
+    cluster.start_replica(1)
+    cluster.scheduler.run_for(8)
+    cluster.isolate_replica(2)
+    cluster.scheduler.run_for(3)
+    cluster.commit_entry(b"confirmed")
+    cluster.isolate_replica(0)
+    cluster.replace_disk(1, snapshot)
+    cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
+    cluster.start_replica(1)
+    cluster.scheduler.run_for(10)
+    return cluster.find_leader()
+
+
+def test_rollback_does_not_repeat_an_override():
+    assert roll_back_to_override(is_third_replica_informed=True) is None

@@ -2,6 +2,7 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.interface import EntryUnavailableError
+from fedauc.replication.messages import RepairResponse
 from tests.replication.support import DROP, ScriptedCluster
 
 
@@ -111,3 +112,66 @@ def test_entry_that_is_damaged_just_after_its_commit_is_not_discarded(replica_co
         f"damaged data of entry {index}" in cluster.get_status(replica_id).detail
         for replica_id in range(replica_count)
     )
+
+
+@pytest.mark.parametrize("first_source", ["intact", "damaged", "stopped"])
+def test_slow_link_carries_each_large_entry_once(first_source):
+    cluster = ScriptedCluster(5)
+    scheduler, transfer_seconds = cluster.scheduler, 5
+    for number in range(4):
+        cluster.commit_entry(b"large %d" % number + bytes(600_000))
+    scheduler.run_for(1)
+    for replica_id in [4] if first_source == "intact" else [0, 4]:
+        cluster.stop_replica(replica_id)
+        for number in range(4):
+            cluster.flip_bit_in(replica_id, b"large %d" % number)
+    arrival_times = []
+
+    def report_partial_message(sender_id):
+        cluster.processes[4].node.handle_partial_message(sender_id)
+
+    def delay_copies(sender_id, receiver_id, message):
+        if receiver_id != 4 or not (
+            isinstance(message.body, RepairResponse) and message.body.content
+        ):
+            return 0
+        start_time = max([scheduler.now, *arrival_times])
+        for seconds in range(transfer_seconds):
+            scheduler.call_at(start_time + seconds, report_partial_message, sender_id)
+        arrival_times.append(start_time + transfer_seconds)
+        return arrival_times[-1] - scheduler.now
+
+    cluster.intercept = delay_copies
+    for replica_id in [0, 4] if first_source == "damaged" else [4]:
+        cluster.start_replica(replica_id)
+    scheduler.run_for(5 * transfer_seconds)
+    assert len(arrival_times) == 4
+    assert cluster.get_status(4).role == "follower"
+
+
+def create_cluster_with_torn_entry():
+    """One of five is down. The others restart, and only the leader has the last, torn append."""
+    cluster = ScriptedCluster(5)
+    *live_ids, down_id = cluster.list_leader_first()
+    cluster.isolate_replica(live_ids[0])
+    index = cluster.propose_entry(b"torn entry")
+    cluster.scheduler.run_for(0.05)
+    for replica_id in range(5):
+        cluster.stop_replica(replica_id)
+    cluster.flip_bit_in(live_ids[0], b"torn entry")
+    slot_offset = (index - 1) * records.INDEX_SLOT_BYTES
+    cluster.disks[live_ids[0]].damage_file(records.get_index_name(1), (slot_offset, None))
+    cluster.intercept = None
+    for replica_id in live_ids:
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(10)
+    return cluster, down_id
+
+
+def test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for():
+    cluster, down_id = create_cluster_with_torn_entry()
+    detail = cluster.find_leader().node.get_status().detail
+    assert f"Replicas [{down_id}] may hold it" in detail
+    assert "fedauc recover" in detail
+    cluster.start_replica(down_id)
+    cluster.wait_for_convergence()

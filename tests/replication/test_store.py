@@ -209,3 +209,15 @@ def test_newer_format_is_refused():
     records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=4))
     with pytest.raises(StorageError, match="format version 4"):
         open_store(disk)
+
+
+def test_segment_does_not_exceed_its_size_limit():
+    disk = SimulatedDisk()
+    store = LogStore(disk, records.create_metadata("test", 0, 3), StoreLimits(segment_bytes=1000))
+    for size in range(0, 800, 37):
+        store.append_entry(1, bytes(size))
+    flush_store(store)
+    assert (
+        max(disk.get_size(name) for _, name in records.list_files_by_index(disk, ".segment"))
+        <= 1000
+    )

@@ -47,4 +47,6 @@ def verify_log(log_directory: Path) -> Verification:
         if index <= log.commit_index:
             version, digest = state.version, state.digest
     problems = log.damage + chain_problems
+    if log.metadata.has_lost_data and not log.metadata.skips_recovery:
+        problems.append("this replica had lost its log, or part of it, and had not caught up")
     return Verification(entry_count, log.commit_index, version, digest.hex(), problems)

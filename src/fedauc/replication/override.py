@@ -7,6 +7,7 @@ none before it has heard from all replicas, or from a majority of recovered ones
 
 import time
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 from fedauc.replication import records
@@ -31,10 +32,12 @@ def override_recovery(
     initial = records.create_metadata(cluster_id, replica_id, replica_count)
     with lock_directory(directory) as filesystem:
         store = LogStore(filesystem, initial, StoreLimits())
-        return write_override(store, time.time(), discard_index)
+        return write_override(store, time.time(), Random(), discard_index)
 
 
-def write_override(store: LogStore, wall_time: float, discard_index: int = 0) -> OverrideResult:
+def write_override(
+    store: LogStore, wall_time: float, random: Random, discard_index: int = 0
+) -> OverrideResult:
     """Make a stopped replica trust its disk at its next start.
 
     `discard_index` confirms the loss of entries that may be committed, by naming the last of them.
@@ -66,7 +69,8 @@ def write_override(store: LogStore, wall_time: float, discard_index: int = 0) ->
         operation()
     if metadata.commit_index > last_index:
         metadata.commit_index = metadata.commit_term = 0
-    metadata.override_recovery(wall_time)
+    log_term = max(store.get_last_position(), metadata.required_position)[0]
+    metadata.override_recovery(log_term, wall_time, random)
     records.write_metadata(store.filesystem, metadata)
     discarded_indexes = range(
         last_index + 1, max(stored_index, expected_index and discard_index) + 1

@@ -6,6 +6,7 @@ metadata, metadata.1 to .3  term, crash vector and flags; written to the two pai
 """
 
 import struct
+from random import Random
 from typing import NamedTuple
 
 import msgspec
@@ -26,6 +27,7 @@ INDEX_SLOT_BYTES = _INDEX_SLOT.size + _CHECKSUM_BYTES
 _SYNCED_SLOT_SEED = 1
 _UNKNOWN_OFFSET = -1
 MIN_OVERRIDE_TERM_STEP = 10**9
+_TERMS_PER_SECOND = 10**6
 
 # (start count, random number). The random number separates two starts from the same disk state.
 Incarnation = tuple[int, int]
@@ -48,15 +50,19 @@ class Metadata(msgspec.Struct, kw_only=True):
     # The end of the newest log that this replica has heard of, until it has caught up.
     required_position: Position = (0, 0)
 
-    def override_recovery(self, wall_time: float) -> None:
+    def override_recovery(self, log_term: int, wall_time: float, random: Random) -> None:
         """Trust the disk at the next start, in a term above any that this disk has missed.
 
         Logs are compared by (index, term). If the new history reused a term of the discarded one,
-        a returning replica would take its own entries for the leader's. Adding `wall_time` also
-        separates two restores of one backup.
+        a returning replica would take its own entries for the leader's. `wall_time` orders two
+        restores of one backup, and `random` separates them if the clock is wrong.
         """
         self.skips_recovery = True
-        self.term += max(int(wall_time), MIN_OVERRIDE_TERM_STEP)
+        self.term = random.randrange(_TERMS_PER_SECOND) + max(
+            self.term + _TERMS_PER_SECOND,
+            log_term + MIN_OVERRIDE_TERM_STEP,
+            int(wall_time) * _TERMS_PER_SECOND,
+        )
 
 
 class Header(NamedTuple):

@@ -3,6 +3,9 @@
 An uncommitted entry may have no intact copy. It would block a leader forever, so the leader
 discards it once its peers' answers show that a majority cannot have acknowledged it. This follows
 Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
+
+Repairs proceed in batches of bounded size. A large batch is requested from one peer at a time, and
+again only after silence, so that a slow link carries each entry once.
 """
 
 from itertools import islice
@@ -12,8 +15,13 @@ from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import CopyState, Message, RepairRequest, RepairResponse
 from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
+from fedauc.timeouts import TIMEOUTS
 
 _MAX_CONCURRENT_REPAIRS = 4
+_MAX_BATCH_BYTES = 1 << 20  # A batch ends with the entry that reaches this size.
+_MAX_BROADCAST_BYTES = 4096  # A batch up to this size is requested from all peers at once.
+# Other traffic can hide a lost request for this long. The largest entry then needs 1 Mbit/s.
+_MAX_BATCH_SECONDS = 120.0
 
 
 class Repair:
@@ -21,6 +29,11 @@ class Repair:
         self._state = state
         self._store = state.store
         self._retry_time = 0.0
+        self._source_ids = list(state.peer_ids)  # The one that last sent a copy comes first.
+        self._unasked_ids: list[int] = []  # For the current batch.
+        self._asked_ids: list[int] = []  # Most recently.
+        self._is_batch_large = False
+        self._batch_deadline = 0.0
         # By current request and peer: the answers that had no content.
         self._answers: dict[RepairRequest, dict[int, tuple[Message, CopyState]]] = {}
 
@@ -28,17 +41,27 @@ class Repair:
         state, store = self._state, self._store
         if not store.damaged_parts:
             return
-        if state.now < self._retry_time and any(map(self._is_open, self._answers)):
+        is_batch_open = any(map(self._is_open, self._answers))
+        if is_batch_open and state.now < self._retry_time:
             return
-        self._retry_time = state.now + state.election_timeout_seconds
-        self._answers = {}
-        for index, part in list(islice(store.damaged_parts, _MAX_CONCURRENT_REPAIRS)):
-            # Moved to the end, so that a part with no copy does not block the others.
-            store.damaged_parts[index, part] = store.damaged_parts.pop((index, part))
-            request = RepairRequest(index, store.get_term(index), part, index <= store.commit_index)
-            self._answers[request] = {}
-            for peer_id in state.peer_ids:
+        if not (is_batch_open and self._unasked_ids):
+            self._start_batch()
+        peer_count = 1 if self._is_batch_large else len(self._unasked_ids)
+        self._asked_ids = self._unasked_ids[:peer_count]
+        del self._unasked_ids[:peer_count]
+        self._retry_time = state.now + (
+            TIMEOUTS.max_busy_seconds if self._is_batch_large else state.election_timeout_seconds
+        )
+        for request in filter(self._is_open, self._answers):
+            for peer_id in self._asked_ids:
                 state.send(peer_id, request)
+
+    def handle_progress(self, peer_id: int) -> None:
+        """Bytes have arrived from the peer, which may be a requested copy or precede one."""
+        is_awaited = peer_id not in self._unasked_ids and not self._has_answered(peer_id)
+        if self._is_batch_large and is_awaited:
+            retry_time = self._state.now + TIMEOUTS.max_busy_seconds
+            self._retry_time = max(self._retry_time, min(retry_time, self._batch_deadline))
 
     def handle_request(self, peer_id: int, request: RepairRequest) -> None:
         self._state.send(peer_id, RepairResponse(request, *self._read_copy(request)))
@@ -49,9 +72,13 @@ class Repair:
             return
         if response.state == "intact":
             store.repair_part(request.index, request.part, response.content)
+            self._source_ids.sort(key=lambda source_id: source_id != peer_id)
+            self.handle_progress(peer_id)
             self.send_requests()
         elif request in self._answers:
             self._answers[request][peer_id] = message, response.state
+            if self._unasked_ids and all(map(self._has_answered, self._asked_ids)):
+                self._retry_time = self._state.now
 
     def find_uncommitted_index(self) -> int | None:
         """Return an entry that cannot be repaired or have been committed. For a leader only."""
@@ -64,6 +91,24 @@ class Repair:
             if index > store.commit_index and self._lacks_majority(request, index):
                 return index
         return None
+
+    def _start_batch(self) -> None:
+        store, byte_count = self._store, 0
+        self._answers = {}
+        for index, part in list(islice(store.damaged_parts, _MAX_CONCURRENT_REPAIRS)):
+            # Moved to the end, so that a part with no copy does not block the others.
+            store.damaged_parts[index, part] = store.damaged_parts.pop((index, part))
+            header = store.locate_record(index)[1].header
+            self._answers[RepairRequest(index, header.term, part, index <= store.commit_index)] = {}
+            byte_count += header.data_bytes
+            if byte_count >= _MAX_BATCH_BYTES:
+                break
+        self._is_batch_large = byte_count > _MAX_BROADCAST_BYTES
+        self._unasked_ids = list(self._source_ids)
+        self._batch_deadline = self._state.now + _MAX_BATCH_SECONDS
+
+    def _has_answered(self, peer_id: int) -> bool:
+        return all(peer_id in self._answers[item] for item in filter(self._is_open, self._answers))
 
     def _lacks_majority(self, request: RepairRequest, index: int) -> bool:
         state, metadata = self._state, self._state.metadata

@@ -41,6 +41,7 @@ class ReplicaState:
         self.leader_id: int | None = None
         self.contacts: dict[int, Contact] = {}
         self.peer_positions: dict[int, Position] = {}  # From the peers' last election messages.
+        self.diverged_peer_ids: set[int] = set()  # Their newer logs lack entries committed here.
         # From a start after `fedauc recover` until this replica leads or has caught up.
         self.is_override_pending = False
         self.host_impairment = ""

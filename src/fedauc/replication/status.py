@@ -11,6 +11,12 @@ def describe_unavailability(
     state: ReplicaState, leader: Leader | None, follower: Follower | None
 ) -> str:
     """Return an empty string if there is none."""
+    if state.leader_id is None and state.diverged_peer_ids:
+        return (
+            f"after `fedauc recover`, replicas {sorted(state.diverged_peer_ids)} have a history "
+            f"without this replica's committed entry {state.store.commit_index}. Move the log "
+            "directories of one history away"
+        )
     if state.leader_id is None:
         return describe_pending_override(state) or _describe_missing_leader(state)
     if follower and (state.trust is not Trust.ACTIVE or state.is_override_pending):
@@ -22,7 +28,15 @@ def describe_unavailability(
         )
     if state.store.damaged_parts:
         index, part = next(iter(state.store.damaged_parts))
-        return f"waiting for a peer's copy of the damaged {part} of entry {index}"
+        detail = f"waiting for a peer's copy of the damaged {part} of entry {index}"
+        reachable = state.get_reachable_replicas(4 * state.election_timeout_seconds)
+        missing_ids = [key for key in state.peer_ids if key not in reachable]
+        if leader and missing_ids and index > state.store.commit_index:
+            detail += (
+                f". Replicas {missing_ids} may hold it as committed. "
+                "If they cannot return, see `fedauc recover --help`"
+            )
+        return detail
     if state.store.unverified_index:
         return f"verifying entries 1 to {state.store.unverified_index}"
     if leader:

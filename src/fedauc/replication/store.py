@@ -249,8 +249,10 @@ class LogStore:
         """`previous_term` is the last entry's term in the leader's log. A gap has only a bound."""
         if not (previous_term and self.is_gap(self.last_index)):
             previous_term = self.get_term(self.last_index)
+        offset = records.get_end_offset(self._active_records)
+        end_offset = offset + records.RECORD_PREFIX_BYTES + len(data)
         if (
-            records.get_end_offset(self._active_records) >= self._limits.segment_bytes
+            (offset and end_offset > self._limits.segment_bytes)
             or len(self._active_records) >= self._limits.segment_entry_count
             or self.is_gap(self.last_index)  # The next offset is unknown.
         ):
