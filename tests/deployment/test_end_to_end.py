@@ -60,10 +60,6 @@ class Shell:
         replicas = self.query_cluster("status")["replicas"]
         return next(s["replica_id"] for s in replicas if isinstance(s, dict) and s["is_serving"])
 
-    def has_equal_commit_indexes(self):
-        replicas = self.query_cluster("status")["replicas"]
-        return len({s["log"]["commit_index"] for s in replicas if isinstance(s, dict)}) == 1
-
 
 @pytest.fixture
 def shell(tmp_path):
@@ -144,7 +140,6 @@ def test_consortium_trains_daily_through_revocation_and_failover(
     leader_id = shell.get_leader_id()
     shell.services[leader_id].kill()
     assert shell.get_leader_id() != leader_id
-    wait_until(shell.has_equal_commit_indexes)  # A follower may lag behind the revocation.
     output = shell.run_command(f"{members[revoked]} --check", expected_code=1)
     assert output.count("revoked") == 2, output
 

@@ -28,6 +28,7 @@ class Topic(enum.IntEnum):
     HEALTH = 1
     ROLES = 2
     STATUS = 3
+    REVOCATIONS = 4
 
 
 class Peers:
@@ -35,6 +36,7 @@ class Peers:
         # Each gets the peer's id and the data. A message of a topic without a handler is dropped.
         self.handlers: dict[int, Callable[[int, bytes], None]] = {}
         self.on_partial_message: Callable[[int], None] = lambda peer_id: None
+        self.on_connect: Callable[[int], None] = lambda peer_id: None  # Of `MESSAGE_PATH`.
         self.on_disconnect: Callable[[int], None] = lambda peer_id: None
         self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
         self._config = config
@@ -81,6 +83,8 @@ class Peers:
         connection.on_close = handle_close
         if connection.path == LOG_PATH:
             connection.on_partial_message = partial(self.on_partial_message, peer_id)
+        else:
+            self.on_connect(peer_id)
         if self._logged_errors.pop(peer_id, None):
             logger.info("connected to replica %d", peer_id)
 

@@ -34,6 +34,7 @@ from fedauc.transport.link import open_link
 logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_SECONDS = 0.012
+REVOKED_SERVER_REASON = "the certificate of this server is revoked"
 # `Ingest` limits messages per model. The rate here bounds pings and repeated subscriptions.
 MEMBER_LIMITS = Limits(
     max_message_bytes=MAX_UPDATE_BYTES,
@@ -99,6 +100,8 @@ class Worker:
             raise RefusedError(
                 f"this port serves members; the certificate's role is {identity.role}"
             )
+        if self._config.credentials.is_revoked():
+            raise RefusedError(REVOKED_SERVER_REASON)
 
         def send_message(message: ReplicaMessage) -> None:
             connection.send(encode_message(message))
@@ -125,13 +128,20 @@ class Worker:
             message = _decode_coordinator_message(frame)
             if isinstance(message, LoadJob):
                 self._job_id = message.job_id
-            elif isinstance(message, SetRoster):
-                self._member_indexes = {name: index for index, name in enumerate(message.names)}
             try:
                 self._ingest.handle_coordinator_message(message)
             except Exception as error:
                 self._report_failure(error)
+            if isinstance(message, SetRoster):
+                self._set_roster(message)
         self._schedule_flush()
+
+    def _set_roster(self, message: SetRoster) -> None:
+        self._member_indexes = {name: index for index, name in enumerate(message.names)}
+        self._config.credentials.revocations.add_serials(message.revoked_serials)
+        if self._config.credentials.is_revoked():  # The members then dial its replacement.
+            for connection in list(self._connections):
+                connection.close(REVOKED_SERVER_REASON)
 
     def _schedule_flush(self) -> None:
         if self._ingest.is_flush_due():

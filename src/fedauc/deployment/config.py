@@ -132,6 +132,12 @@ class MemberConfig(ClientConfig, kw_only=True):
 class OperatorConfig(ClientConfig, kw_only=True):
     role = "operator"
 
+    @cached_property
+    def credentials(self) -> Credentials:
+        credentials = Credentials(self.directory)
+        credentials.revocations.add_serials(load_roster(self.directory).list_revoked_serials())
+        return credentials
+
     def read_roster(self) -> list[Enrollment]:
         members = load_roster(self.directory).members
         return [members[name] for name in sorted(members)]

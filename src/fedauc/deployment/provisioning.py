@@ -7,6 +7,7 @@
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
   changes. A revoked key is never certified again.
+- A directory starts with the operator's revocation list, so its machine never admits those.
 - Only `create_deployment` bootstraps logs. A replica directory issued later starts by recovering.
 """
 
@@ -55,6 +56,7 @@ from fedauc.pki.certificates import (
     read_certificate,
 )
 from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
+from fedauc.pki.revocation_list import REVOCATION_FILE, RevocationList, encode_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
@@ -116,7 +118,16 @@ def enroll_applicants(
                 f"the roster would have {len(names):,} members; the limit is {MAX_MEMBER_COUNT:,}"
             )
         newest = {(item.identity.role, item.identity.name): item for item in roster.certificates}
-        revoked_keys = {item.public_key for item in roster.certificates if item.is_revoked}
+        revoked_serials = {
+            *RevocationList(operator.directory).serials,
+            *roster.list_revoked_serials(),
+        }
+        encoded_serials = encode_serials(revoked_serials)
+        revoked_keys = {
+            item.public_key
+            for item in roster.certificates
+            if item.identity.serial in revoked_serials
+        }
         for applicant in applicants:
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
@@ -138,6 +149,8 @@ def enroll_applicants(
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
+            if revoked_serials or applicant.role == "replica":
+                files[REVOCATION_FILE] = encoded_serials
             outputs.append((config, files))
             issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
             _record_certificate(roster, issued, applicant.row_ceilings)

@@ -34,6 +34,9 @@ class Roster(msgspec.Struct, kw_only=True):
     members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
 
+    def list_revoked_serials(self) -> list[int]:
+        return [item.identity.serial for item in self.certificates if item.is_revoked]
+
 
 def load_roster(operator_directory: Path) -> Roster:
     """Return an empty roster for an operator who does not hold the authority."""
@@ -68,8 +71,22 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
         ]
         if not certificates:
             raise RosterError(f"{operator_directory / ROSTER_FILE} has no {role} named {name!r}")
+        if role == "replica":
+            _require_remaining_majority(roster, name)
         for certificate in certificates:
             certificate.is_revoked = True
         if role == "member":
             roster.members.pop(name, None)
     return [certificate.identity.serial for certificate in certificates]
+
+
+def _require_remaining_majority(roster: Roster, revoked_name: str) -> None:
+    certificates = [item for item in roster.certificates if item.identity.role == "replica"]
+    names = {item.identity.name for item in certificates}
+    valid_names = {item.identity.name for item in certificates if not item.is_revoked}
+    is_last_of_majority = revoked_name in valid_names and 2 * (len(valid_names) - 1) < len(names)
+    if is_last_of_majority and (missing_names := sorted(names - valid_names)):
+        raise RosterError(
+            f"revoking replica {revoked_name} would leave no majority with a valid certificate; "
+            f"first enroll a replacement for replica {missing_names[0]}"
+        )

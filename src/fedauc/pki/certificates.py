@@ -24,6 +24,7 @@ from fedauc.pki.authority import (
     read_identity,
 )
 from fedauc.pki.identity import Identity
+from fedauc.pki.revocation_list import RevocationList
 
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
@@ -53,13 +54,19 @@ class Credentials:
         self.directory = Path(directory)
         self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
         self._logged_error = ""
+        self.revocations = RevocationList(self.directory)
 
     @property
     def identity(self) -> Identity:
         return self._get_files().identity
 
+    def is_revoked(self) -> bool:
+        return self.identity.serial in self.revocations.serials
+
     def describe_invalidity(self) -> str:
-        """Return why this machine's clock is outside its certificate's validity, if it is."""
+        """Return why peers would refuse this machine's certificate, or "" if they would not."""
+        if self.is_revoked():
+            return "its certificate is revoked"
         return _describe_invalidity(self._get_files().certificate)
 
     def get_client_context(self) -> ssl.SSLContext:
@@ -78,7 +85,8 @@ class Credentials:
 
     def verify_key(self, masking_key: bytes, signature: bytes) -> int:
         """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
-        return signatures.verify_key(self._get_files().authority, masking_key, signature)
+        authority = self._get_files().authority
+        return signatures.verify_key(authority, masking_key, signature, self.revocations.serials)
 
     def _get_context(self, kind: _ContextKind) -> ssl.SSLContext:
         return self._get_files().contexts.get(kind) or self._create_context(*kind)

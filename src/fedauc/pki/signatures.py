@@ -1,5 +1,6 @@
 """A replica's signature on its masking key, which reaches the members through the leader."""
 
+from collections.abc import Container
 from datetime import UTC, datetime
 from typing import cast
 
@@ -29,7 +30,12 @@ def sign_key(key: PrivateKey, certificate: x509.Certificate, masking_key: bytes)
     return msgspec.msgpack.encode((encode_certificate(certificate), signature))
 
 
-def verify_key(authority: x509.Certificate, masking_key: bytes, signature: bytes) -> int:
+def verify_key(
+    authority: x509.Certificate,
+    masking_key: bytes,
+    signature: bytes,
+    revoked_serials: Container[int] = (),
+) -> int:
     """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
     try:
         encoded, value = msgspec.msgpack.decode(signature, type=tuple[bytes, bytes])
@@ -44,4 +50,6 @@ def verify_key(authority: x509.Certificate, masking_key: bytes, signature: bytes
         raise CertificateError(f"the masking key is signed by {identity.role} {identity.name!r}")
     if certificate.not_valid_after_utc < datetime.now(UTC):
         raise CertificateError(f"the certificate of replica {identity.name} has expired")
+    if identity.serial in revoked_serials:
+        raise CertificateError(f"the certificate of replica {identity.name} is revoked")
     return int(identity.name)

@@ -129,7 +129,16 @@ class Coordinator:
         entry = encode_record(record)
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
+        if isinstance(record, MembersEnrolled | CertificatesRevoked):
+            # No round spans a change of the members, whose updates and quorum it would count.
+            self._barrier_index = index
+            if self._leader:
+                self._stop_rounds()
         return index
+
+    def set_revoked_serials(self, serials: frozenset[int]) -> None:
+        """Make the workers refuse `serials`. A leader also commits those that its log lacks."""
+        self._workers.set_revoked_serials(serials)
 
     def request_read(self, callback: Callable[[], None]) -> None:
         """Call `callback` when `state` covers every earlier commit, unless leadership is lost."""
@@ -282,8 +291,6 @@ class Coordinator:
 
     def _observe_record(self, record: DecodedRecord | None) -> None:
         self._workers.observe_record(record, bool(self.serving_term))
-        if self._leader and isinstance(record, MembersEnrolled | CertificatesRevoked):
-            self._leader.participation.update_members()
         if isinstance(record, JobStarted | VersionCommitted):
             is_new = self.state.applied_index > self._startup_index
             self._advance_time = self._environment.get_monotonic_time() if is_new else None
@@ -302,6 +309,8 @@ class Coordinator:
         self._workers.send_roster_and_job()
         if state.applied_index >= self._barrier_index:
             self.serving_term = self._elected_term
+            if self.serving_term and (serials := self._workers.uncommitted_serials):
+                self.propose_record(CertificatesRevoked(sorted(serials)))
         if self.serving_term:
             self._workers.publish_state(self.serving_term, self._leader)
         reads, self._reads = self._reads, []

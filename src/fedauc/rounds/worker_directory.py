@@ -3,7 +3,6 @@
 A worker host counts as one worker. It holds no held-out rows, and names no host to its members.
 """
 
-import itertools
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -47,7 +46,7 @@ class _Worker:
     job_id: int = 0
     term: int = 0
     promoted: PromotedModel | None = None
-    subscribers: dict[str, Decline | None] = field(default_factory=dict)
+    subscribers: dict[str, None] = field(default_factory=dict)  # An ordered set of names.
 
 
 class WorkerDirectory:
@@ -58,6 +57,9 @@ class WorkerDirectory:
         self._unpublished: list[UpdateRecord] | None = None
         self._staged: list[UpdateRecord] | None = None  # Set while every worker holds them.
         self._promoted: PromotedModel | None = None
+        self._declines: dict[str, Decline | None] = {}  # From each member's newest `Presence`.
+        self._known_serials: frozenset[int] = frozenset()
+        self.uncommitted_serials: frozenset[int] = frozenset()  # Revoked, but not in the state.
 
     def add_worker(self, worker_index: int) -> None:
         """Register a process without state. It replaces any earlier one of that index."""
@@ -77,7 +79,9 @@ class WorkerDirectory:
         return sum(len(worker.subscribers) for worker in self._workers.values())
 
     def list_subscribers(self) -> Iterator[tuple[str, Decline | None]]:
-        return itertools.chain(*(worker.subscribers.items() for worker in self._workers.values()))
+        for worker in self._workers.values():
+            for name in worker.subscribers:
+                yield name, self._declines[name]
 
     def is_subscribed(self, name: str) -> bool:
         return any(name in worker.subscribers for worker in self._workers.values())
@@ -85,7 +89,7 @@ class WorkerDirectory:
     def set_presence(self, worker_index: int, message: Presence) -> None:
         subscribers = self._workers[worker_index].subscribers
         if message.is_subscribed:
-            subscribers[message.name] = message.decline
+            subscribers[message.name], self._declines[message.name] = None, message.decline
         else:
             subscribers.pop(message.name, None)
 
@@ -107,21 +111,22 @@ class WorkerDirectory:
 
     def observe_record(self, record: DecodedRecord | None, is_serving: bool) -> None:
         if isinstance(record, MembersEnrolled | CertificatesRevoked):
-            for worker in self._workers.values():
-                worker.has_roster = False
+            self._invalidate_roster()
         elif is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._unpublished = self._unpublished or []
             if isinstance(record, VersionCommitted):
                 self._unpublished += record.updates
 
+    def set_revoked_serials(self, serials: frozenset[int]) -> None:
+        if serials is not self._known_serials:
+            self._known_serials = serials
+            self._invalidate_roster()
+        self._send_roster()
+
     def send_roster_and_job(self) -> None:
         """Send what the workers of every replica hold, to those that lack it."""
-        state, environment, workers = self._state, self._environment, self._workers
-        if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
-            names = [member.name for member in state.roster]
-            environment.send(indexes, SetRoster(names, set(state.revoked_serials)))
-            for index in indexes:
-                workers[index].has_roster = True
+        state, workers = self._state, self._workers
+        self._send_roster()
         indexes = [index for index, worker in workers.items() if worker.job_id < len(state.jobs)]
         if indexes and state.is_newest_job_loadable():
             self._send_job(state.jobs[-1], indexes)
@@ -152,6 +157,20 @@ class WorkerDirectory:
             environment.send(indexes, SetPromotedModel(promoted))
             for index in indexes:
                 workers[index].promoted = promoted
+
+    def _invalidate_roster(self) -> None:
+        self.uncommitted_serials = self._known_serials - self._state.revoked_serials
+        for worker in self._workers.values():
+            worker.has_roster = False
+
+    def _send_roster(self) -> None:
+        state, workers = self._state, self._workers
+        if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
+            names = [member.name for member in state.roster]
+            serials = state.revoked_serials | self.uncommitted_serials
+            self._environment.send(indexes, SetRoster(names, serials))
+            for index in indexes:
+                workers[index].has_roster = True
 
     def _load_promotion(self) -> PromotedModel | None:
         log_index = self._state.promotion_index

@@ -2,6 +2,7 @@
 
 - Both sides present a certificate of the cluster's authority. The client checks the server's
   replica id, not its host name, so TCP proxies and replaced machines need no new trust.
+- Both sides refuse a certificate in `Credentials.revocations`, and close its open connections.
 - `accept` assigns a connection's callbacks before any message is delivered. The client's `accept`
   runs only after the server's has succeeded, so a refusal is an error of `connect`.
 - Unauthenticated handshakes are bounded in number and duration, and connections per identity in
@@ -24,6 +25,7 @@ from functools import partial
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import parse_replica_id
+from fedauc.pki.revocation_list import RevocationList
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
@@ -129,6 +131,7 @@ class Server:
         if identity.role == "member":
             self._limit_connection_rate(identity.name)
         try:
+            _enforce_revocations(self._credentials.revocations, connection)
             self._accept(connection)
         except RefusedError as error:
             connection.close(f"{_REFUSAL_PREFIX}{error}")
@@ -190,7 +193,7 @@ async def connect(
         )
     connection = Connection(
         limits,
-        partial(_verify_server, replica_id, host_serial, accept),
+        partial(_verify_server, credentials.revocations, replica_id, host_serial, accept),
         link,
         f"wss://{address}{path}",
     )
@@ -277,8 +280,28 @@ async def maintain_connection(
             current.close("the client is shutting down")
 
 
+def _enforce_revocations(revocations: RevocationList, connection: Connection) -> None:
+    """Raise `RefusedError` if the peer is revoked, and close `connection` if it is later."""
+    identity, loop = connection.identity, asyncio.get_running_loop()
+    reason = f"the certificate of {identity.role} {identity.name!r} is revoked"
+
+    def close_if_revoked() -> None:
+        if identity.serial in revocations.serials:
+            loop.call_soon_threadsafe(connection.close, reason)
+
+    # The listener comes first, because another thread may add the serial at any time.
+    revocations.listeners.add(close_if_revoked)
+    connection.closed.add_done_callback(lambda _: revocations.listeners.remove(close_if_revoked))
+    if identity.serial in revocations.serials:
+        raise RefusedError(reason)
+
+
 def _verify_server(
-    replica_id: int, host_serial: int | None, accept: Accept, connection: Connection
+    revocations: RevocationList,
+    replica_id: int,
+    host_serial: int | None,
+    accept: Accept,
+    connection: Connection,
 ) -> None:
     role, name = connection.identity.role, connection.identity.name
     if host_serial is not None:
@@ -290,6 +313,7 @@ def _verify_server(
             )
     elif (role, name) != ("replica", str(replica_id)):
         raise RefusedError(f"the server is {role} {name}, expected replica {replica_id}")
+    _enforce_revocations(revocations, connection)
     connection.await_acceptance(partial(accept, connection))
 
 

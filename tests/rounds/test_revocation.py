@@ -1,0 +1,54 @@
+import pytest
+
+from fedauc.protocol.member_messages import Decline
+from fedauc.rounds.records import CertificatesRevoked, VersionCommitted
+from fedauc.rounds.worker_messages import Presence
+from tests.rounds.harness import System
+
+
+@pytest.fixture
+def system():
+    system = System()
+    system.start_job(rounds=10)
+    return system
+
+
+@pytest.mark.parametrize("step_count", range(8))
+def test_no_version_after_a_revocation_holds_the_members_update(system, step_count):
+    for member in system.members:
+        member.send_update()
+    for _ in range(step_count):  # Each step advances the round by about one phase.
+        for ingest in system.ingests:
+            ingest.flush_updates()
+        while system.queue:
+            system.queue.popleft()()
+        system.coordinator.advance_state()
+    system.coordinator.propose_record(CertificatesRevoked([1]))
+    system.run_until_idle()
+    system.send_updates([item.index for item in system.members[1:] if item.session.get_task()])
+    records = system.list_records(CertificatesRevoked | VersionCommitted)
+    versions = records[records.index(CertificatesRevoked([1])) + 1 :]
+    assert versions
+    for version in versions:
+        assert sorted(update.member_index for update in version.updates) == [1, 2, 3, 4, 5]
+
+
+def test_leader_refuses_at_once_and_commits_once_a_revocation_that_its_log_lacks(system):
+    system.log.has_majority = False
+    system.coordinator.set_revoked_serials(frozenset([1]))
+    system.run_until_idle()
+    assert "revoked" in system.members[0].close_reason
+    system.log.has_majority = True
+    system.run_until_idle()
+    assert system.list_records(CertificatesRevoked) == [CertificatesRevoked([1])]
+
+
+@pytest.mark.parametrize("stale_worker_index", [0, 1])
+def test_new_epoch_does_not_restore_a_withdrawn_decline(system, stale_worker_index):
+    name, coordinator = system.members[0].name, system.coordinator
+    coordinator.handle_worker_message(stale_worker_index, Presence(name, True, Decline(1, "late")))
+    coordinator.handle_worker_message(1 - stale_worker_index, Presence(name, True, None))
+    system.peers[1].is_reachable = False
+    for _ in range(20):
+        system.run_until_idle(0.1)
+    assert system.get_status().declined_members == {}
