@@ -122,9 +122,12 @@ class ControlledSource:
         self.replica_id, self.jobs, self.read_count = replica_id, jobs, 0
         self.role = "follower" if replica_id else "leader"
         self.impairment, self.promoted_version = "", None
+        self.commit_index, self.manual_promotions = 1, []
 
     def get_status(self):
-        log = LogStatus(self.role, 1, 0, 1, 1, self.impairment, self.impairment)
+        log = LogStatus(
+            self.role, 1, 0, self.commit_index, self.commit_index, self.impairment, self.impairment
+        )
         version = self.jobs[-1].last_version if self.jobs else 0
         return ReplicaStatus(self.replica_id, log, version, self.role == "leader", 12, [])
 
@@ -142,6 +145,9 @@ class ControlledSource:
 
     def get_promoted_version(self):
         return self.promoted_version
+
+    def list_manual_promotions(self):
+        return self.manual_promotions
 
     async def get_report(self, job_id):
         return create_report(self.jobs[job_id - 1])

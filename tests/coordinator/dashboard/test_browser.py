@@ -7,7 +7,7 @@ from playwright.async_api import async_playwright, expect
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard.report import write_report_page
-from fedauc.protocol.operator_messages import JobStatus, Promotion
+from fedauc.protocol.operator_messages import JobStatus, ManualPromotion, Promotion
 from tests.coordinator.dashboard.support import (
     MARKUP,
     PASSWORD,
@@ -142,6 +142,52 @@ async def test_job_selection_comparison_and_narrow_screens(tmp_path):
         dashboards.sources[1].promoted_version = 10
         await expect(page.locator("#job-alerts")).to_contain_text("Version 20 was rolled back")
         await expect(page.locator("#job-alerts .green")).to_have_count(0)
+
+
+@run_in_loop
+async def test_rollback_is_named_on_each_job_and_outlasts_a_later_promotion(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += create_daily_jobs()
+    source = dashboards.sources[1]
+    async with open_page(dashboards.url) as page:
+        for versions, job_id, expected in [
+            ([10], 3, "Version 20 was rolled back; version 10 is promoted"),
+            ([10], 4, "Version 20 was rolled back; version 10 is promoted"),
+            ([30, 20], 3, "Version 30 was rolled back; version 20 is promoted"),
+            ([10, 35], 2, "Version 20 was rolled back; version 35 is promoted"),
+        ]:
+            source.promoted_version = versions[-1]
+            source.manual_promotions = [
+                ManualPromotion(version, "admin", 2e9 + index, "")
+                for index, version in enumerate(versions)
+            ]
+            await page.goto(f"{dashboards.url}/?job={job_id}")
+            await expect(page.locator("#job-alerts")).to_contain_text(expected)
+        await expect(page.locator("#jobs [data-key='2']")).to_contain_text("rolled back")
+
+
+@run_in_loop
+async def test_stale_warning_stays_in_view_on_a_narrow_screen(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs.append(create_job(3))
+    async with open_page(dashboards.url) as page:
+        await page.set_viewport_size({"width": 390, "height": 800})
+        await page.locator("#replicas table").scroll_into_view_if_needed()
+        dashboards.servers[1].close()
+        await expect(page.get_by_text("not updating")).to_be_in_viewport()
+
+
+@run_in_loop
+async def test_members_outcomes_agree_with_the_banners(tmp_path):
+    job = create_job(1)
+    status, path = JobStatus(job, "no quorum", ["bank_0001"]), tmp_path / "report.html"
+    write_report_page(path, status, [create_summary(1)], [], create_report(job))
+    async with open_page(path.as_uri()) as page:
+        await page.locator("#member-filter").fill("missing")
+        await expect(page.locator("#members td:first-child")).to_have_text(["bank_0001"])
+        await expect(page.locator("#job-alerts a")).to_have_text(
+            ["data findings: cents", f"excluded: member {MARKUP}"]
+        )
 
 
 @run_in_loop

@@ -9,7 +9,7 @@ from tests.coordinator.dashboard.support import ControlledSource, create_summary
 
 def list_lines(newest=None, worker_hosts=()):
     replica = replace(ControlledSource(0, []).get_status(), worker_hosts=worker_hosts)
-    metrics = ReplicaMetrics(LocalStatus(replica, None), newest, None, None, 0.0, 0)
+    metrics = ReplicaMetrics(LocalStatus(replica, None), newest, None, None, 0.0, 0, True)
     return metrics.encode_text().decode().splitlines()
 
 

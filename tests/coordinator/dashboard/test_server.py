@@ -6,6 +6,7 @@ from http.client import HTTPSConnection
 
 import aiohttp
 import msgspec
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedauc.algorithms.comparison import Estimate
@@ -51,6 +52,15 @@ async def test_only_the_health_endpoints_are_open(tmp_path):
         source.role, source.impairment = role, impairment
         assert await send_request(dashboards, "/readyz", None) == (503, "unready\n")
     assert await send_request(dashboards, "/healthz", None) == (200, "alive\n")
+
+
+@pytest.mark.parametrize(("name", "value"), [("commit_index", 2), ("role", "follower")])
+@run_in_loop
+async def test_follower_is_ready_only_with_the_entries_of_a_serving_leader(tmp_path, name, value):
+    dashboards = Dashboards(tmp_path)
+    setattr(dashboards.sources[0], name, value)
+    assert await send_request(dashboards, "/readyz", None) == (503, "unready\n")
+    assert "fedauc_ready 0.0" in (await send_request(dashboards, "/metrics"))[1]
 
 
 @run_in_loop

@@ -19,16 +19,24 @@ from fedauc.coordinator.dashboard.view import (
     ReplicaHealth,
     View,
     create_point,
+    list_promoted_versions,
     select_versions,
 )
 from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.protocol.job_report import JobReport
-from fedauc.protocol.operator_messages import Job, JobStatus, ReplicaStatus, VersionSummary
+from fedauc.protocol.operator_messages import (
+    Job,
+    JobStatus,
+    ManualPromotion,
+    ReplicaStatus,
+    VersionSummary,
+)
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.timeouts import TIMEOUTS
 
 MAX_CACHED_SUMMARY_COUNT = 3 * MAX_POINT_COUNT
+READINESS_POLL_SECONDS = 0.02
 
 
 class Source(Protocol):
@@ -44,6 +52,8 @@ class Source(Protocol):
     def get_summary(self, version: int) -> VersionSummary: ...
 
     def get_promoted_version(self) -> int | None: ...
+
+    def list_manual_promotions(self) -> Sequence[ManualPromotion]: ...
 
     async def get_report(self, job_id: int) -> JobReport:
         """A call continues from where a cancelled one stopped."""
@@ -69,6 +79,24 @@ class Collector:
                 del self._summaries[next(iter(self._summaries))]
         return self._summaries[version]
 
+    async def check_readiness(self) -> bool:
+        """Return whether this replica could lead, and has every entry committed before the call.
+
+        A follower asks the leader, because its own messages may be as old as its log.
+        """
+        status = leader = self._source.get_status()
+        if status.log.role == "follower" and status.log.leader_id is not None:
+            response = await self._peer_status.fetch_status(status.log.leader_id)
+            leader = response.replica if response else status
+        if not leader.is_serving:
+            return False
+        deadline = time.monotonic() + TIMEOUTS.peer_status_seconds
+        while (log := self._source.get_status().log).commit_index < leader.log.commit_index:
+            if time.monotonic() >= deadline:
+                return False
+            await asyncio.sleep(READINESS_POLL_SECONDS)
+        return log.role in ("leader", "follower") and not log.impairment
+
     async def read_report(self, job_id: int) -> JobReport | None:
         """Return None if the read budget does not suffice, or an entry is being repaired."""
         try:
@@ -93,6 +121,9 @@ class Collector:
             replicas=replicas,
             jobs=jobs[: -MAX_JOB_COUNT - 1 : -1],
             promoted_version=self._source.get_promoted_version(),
+            promoted_versions=list_promoted_versions(
+                jobs, self._source.list_manual_promotions(), self._source.get_promoted_version()
+            ),
             running_status=newest_status if jobs and jobs[-1].state == "running" else None,
         )
         job = next((job for job in jobs[::-1] if requested_job in (None, str(job.job_id))), None)

@@ -21,6 +21,7 @@ class ReplicaMetrics:
     promoted_version: int | None
     certificate_expires_at: float
     disk_free_bytes: int
+    is_ready: bool
 
     def encode_text(self) -> bytes:
         return generate_latest(self)
@@ -49,7 +50,7 @@ class ReplicaMetrics:
         replica, job, newest = self.status.replica, self.status.job, self.newest
         gauges: list[tuple[str, str, float]] = [
             ("leader", "1 if this replica serves as the leader.", replica.is_serving),
-            ("ready", "1 if this replica knows a leader and could lead.", is_ready(self.status)),
+            ("ready", "1 if this replica has caught up and could lead.", self.is_ready),
             ("term", "The consensus term.", replica.log.term),
             ("commit_index", "The newest committed log index.", replica.log.commit_index),
             ("version", "The newest applied model version.", replica.version),
@@ -107,12 +108,6 @@ class ReplicaMetrics:
                 ("pool_mean_age_versions", "Mean age of the pool's scores.", newest.pool_mean_age),
             ]
         return gauges
-
-
-def is_ready(status: LocalStatus) -> bool:
-    log = status.replica.log
-    is_following = log.role == "follower" and log.leader_id is not None
-    return (status.replica.is_serving or is_following) and not log.impairment
 
 
 def _create_family(

@@ -5,7 +5,12 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedauc.coordinator.dashboard.page import render_page
-from fedauc.coordinator.dashboard.view import ReplicaHealth, View, create_point
+from fedauc.coordinator.dashboard.view import (
+    ReplicaHealth,
+    View,
+    create_point,
+    list_promoted_versions,
+)
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import JobStatus, ReplicaStatus, VersionSummary
 
@@ -27,6 +32,9 @@ def write_report_page(
         replicas=health,
         jobs=[job_status.job],
         promoted_version=report.promoted_version,
+        promoted_versions=list_promoted_versions(
+            [job_status.job], report.manual_promotions, report.promoted_version
+        ),
         status=job_status,
         newest=versions[-1] if versions else None,
         points=[create_point(summary) for summary in versions],

@@ -23,7 +23,7 @@ from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedauc.coordinator.dashboard.collector import Collector, Source
-from fedauc.coordinator.dashboard.metrics import ReplicaMetrics, is_ready
+from fedauc.coordinator.dashboard.metrics import ReplicaMetrics
 from fedauc.coordinator.dashboard.page import render_page
 from fedauc.coordinator.loop_thread import run_in_loop_thread
 from fedauc.coordinator.peers import Peers
@@ -148,6 +148,7 @@ class Dashboard:
         return _create_json_response(self._collector.get_local_status())
 
     async def _get_metrics(self, request: web.BaseRequest) -> web.Response:
+        is_ready = await self._collector.check_readiness()
         status = self._collector.get_local_status()
         version = status.replica.version
         metrics = ReplicaMetrics(
@@ -157,6 +158,7 @@ class Dashboard:
             self._source.get_promoted_version(),
             self._config.credentials.identity.expires_at,
             shutil.disk_usage(self._config.log_directory).free,
+            is_ready,
         )
         return web.Response(
             body=metrics.encode_text(), headers={"Content-Type": CONTENT_TYPE_LATEST}
@@ -166,7 +168,7 @@ class Dashboard:
         return web.Response(text="alive\n")
 
     async def _get_readiness(self, request: web.BaseRequest) -> web.Response:
-        if is_ready(self._collector.get_local_status()):
+        if await self._collector.check_readiness():
             return web.Response(text="ready\n")
         return web.Response(status=503, text="unready\n")
 

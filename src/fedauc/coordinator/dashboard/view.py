@@ -1,9 +1,18 @@
 """What the dashboard shows. The live page and the report file render the same `View`."""
 
+from collections.abc import Sequence
+from itertools import groupby
+
 import msgspec
 
 from fedauc.protocol.job_report import JobReport
-from fedauc.protocol.operator_messages import Job, JobStatus, ReplicaStatus, VersionSummary
+from fedauc.protocol.operator_messages import (
+    Job,
+    JobStatus,
+    ManualPromotion,
+    ReplicaStatus,
+    VersionSummary,
+)
 
 MAX_POINT_COUNT = 512
 MAX_JOB_COUNT = 50
@@ -35,6 +44,7 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     replicas: list[ReplicaHealth]
     jobs: list[Job]  # Newest first.
     promoted_version: int | None
+    promoted_versions: list[int]  # In the order of their promotions.
     running_status: JobStatus | None = None  # Of the running job, whichever job is selected.
     unknown_job: str | None = None  # The requested job, if there is no such job.
     # The other fields describe the selected job.
@@ -51,6 +61,20 @@ def select_versions(job: Job) -> list[int]:
         return []
     stride = 1 << ((version_count - 1) // MAX_POINT_COUNT).bit_length()
     return [*range(job.start_version + 1, job.last_version, stride), job.last_version]
+
+
+def list_promoted_versions(
+    jobs: Sequence[Job], manual_promotions: Sequence[ManualPromotion], promoted_version: int | None
+) -> list[int]:
+    """The result ends with `promoted_version`, even if the arguments lack its promotion."""
+    events = [(item.promoted_at, item.version) for item in manual_promotions]
+    events += [
+        (job.advanced_at, job.last_version)
+        for job in jobs
+        if job.promotion and job.promotion.is_promoted
+    ]
+    versions = [*(version for _, version in sorted(events)), promoted_version]
+    return [version for version, _ in groupby(versions) if version]
 
 
 def count_excluded_members(summary: VersionSummary) -> int:

@@ -18,17 +18,38 @@ function limitLines(lines) {
   return [...lines.slice(0, MAX_ALERT_LINES), hiddenCount > 0 && `${formatCount(hiddenCount)} more are in the job report.`];
 }
 
+// Returns the job's most recently promoted version and the version that replaced it, if any.
+function findLastPromotion(job, promotedVersions) {
+  const index = promotedVersions.findLastIndex((version) => job.start_version < version && version <= job.last_version);
+  return index < 0 ? [] : promotedVersions.slice(index, index + 2);
+}
+
 // Green means that the job's model is the promoted one now.
-function createPromotionAlert({ last_version: version, promotion, is_trial: isTrial }, promotedVersion) {
-  const create = (color, title) => createAlert(color, title, promotion.reason);
-  if (version === promotedVersion) {
-    return create("green", `Version ${version} is promoted${promotion.is_promoted ? "" : ", by an operator's decision"}`);
+function createPromotionAlerts(job, promotedVersions) {
+  const { last_version: lastVersion, promotion, is_trial: isTrial } = job;
+  const [version, successor] = findLastPromotion(job, promotedVersions);
+  const [previous, current] = [promotedVersions.at(-2), promotedVersions.at(-1)];
+  const describeRollback = (withdrawn) => `Version ${withdrawn} was rolled back; version ${current} is promoted`;
+  const alerts = previous > current && previous !== version ? [createAlert("orange", describeRollback(previous))] : [];
+  const addAlert = (color, title) => alerts.push(createAlert(color, title, promotion?.reason));
+  if (successor < version) addAlert("orange", describeRollback(version));
+  else if (successor) addAlert("blue", `Version ${version} was promoted; version ${successor} has replaced it`);
+  else if (version) {
+    const isAutomatic = promotion?.is_promoted && version === lastVersion;
+    addAlert("green", `Version ${version} is promoted${isAutomatic ? "" : ", by an operator's decision"}`);
+  } else if (promotion?.is_unchanged) addAlert("blue", "The job left the promoted model unchanged");
+  else if (promotion) addAlert(isTrial ? "blue" : "red", `Version ${lastVersion} was not promoted`);
+  return alerts;
+}
+
+function createAttentionLines(members) {
+  const namesByReason = {};
+  for (const { name, status, screening_findings: findings } of members) {
+    const reason = status === "participated" ? `${findings.length ? "screening" : "data"} findings` : status.replaceAll("_", " ");
+    (namesByReason[reason] ??= []).push(name);
   }
-  if (promotion.is_unchanged) return create("blue", "The job left the promoted model unchanged");
-  if (!promotion.is_promoted) return create(isTrial ? "blue" : "red", `Version ${version} was not promoted`);
-  return promotedVersion < version
-    ? create("orange", `Version ${version} was rolled back; version ${promotedVersion} is promoted`)
-    : create("blue", `Version ${version} was promoted; version ${promotedVersion} has replaced it`);
+  return Object.entries(namesByReason).map(([reason, names]) =>
+    createElement("a", { href: "#members" }, `${reason}: ${formatNames(names)}`));
 }
 
 function renderClusterAlerts({ replicas, running_status: running }) {
@@ -47,14 +68,14 @@ function renderClusterAlerts({ replicas, running_status: running }) {
   setContent("alerts", ...alerts);
 }
 
-function renderJobAlerts({ status, report, points, unknown_job: unknownJob, promoted_version: promotedVersion }) {
+function renderJobAlerts({ status, report, points, unknown_job: unknownJob, promoted_versions: promotedVersions }) {
   const alerts = [];
   const job = status?.job;
   if (unknownJob !== null) {
     alerts.push(createAlert("red", `This replica has no job ${unknownJob}`, "Select a job in the table."));
   }
   if (job?.reason) alerts.push(createAlert(STATE_COLORS[job.state], `Job ${job.state}`, job.reason));
-  if (job?.promotion) alerts.push(createPromotionAlert(job, promotedVersion));
+  if (job) alerts.push(...createPromotionAlerts(job, promotedVersions));
   const tableFindings = report?.table_findings ?? [];
   if (tableFindings.length) {
     const hasFault = tableFindings.some((finding) => finding.is_fault);
@@ -63,14 +84,14 @@ function renderJobAlerts({ status, report, points, unknown_job: unknownJob, prom
   }
   if (points.some((point) => getScreeningMode(point).isReduced)) {
     alerts.push(createAlert("orange", "Some versions had reduced screening",
-      "With only two replicas available, screening sees only large groups, and members keep their last weights."));
+      "With only two replicas available, screening sees only large groups."));
   }
   const declines = Object.entries(status?.declined_members ?? {}).map(([name, reason]) => `${name}: ${reason}`);
   if (declines.length) alerts.push(createAlert("orange", "Members that declined the job", ...limitLines(declines)));
-  const names = (report?.members ?? []).filter((member) => member.needs_attention).map((member) => member.name);
-  if (names.length) {
-    const title = `Members that need attention: ${formatCount(names.length)} of ${formatCount(report.members.length)}`;
-    alerts.push(createAlert("orange", title, createElement("a", { href: "#members" }, formatNames(names))));
+  const members = (report?.members ?? []).filter((member) => member.needs_attention);
+  if (members.length) {
+    const title = `Members that need attention: ${formatCount(members.length)} of ${formatCount(report.members.length)}`;
+    alerts.push(createAlert("orange", title, ...createAttentionLines(members)));
   }
   setContent("job-alerts", ...alerts);
 }

@@ -33,11 +33,14 @@ function createMemberRow(member) {
   ];
 }
 
-function renderMembers({ report }) {
+function renderMembers({ report, status }) {
   if (!report) return setContent("members", createNote("The job's records have not been read yet."));
   const filter = document.getElementById("member-filter").value.trim().toLowerCase();
   const getRank = (member) => 2 * Boolean(member.detail) + member.needs_attention;
+  const missingNames = new Set(status.waiting_reason ? status.missing_members : []);
   const members = report.members
+    .map((member) => missingNames.has(member.name) && ["participated", "pending"].includes(member.status)
+      ? { ...member, status: "missing", detail: "The open round has no update from it." } : member)
     .filter((member) => `${member.name} ${member.status.replaceAll("_", " ")}`.toLowerCase().includes(filter))
     .sort((a, b) => getRank(b) - getRank(a));
   const table = createTable(
@@ -59,19 +62,16 @@ function createAucChange(promotion) {
   ]);
 }
 
-function createPromotionBadge(job, promotedVersion) {
-  if (job.start_version < promotedVersion && promotedVersion <= job.last_version) {
-    return createBadge(`version ${promotedVersion} is promoted`, "green");
-  }
+function createPromotionBadge(job, promotedVersions) {
+  const [version, successor] = findLastPromotion(job, promotedVersions);
+  if (successor) return successor < version ? createBadge("rolled back", "orange") : createNote("formerly promoted");
+  if (version) return createBadge(`version ${version} is promoted`, "green");
   if (!job.promotion) return "";
-  if (job.promotion.is_promoted) {
-    return promotedVersion < job.last_version ? createBadge("rolled back", "orange") : createNote("formerly promoted");
-  }
   if (job.promotion.is_unchanged) return createNote("unchanged");
   return job.is_trial ? createNote("trial") : createBadge("not promoted", "red");
 }
 
-function renderJobs({ jobs, status, promoted_version: promotedVersion }) {
+function renderJobs({ jobs, status, promoted_versions: promotedVersions }) {
   const selected = status?.job ?? jobs[0];
   function createAuc(job) {
     if (job.holdout_auc === null) return "";
@@ -89,7 +89,7 @@ function renderJobs({ jobs, status, promoted_version: promotedVersion }) {
       job.last_version > job.start_version ? `${job.start_version + 1}–${job.last_version}` : "none",
       createAuc(job),
       createAucChange(job.promotion),
-      createPromotionBadge(job, promotedVersion),
+      createPromotionBadge(job, promotedVersions),
       formatTime(job.submitted_at),
     ]),
     "No job has been submitted.",
