@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fedauc.client.evaluation import evaluate_model
 from fedauc.data.errors import DataError
@@ -189,3 +190,34 @@ def test_separate_reference_of_the_same_cards_leaves_the_report_whole(tmp_path, 
         holdout = read_table(tmp_path, table[2000:], reference=path, parent_spec=spec)
         assert compute_report_mask(holdout, None, True).all()
         spec = holdout.spec
+
+
+def test_constant_column_that_0_2_hashed_can_change_after_the_upgrade(tmp_path):
+    table = create_table(0)
+    first_table = replace_column(table, "export_run", np.full(len(table), 700))
+    spec, reports = replace(read_table(tmp_path, first_table).spec, split=None), []
+    for value in (700, 701, 702):
+        changed = replace_column(table, "export_run", np.full(len(table), value))
+        holdout = read_table(tmp_path, changed, promoted_spec=spec)
+        assert not holdout.baseline_error
+        reports.append(list_report_rows(table, holdout))
+        spec = holdout.spec
+    assert reports[0] == reports[1] == reports[2]
+    assert len(reports[0]) == pytest.approx(750, abs=60)
+
+
+def test_cold_start_stops_hashing_an_ignored_column_that_changes(tmp_path):
+    spec, errors = read_table(tmp_path, table := create_table(0)).spec, []
+    for _ in range(2):
+        table = scale_columns(table, ["x0"])
+        holdout = read_table(tmp_path, table, ignore=("x0",), promoted_spec=spec)
+        errors.append(bool(holdout.baseline_error))
+        spec = holdout.spec
+    assert errors == [True, False]
+
+
+def test_change_of_an_earlier_split_column_is_detected(tmp_path):
+    spec = read_table(tmp_path, table := create_table(0), split_column=ID_COLUMN).spec
+    spec = read_table(tmp_path, table, promoted_spec=spec).spec
+    changed = replace_column(table, ID_COLUMN, table[ID_COLUMN].to_numpy() + 7)
+    assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error

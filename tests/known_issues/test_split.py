@@ -46,3 +46,13 @@ def test_new_table_of_flags_is_evaluated_whole(tmp_path):
 def test_model_of_0_2_is_evaluated_on_a_whole_new_table(tmp_path):
     model = create_basis_model(replace(read_table(tmp_path, create_table(0)).spec, split=None))
     assert evaluate_model(model, create_table(1)).excluded_row_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fedauc 0.2 stored no split")
+@pytest.mark.parametrize(("split_column", "export_run"), [("transaction_id", 700), (None, 701)])
+def test_model_file_of_0_2_is_not_measured_on_trained_rows(tmp_path, split_column, export_run):
+    old, new = (replace_column(create_table(0), "run", [run] * 1500) for run in (700, export_run))
+    spec = replace(read_table(tmp_path, old).spec, split=None)
+    holdout = read_table(tmp_path, old, parent_spec=spec, split_column=split_column)
+    model, report = create_basis_model(spec), new.take(sorted(list_report_rows(old, holdout)))
+    assert evaluate_model(model, new).auc == evaluate_model(model, report, all_rows=True).auc

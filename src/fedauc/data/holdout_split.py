@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.lineage import LineageError, RowTracer
-from fedauc.data.row_hashes import compute_row_digests, hash_rows
+from fedauc.data.row_hashes import compute_row_digests, hash_constants, hash_rows
 from fedauc.data.rows import Holdout
 from fedauc.data.sketches import create_class_sketches
 from fedauc.data.spec import FeatureSpec, normalize_column_name
@@ -31,13 +31,27 @@ MAX_LISTED_GROUP_COUNT = 64
 LabelledBatches = tuple[list[Batch], NDArray[np.bool_]]
 
 
+def freeze_constants(split: Split, batches: list[Batch], column_names: Collection[str]) -> Split:
+    """Replace each rule's `constant_columns` by their hash, if they are constant in this table."""
+    keys, rules = set(map(normalize_column_name, column_names)), list(split.rules)
+    for index, rule in enumerate(rules):
+        columns = set(map(normalize_column_name, rule.constant_columns))
+        if columns and columns <= keys:
+            hashes = np.concatenate([hash_constants(batch, rule) for batch in batches])
+            if (hashes == hashes[0]).all():
+                rules[index] = msgspec.structs.replace(
+                    rule, constant_columns=(), constant_hash=int(hashes[0])
+                )
+    return msgspec.structs.replace(split, rules=tuple(rules))
+
+
 def select_rule(fresh: SplitRule, splits: list[Split], column_names: Collection[str]) -> SplitRule:
     """Keep hashing an earlier model's columns, so that a change of features moves no row."""
     keys = set(map(normalize_column_name, column_names))
     for rule in (rule for split in splits for rule in split.rules[:1]):
         if keys.issuperset(map(normalize_column_name, rule.columns + rule.constant_columns)):
             return msgspec.structs.replace(
-                fresh, columns=rule.columns, constant_columns=rule.constant_columns
+                rule, split_column=fresh.split_column, reference_fraction=fresh.reference_fraction
             )
     return fresh
 

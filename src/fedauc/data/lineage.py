@@ -22,7 +22,12 @@ from fedauc.data.row_hashes import (
     hash_rows,
     separate_equal_rows,
 )
-from fedauc.data.sketches import MAX_ROW_COLLISION_RATE, Mask, estimate_collision_rate
+from fedauc.data.sketches import (
+    MAX_ROW_COLLISION_RATE,
+    Mask,
+    count_occurrences,
+    estimate_collision_rate,
+)
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.split import (
     DIGEST_MODULUS,
@@ -133,7 +138,11 @@ class RowTracer:
                 if not table.sketch.is_separate:
                     is_trained |= self._apply_rules(table)
                     rules += [rule for rule in table.rules if rule in self.row_hashes]
-        if any(self._match_table(table, is_trained).has_hidden_rows for table in overlapping):
+        is_found = is_trained.copy()
+        for rule in {r for table in overlapping for r in table.rules[1:] if not r.split_column}:
+            if rule in self.row_digests:  # It selects a share of equal rows, not particular ones.
+                is_found |= count_occurrences(self.row_digests[rule]) > 1
+        if any(self._match_table(table, is_found).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
                 "have changed or they were in its `reference` table; remove or restore them"
@@ -176,8 +185,11 @@ class RowTracer:
             is_present = self._mark_present_digests(rule, sketch.is_fraud, digests)
             rate = min(sketch.collision_rate, MAX_ROW_COLLISION_RATE)
             has_overlap = _is_significant(is_present, rate, MIN_MATCH_COUNT)
-            if has_overlap and table.sketch.is_separate:
-                is_hidden = np.isin(digests, self.row_digests[rule][is_class & ~is_trained])
+            # A `reference` table has no rule, and an inherited rule may hash other columns.
+            if has_overlap and (table.sketch.is_separate or len(table.rules) > 1):
+                is_hidden = is_present & ~_mark_members(
+                    digests, np.sort(self.row_digests[rule][is_class & is_trained])
+                )
                 has_hidden_rows = _is_significant(is_hidden, sketch.collision_rate, MIN_MATCH_COUNT)
 
         scale = max(1.0, float(is_class.sum()) / sketch.row_count)
@@ -209,7 +221,7 @@ class RowTracer:
         if (present := self._class_digests.get((rule, is_fraud))) is None:
             present = np.sort(self.row_digests[rule][self._labels == is_fraud])
             self._class_digests[rule, is_fraud] = present
-        return present.searchsorted(digests, "right") > present.searchsorted(digests)
+        return _mark_members(digests, present)
 
     def _match_released_sketches(self, sketches: Iterable[Sketch], is_trained: Mask) -> _Evidence:
         """fedauc 0.3 stored no collision rates, so this table's fraud rows give them."""
@@ -231,6 +243,10 @@ class RowTracer:
 
     def _list_missing(self, columns: Iterable[str]) -> list[str]:
         return [name for name in columns if normalize_column_name(name) not in self._names]
+
+
+def _mark_members(digests: Hashes, sorted_digests: Hashes) -> Mask:
+    return sorted_digests.searchsorted(digests, "right") > sorted_digests.searchsorted(digests)
 
 
 def _is_significant(is_match: Mask, collision_rate: float, min_count: int) -> bool:

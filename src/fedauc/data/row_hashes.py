@@ -107,12 +107,19 @@ def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
     return np.asarray(_mix_bits(cells) * is_present)
 
 
-def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
-    names, totals = map_column_names(batch), np.zeros(len(batch), np.uint64)
-    for column in rule.columns + rule.constant_columns:
+def hash_constants(batch: Batch, rule: SplitRule) -> Hashes:
+    names, totals = map_column_names(batch), np.full(len(batch), rule.constant_hash, np.uint64)
+    for column in rule.constant_columns:
         name = names[normalize_column_name(column)]
-        if column not in rule.constant_columns or batch.parse_numbers(name)[1] is None:
+        if batch.parse_numbers(name)[1] is None:
             totals += hash_cells(batch, name)
+    return totals
+
+
+def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
+    names, totals = map_column_names(batch), hash_constants(batch, rule)
+    for column in rule.columns:
+        totals += hash_cells(batch, names[normalize_column_name(column)])
     return _mix_bits(totals)
 
 

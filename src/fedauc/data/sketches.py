@@ -83,7 +83,7 @@ def _create_class_sketch(
         # One more collision than observed keeps the rate above 0 for a larger table.
         collision_rate = scale * (estimate_collision_rate(digests) + 1 / len(sample))
         if collision_rate <= MAX_KEY_COLLISION_RATE:
-            stored = (digests * (_count_occurrences(digests) == 1))[selected[:KEY_DIGEST_COUNT]]
+            stored = (digests * (count_occurrences(digests) == 1))[selected[:KEY_DIGEST_COUNT]]
             column_mask = np.packbits(mask).tobytes()
             keys[column_mask] = KeySketch(
                 column_mask, encode_digests(stored), collision_rate, is_partial
@@ -116,7 +116,7 @@ def _estimate_row_probabilities(cells: Hashes) -> NDArray[np.float64]:
     """Return the probability that a new row equals each row, if the columns are independent."""
     probabilities = np.ones(row_count := cells.shape[1])
     for hashes in cells:
-        counts = _count_occurrences(hashes)
+        counts = count_occurrences(hashes)
         unique_value_count = min(1, estimate_collision_rate(hashes) + 1 / row_count)
         probabilities *= np.where(counts == 1, unique_value_count, counts) / row_count
     return probabilities
@@ -160,6 +160,6 @@ def _list_minimal_keys(cells: Hashes, columns: NDArray[np.intp], scale: float) -
     return masks[:-1]
 
 
-def _count_occurrences(hashes: Hashes) -> NDArray[np.intp]:
+def count_occurrences(hashes: Hashes) -> NDArray[np.intp]:
     _, inverse, counts = np.unique(hashes, return_inverse=True, return_counts=True)
     return counts[inverse]

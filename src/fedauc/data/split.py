@@ -26,6 +26,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     split_column: str | None
     reference_fraction: float
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
+    constant_hash: int = 0  # Replaces `constant_columns`, whose values a later table may change.
 
     def list_columns(self) -> list[str]:
         return [*self.columns, *self.constant_columns, *filter(None, [self.split_column])]
