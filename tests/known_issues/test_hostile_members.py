@@ -1,6 +1,7 @@
 """What hostile members can still do, and what screening still costs honest ones."""
 
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -13,6 +14,8 @@ from tests.rounds.harness import System
 from tests.rounds.test_quorum import create_quorum
 from tests.rounds.test_voided_scores import falsify_histogram
 from tests.screening.support import SETTINGS, SmallConsortium
+from tests.screening.test_margin import FALSE_PATTERNS, GOAL, SHARED_NOISE
+from tests.screening.test_screens import OFFSET, Rounds
 from tests.training.support import create_consortium
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -29,6 +32,19 @@ def consortium(tmp_path_factory):
     return SmallConsortium(tmp_path_factory.mktemp("consortium"))
 
 
+@pytest.fixture(scope="module")
+def noisy_consortium(tmp_path_factory):
+    return SmallConsortium(tmp_path_factory.mktemp("noisy"), row_count=30_000)
+
+
+@expect_failure(reason="shared noise and false patterns cost more than 0.005 with sum noise")
+def test_each_job_meets_the_goal_for_the_margin(consortium, noisy_consortium):
+    cells = [(SHARED_NOISE, seed) for seed in range(4)] + [(FALSE_PATTERNS, 0)]
+    for members, (attacks, seed) in product([noisy_consortium, consortium], cells):
+        honest, attacked = (members.run_job(names, seed=seed)[-1] for names in ([], attacks))
+        assert attacked.metrics.auc >= honest.metrics.auc - GOAL
+
+
 @expect_failure(reason="a gradient of ordinary size is no evidence")
 def test_members_that_offset_the_honest_total_are_named_within_five_rounds(consortium):
     results = consortium.run_job(["ipm_offset@2"], rounds=5)
@@ -37,21 +53,28 @@ def test_members_that_offset_the_honest_total_are_named_within_five_rounds(conso
 
 
 @expect_failure(reason="lowering a weight also removes the evidence for it")
-def test_members_regain_no_weight_while_their_attack_lasts(consortium):
-    results = consortium.run_job(["recall_suppression@3", "count_inflation"])
-    numerators = np.array([list(item.snapshot.multipliers) for item in results])[
-        :, consortium.hostile
-    ]
-    assert (numerators[-1] <= numerators.min(axis=0) + 1).all()
+def test_members_regain_no_weight_while_their_attack_lasts():
+    rounds = Rounds()
+    multipliers = np.array([rounds.run_round(OFFSET).multipliers[:3] for _ in range(60)])
+    assert (multipliers - np.minimum.accumulate(multipliers)).max() <= 1 / 16
+
+
+@expect_failure(reason="sum noise hides the bias of false patterns")
+def test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise(noisy_consortium):
+    results = noisy_consortium.run_job(FALSE_PATTERNS)[8:]
+    weights = np.mean([list(result.snapshot.multipliers) for result in results], axis=0) / 16
+    assert weights[noisy_consortium.hostile].mean() < 0.5
 
 
 @expect_failure(reason="screening and validation protect only the AUC")
 def test_small_hostile_set_removes_at_most_a_tenth_of_the_recall(consortium):
-    honest, attacked = (
-        consortium.run_job(attacks)[-1].metrics.recall_at_0_1_percent
-        for attacks in ([], ["recall_suppression@3", "count_inflation"])
-    )
-    assert attacked >= 0.9 * honest
+    # A default job on these rows has no sum noise. Only the fixture's small batches would add it.
+    for seed in range(6):
+        honest, attacked = (
+            consortium.run_job(attacks, seed=seed, sum_noise=0)[-1].metrics.recall_at_0_1_percent
+            for attacks in ([], ["recall_suppression@3", "count_inflation"])
+        )
+        assert attacked >= 0.9 * honest
 
 
 @expect_failure(reason="a pattern that the reference lacks resembles an attack")

@@ -16,7 +16,6 @@ SETTINGS = {
     "rounds": 16,
     "positive_batch_rows": 6000,
     "negative_batch_rows": 6000,
-    "sum_noise": 0,  # As in a default job on these rows. The small batches only save time.
     "model": ModelSettings(unit_count=8, head_count=1, head_size=8),
 }
 
