@@ -11,6 +11,7 @@ import pytest
 import safetensors.numpy
 from typer.testing import CliRunner
 
+from fedauc.algorithms.factory import add_module_signature
 from fedauc.algorithms.model import ModelSettings
 from fedauc.cli.main import app
 from fedauc.client import model_file
@@ -67,7 +68,7 @@ def test_unusable_files_are_rejected(tmp_path, model, monkeypatch):
             load_model(path)
     path.write_bytes(content)
     monkeypatch.setattr(model_file, "FORMAT_VERSION", 1)
-    with pytest.raises(ModelFileError, match="format version 4"):
+    with pytest.raises(ModelFileError, match="format version 5"):
         load_model(path)
 
 
@@ -192,6 +193,8 @@ def test_onnx_export_of_a_pytorch_module(tmp_path, holdout, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     allowed_modules = ["trusted_network:create_module"]
     model = create_trained_model(holdout.spec, allowed_modules[0])
+    settings = add_module_signature(model.model_settings, holdout.spec.input_width)
+    model = msgspec.structs.replace(model, model_settings=settings)
     save_model(model, tmp_path / "model", allowed_modules)
     assert load_model(tmp_path / "model") == model
     export_onnx(model, tmp_path / "model.onnx", allowed_modules)

@@ -32,8 +32,8 @@ def fit_csv_feature(directory, cells):
 @pytest.mark.parametrize(
     ("column", "values", "is_public", "text"),
     [
-        ("merchant", SHOPS, True, " Café Straße 99 "),
-        ("merchant", SHOPS, False, "Cafe\u0301 Straße 99"),
+        ("merchant", SHOPS, True, "Café straße 99"),
+        ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
         ("mcc", list(range(5400, 5440)), True, "5,411"),
         ("mcc", list(range(5400, 5440)), False, "5.411e+3"),
     ],
@@ -53,10 +53,10 @@ def test_hidden_value_matches_its_upper_case(tmp_path):
     assert scores[0] == pytest.approx(scores[1], abs=1e-5)
 
 
-@expect_failure("with decimal commas, a code's point is taken for a digit group")
-def test_code_keeps_its_point_in_a_file_with_decimal_commas(tmp_path):
-    columns = {"amount": [1.5, 2.5] * 30, "rule": ["5.012", "A", "B"] * 20}
-    model = create_basis_model(fit_holdout(tmp_path, columns | {"label": [0, 0, 0, 1] * 15}).spec)
+@expect_failure("with decimal commas, a hidden code's point is taken for a digit group")
+def test_hidden_code_keeps_its_point_in_a_file_with_decimal_commas(tmp_path):
+    columns = {"amount": [1.5, 2.5] * 60, "rule": ["5.012"] * 6 + ["A", "B"] * 57}
+    model = create_basis_model(fit_holdout(tmp_path, columns | {"label": [0, 0, 0, 1] * 30}).spec)
     (tmp_path / "rows.csv").write_text("amount;rule\n1,5;5.012\n")
     expected = predict_table(model, pa.table(columns)[:1])
     np.testing.assert_allclose(predict_table(model, tmp_path / "rows.csv"), expected, atol=1e-5)

@@ -13,7 +13,6 @@ import copy
 import math
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import product
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,14 +27,13 @@ from fedauc.algorithms.model import (
     split_blocks,
     split_matrices,
 )
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.spec import FeatureSpec, compute_basis_count, get_continuous_feature
 
 # Stored models depend on the constants of this group.
 INDICATOR_SCALE = 2.0
 SQUARE_SCALE = 0.4  # The first basis function is SQUARE_SCALE * (x^2 - 1).
 COSINE_OFFSET = 3.0  # The others are amplitude * cos(frequency * (x + COSINE_OFFSET)).
 COSINE_TERMS = tuple((1.25 / order, (order + 1) * math.pi / 6) for order in (2, 3, 4))
-MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions.
 
 _INITIAL_BASIS_SCALE = 0.2
 _INITIAL_OUTPUT_SCALE = 0.85
@@ -47,12 +45,14 @@ Terms = NDArray[np.intp]  # Ascending indexes into the full embedding e.
 
 
 def list_continuous_inputs(spec: FeatureSpec) -> tuple[int, ...]:
-    """Return the indexes of the inputs that interpolate between more than two knots."""
+    """Return the indexes of the inputs that interpolate between more than two knots.
+
+    An index is repeated `min_basis_count` times after its first occurrence.
+    """
     indexes, start = [], 0
     for feature in spec.features:
-        numeric = feature if isinstance(feature, NumericFeature) else feature.quantity
-        if numeric and len(numeric.knots) > 2:
-            indexes.append(start)
+        if numeric := get_continuous_feature(feature):
+            indexes += [start] * (1 + numeric.min_basis_count)
         start += feature.width
     return tuple(indexes)
 
@@ -63,12 +63,15 @@ class BasisNetwork(Model):
     def __init__(
         self, settings: ModelSettings, input_width: int, continuous_inputs: Sequence[int]
     ) -> None:
-        self.continuous_inputs = np.array(continuous_inputs, np.int64)
+        """`continuous_inputs` is the result of `list_continuous_inputs`."""
+        inputs, occurrences = np.unique(np.array(continuous_inputs, np.int64), return_counts=True)
+        self.continuous_inputs = inputs
         self.input_scales = np.full(input_width, INDICATOR_SCALE, np.float32)
         self.input_scales[self.continuous_inputs] = 1
-        max_basis_count = (MAX_EMBEDDING_WIDTH - input_width) // max(len(continuous_inputs), 1)
-        self.basis_count = min(1 + len(COSINE_TERMS), max(max_basis_count, 0))
-        groups = [np.arange(input_width), *[self.continuous_inputs] * self.basis_count]
+        self.basis_count = compute_basis_count(input_width, len(inputs))
+        counts = np.maximum(occurrences - 1, self.basis_count)
+        groups = [np.arange(input_width)]
+        groups += [inputs[counts > order] for order in range(1 + len(COSINE_TERMS))]
         size, end = settings.head_size, 1 + settings.head_count * settings.head_size
         output_count = end + settings.negative_head_size
         self.heads = [(slice(start, start + size), 1) for start in range(1, end, size)]
@@ -127,12 +130,12 @@ class BasisNetwork(Model):
         linear[:] = generator.normal(0, _INITIAL_OUTPUT_SCALE / len(output) ** 0.5, linear.shape)
         return weights
 
-    def map_basis_indexes(self, target: "BasisNetwork", input_map: Sequence[int]) -> list[int]:
-        """Return each basis function's index in the embedding of `target`, or -1 if it has none."""
-        keys = product(range(target.basis_count), target.continuous_inputs.tolist())
-        indexes = {key: index for index, key in enumerate(keys, len(target.input_scales))}
-        inputs = [input_map[index] for index in self.continuous_inputs]
-        return [indexes.get(key, -1) for key in product(range(self.basis_count), inputs)]
+    def list_source_terms(self, source: "BasisNetwork", source_inputs: Sequence[int]) -> list[int]:
+        """Return each term's index in the embedding of `source`, or -1 if it has none."""
+        source_keys = zip(source.term_inputs.tolist(), source.term_orders.tolist(), strict=True)
+        indexes = {key: index for index, key in enumerate(source_keys)}
+        keys = zip(self.term_inputs.tolist(), self.term_orders.tolist(), strict=True)
+        return [indexes.get((source_inputs[index], order), -1) for index, order in keys]
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         network, weights = self._omit_unused_terms(weights)

@@ -18,11 +18,22 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map_only
 
-from fedauc.algorithms.model import Dropout, FloatArray, Jacobian, Model, ModelError, split_matrices
+from fedauc.algorithms.model import (
+    Dropout,
+    FloatArray,
+    Jacobian,
+    Model,
+    ModelError,
+    ModuleSignature,
+    compute_precise_scores,
+    split_matrices,
+)
 
 _BLOCK_ROW_COUNT = 4096
 _FACTOR_SAMPLE_COUNT = 4  # Backward passes per block of rows.
 _DIFFERENCE_STEP = 0.01  # The norm of the weight change in a finite difference.
+_PROBE_ROW_COUNT = 16
+_PROBE_TOLERANCE = 1e-4  # A buffer's last digits depend on the processor.
 _lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
 
 
@@ -50,7 +61,10 @@ class _Float64Mode(TorchFunctionMode):
 
 class TorchModel(Model):
     @_use_one_thread()
-    def __init__(self, factory_name: str, input_width: int) -> None:
+    def __init__(
+        self, factory_name: str, input_width: int, signature: ModuleSignature | None = None
+    ) -> None:
+        """Order the weights as in `signature`, and refuse a module that contradicts it."""
         self._factory_name, self._input_width = factory_name, input_width
         # The fixed seed gives every process the same buffers and frozen parameters.
         self.module = self._create_module(seed=0)
@@ -59,11 +73,19 @@ class TorchModel(Model):
             for name, parameter in self.module.named_parameters()
             if parameter.requires_grad
         }
+        if signature:
+            expected_shapes = dict(signature.parameter_shapes)
+            if differences := self.parameter_shapes.items() ^ expected_shapes.items():
+                name = min(differences)[0]
+                raise ModelError(
+                    f"{factory_name} is another revision than the model's: parameter {name!r} has "
+                    f"the shape {self.parameter_shapes.get(name)}, not {expected_shapes.get(name)}"
+                )
+            self.parameter_shapes = expected_shapes
         self.matrix_shapes = [
             (shape[0], math.prod(shape[1:])) if len(shape) > 1 else (1, math.prod(shape))
             for shape in self.parameter_shapes.values()
         ]
-        self._linear_layers = [m for m in self.module.modules() if isinstance(m, torch.nn.Linear)]
         self._sizes = [math.prod(shape) for shape in self.matrix_shapes]
         self.parameter_count = sum(self._sizes)
         if not self.parameter_count:
@@ -76,11 +98,27 @@ class TorchModel(Model):
                 break
         try:
             self.compute_scores(self.initialize_weights(0), np.zeros((2, input_width), np.float32))
-        except (RuntimeError, TypeError, AttributeError) as error:
+            scores = self._compute_probe_scores()
+            self.module = self._create_module(seed=0)
+            repeated_scores = self._compute_probe_scores()
+        except (RuntimeError, TypeError, AttributeError, LookupError, ValueError) as error:
             raise ModelError(
                 f"the module from {factory_name} must map float32 [row_count, {input_width}] "
                 f"to one score per row: {error}"
             ) from error
+        is_close = partial(np.allclose, scores, rtol=_PROBE_TOLERANCE, atol=_PROBE_TOLERANCE)
+        if not is_close(repeated_scores):
+            raise ModelError(
+                f"two modules from {factory_name} give different scores for equal weights; draw "
+                "random buffers only in the factory, with PyTorch's default generator"
+            )
+        if signature and signature.probe_scores and not is_close(signature.probe_scores):
+            raise ModelError(
+                f"{factory_name} is another revision than the model's: its code or its buffers "
+                "give different scores for equal weights"
+            )
+        self.signature = ModuleSignature(tuple(self.parameter_shapes.items()), scores)
+        self._linear_layers = [m for m in self.module.modules() if isinstance(m, torch.nn.Linear)]
 
     @_use_one_thread()
     def initialize_weights(self, seed: int) -> FloatArray:
@@ -111,6 +149,17 @@ class TorchModel(Model):
 
         return _ModuleJacobian(compute_output, weights, self.matrix_shapes)
 
+    def _compute_probe_scores(self) -> tuple[float, ...]:
+        """Stored models depend on these weights and rows. `RandomState` has a frozen stream."""
+        generator = np.random.RandomState(0)
+        rows = generator.normal(size=(_PROBE_ROW_COUNT, self._input_width)).astype(np.float32)
+        parts = [
+            generator.normal(size=shape) / math.sqrt(math.prod(shape[1:]))
+            for shape in self.parameter_shapes.values()
+        ]
+        scores = compute_precise_scores(self, np.concatenate(parts, axis=None), rows)
+        return tuple(np.nan_to_num(scores).tolist())
+
     def _call_module(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
         parts = zip(self.parameter_shapes.items(), vector.split(self._sizes), strict=True)  # type: ignore[no-untyped-call]
         parameters = {name: part.view(shape) for (name, shape), part in parts}
@@ -133,6 +182,8 @@ class TorchModel(Model):
             raise ModelError(
                 f"{self._factory_name} returned {type(module).__name__}, not a torch.nn.Module"
             )
+        if any(map(torch.nn.parameter.is_lazy, module.parameters())):
+            raise ModelError(f"{self._factory_name} returned a lazy layer; give it its input size")
         return module.float().eval()
 
 
@@ -152,7 +203,7 @@ class _ModuleJacobian(Jacobian):
 
     @_use_one_thread()
     def multiply_vector(self, vector: FloatArray) -> FloatArray:
-        length = _DIFFERENCE_STEP / (float(np.linalg.norm(vector)) + 1e-20)
+        length = _DIFFERENCE_STEP / (float(np.linalg.norm(vector.astype(np.float64))) + 1e-20)
         with torch.no_grad():
             output = self._compute_output(self._vector + length * torch.tensor(vector))
         return np.asarray((output.numpy() - self.scores) / length, np.float32)

@@ -17,15 +17,16 @@ import safetensors.numpy
 from fedauc.algorithms.calibration import Calibration
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.model import FloatArray, Model, ModelSettings
+from fedauc.algorithms.model import FloatArray, Model, ModelSettings, ModuleSignature
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 _METADATA_KEY = "fedauc"
+_FLAT_TENSOR_NAME = "weights"
 
 
 class ModelFileError(FedaucError):
@@ -114,7 +115,7 @@ def save_model(
     if model.model_settings.module in (None, *allowed_modules):
         tensors = model.split_weights(model.create_network(allowed_modules))
     else:
-        tensors = {"weights": model.get_weights()}
+        tensors = {_FLAT_TENSOR_NAME: model.get_weights()}
     metadata = _Metadata(FORMAT_VERSION, list(tensors), msgspec.structs.replace(model, weights=b""))
     content = safetensors.numpy.save(
         tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
@@ -135,7 +136,22 @@ def load_model(path: str | Path) -> TrainedModel:
         raise ModelFileError(f"{path}: cannot read the safetensors model: {error}") from error
     if not all(tensor.dtype == np.float32 and np.isfinite(tensor).all() for tensor in tensors):
         raise ModelFileError(f"{path}: every weight must be a finite float32")
-    return msgspec.structs.replace(metadata.model, weights=b"".join(t.tobytes() for t in tensors))
+    return msgspec.structs.replace(
+        metadata.model,
+        model_settings=_restore_signature(metadata, tensors),
+        weights=b"".join(tensor.tobytes() for tensor in tensors),
+    )
+
+
+def _restore_signature(metadata: _Metadata, tensors: list[FloatArray]) -> ModelSettings:
+    """A module of 0.3.0 or earlier has no signature, but its file may name the tensors."""
+    settings, names = metadata.model.model_settings, metadata.tensor_names
+    if not settings.module or settings.module_signature or names == [_FLAT_TENSOR_NAME]:
+        return settings
+    shapes = [(name, tensor.shape) for name, tensor in zip(names, tensors, strict=True)]
+    if metadata.model.feature_spec.list_lookup_inputs():
+        shapes.pop()
+    return msgspec.structs.replace(settings, module_signature=ModuleSignature(tuple(shapes)))
 
 
 def _decode_metadata(path: str | Path, entries: dict[str, str]) -> _Metadata:

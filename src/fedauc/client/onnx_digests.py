@@ -3,6 +3,9 @@
 Standard ONNX cannot read the characters of a string, so this uses two of ONNX Runtime's operators.
 """
 
+import unicodedata
+from functools import cache
+
 import numpy as np
 from onnx import TensorProto
 
@@ -14,6 +17,9 @@ from fedauc.data.value_digests import (
     hash_character,
     list_bit_counts,
 )
+
+_MAX_MARK_COUNT = 3  # In the canonical decomposition of one character.
+_PAIR_FACTOR = 1 << 30  # Combines two 32-bit character hashes into an int64.
 
 
 def add_value_hashes(builder: GraphBuilder, columns: list[str]) -> dict[str, str]:
@@ -54,6 +60,40 @@ def add_digest_indexes(
     return builder.add_node("Where", is_missing, indexes, matches)
 
 
+@cache
+def _map_compositions(mark_count: int) -> dict[int, int]:
+    """Map pairs of hashes to the hash of the character with `mark_count` marks that they form."""
+    compositions = {}
+    for character in map(chr, range(0x20000)):
+        parts = unicodedata.normalize("NFD", character)
+        if len(parts) == 1 + mark_count and unicodedata.is_normalized("NFC", character):
+            base = unicodedata.normalize("NFC", parts[:-1])
+            pair = hash_character(base) * _PAIR_FACTOR + hash_character(parts[-1])
+            compositions[pair] = hash_character(character)
+    return compositions
+
+
+def _compose_characters(builder: GraphBuilder, codes: str) -> tuple[str, str]:
+    """Compose characters with the marks that follow them. Also return the mask of those marks."""
+    add_node, add_integers = builder.add_node, builder.add_integers
+
+    def shift_left(matrix: str, offset: int) -> str:
+        padded = add_node("Pad", matrix, add_integers([0, max(-offset, 0), 0, max(offset, 0)]))
+        bounds = (offset, 1 << 62) if offset > 0 else (0, offset)
+        return add_node("Slice", padded, *(add_integers([value]) for value in (*bounds, 1)))
+
+    composed = result = codes
+    absorbed = []
+    for offset in range(1, _MAX_MARK_COUNT + 1):
+        pairs = add_node("Mul", composed, add_integers(_PAIR_FACTOR))
+        pairs = add_node("Add", pairs, shift_left(codes, offset))
+        composed = builder.map_integers(pairs, _map_compositions(offset))
+        result = builder.replace_negative(composed, result)
+        is_composed = add_node("GreaterOrEqual", composed, add_integers(0))
+        absorbed.append(shift_left(builder.add_cast(is_composed), -offset))
+    return result, builder.add_cast(add_node("Sum", *absorbed), TensorProto.BOOL)
+
+
 class _CharacterMatrix:
     """The hashes of the folded characters: one row per text, padded with spaces."""
 
@@ -71,6 +111,7 @@ class _CharacterMatrix:
         )
         codes = builder.add_node("MurmurHash3", characters, domain=RUNTIME_DOMAIN, positive=1)
         codes = builder.add_cast(codes, TensorProto.INT64)
+        codes, self._is_absorbed = _compose_characters(builder, codes)
         folding = {
             hash_character(source): hash_character(folded)
             for folded, sources in spellings.invert_folding().items()
@@ -110,7 +151,8 @@ class _CharacterMatrix:
             for padding in (spellings.LEADING_CHARACTERS, spellings.TRAILING_CHARACTERS)
         )
         ends = self._extend_mask(ends, is_reversed=True)
-        return self._add_node("And", self._extend_mask(starts), ends)
+        is_inside = self._add_node("And", self._extend_mask(starts), ends)
+        return self._add_node("And", is_inside, self._add_node("Not", self._is_absorbed))
 
     def _mask_number_keys(self, is_mark: str) -> str:
         """Keep the sign, the integer without leading zeros, the fraction without trailing ones."""

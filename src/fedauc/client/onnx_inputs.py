@@ -8,6 +8,7 @@ one column per table row.
 """
 
 from itertools import accumulate
+from unicodedata import normalize
 
 import numpy as np
 from onnx import TensorProto
@@ -141,14 +142,16 @@ def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature) -> s
     # One pattern per lookup value would take milliseconds per row, so their spellings are listed.
     spellings = {MISSING_CATEGORY, *(v for v in feature.categories if isinstance(v, str))}
     spellings.update(*(_list_spellings(v) for v in feature.lookup_values if isinstance(v, str)))
-    indexes = add_node(
-        "LabelEncoder",
-        text,
-        domain=ML_DOMAIN,
-        keys_strings=sorted(spellings),
-        values_int64s=list(map(matcher.find_index, sorted(spellings))),
-        default_int64=-1,
-    )
+    indexes = _map_texts(builder, text, {s: matcher.find_index(s) for s in sorted(spellings)})
+    lookup_indexes = {
+        spelling: index
+        for spelling in sorted(spellings)
+        if (index := matcher.indexes_by_key.get(compute_key(spelling), -1)) >= category_count
+    }
+    if lookup_indexes:
+        indexes = builder.replace_negative_lazily(
+            indexes, lambda: _map_texts(builder, _strip_spaces(builder, text), lookup_indexes)
+        )
     keys: dict[int, list[str]] = {}
     for key, index in matcher.indexes_by_key.items():
         if index < category_count:
@@ -164,6 +167,26 @@ def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature) -> s
         return add_node("Sub", positions, builder.add_integers(1))
 
     return builder.replace_negative_lazily(indexes, match_patterns) if keys else indexes
+
+
+def _map_texts(builder: GraphBuilder, text: str, mapping: dict[str, int]) -> str:
+    return builder.add_node(
+        "LabelEncoder",
+        text,
+        domain=ML_DOMAIN,
+        keys_strings=list(mapping),
+        values_int64s=list(mapping.values()),
+        default_int64=-1,
+    )
+
+
+def _strip_spaces(builder: GraphBuilder, text: str) -> str:
+    # The added cell gives the result one column, even if every other cell is empty.
+    texts = builder.add_node("Concat", text, builder.add_constant(["?"], object), axis=0)
+    parts = builder.add_node("StringSplit", texts, maxsplit=0)
+    builder.nodes[-1].output.append(f"{parts}_counts")
+    parts = builder.add_node("Reshape", parts, builder.add_integers([-1]))
+    return builder.add_node("Slice", parts, builder.add_integers([0]), builder.add_integers([-1]))
 
 
 def _add_categorical_feature(
@@ -187,4 +210,5 @@ def _list_spellings(value: str) -> list[str]:
         return [change(text) for text in MISSING_SPELLINGS for change in _CASE_CHANGES]
     if (digits := compute_key(value)).isdecimal():
         return [value, f"{digits}.0", f"{digits}.00", *map(digits.zfill, range(1, 17))]
-    return [change(text) for text in (value, value.strip()) for change in _CASE_CHANGES]
+    texts = value, value.strip(), normalize("NFC", value.strip()), normalize("NFD", value.strip())
+    return [change(text) for text in texts for change in _CASE_CHANGES]

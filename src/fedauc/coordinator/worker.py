@@ -14,7 +14,7 @@ import msgspec
 
 from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.health import RECENT_INTERVALS, MemberBits, pack_bits
-from fedauc.deployment.config import ServerConfig
+from fedauc.deployment.config import ReplicaConfig, ServerConfig
 from fedauc.errors import describe_error
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import (
@@ -56,8 +56,9 @@ class Worker:
     def __init__(self, config: ServerConfig) -> None:
         self._config = config
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
+        modules = config.allowed_modules if isinstance(config, ReplicaConfig) else []
         self._ingest = Ingest(
-            TrainingEngine(), lambda message: self._channel.send(encode_message(message))
+            TrainingEngine(modules), lambda message: self._channel.send(encode_message(message))
         )
         self._loop = asyncio.get_running_loop()
         self._connections: set[Connection] = set()

@@ -16,7 +16,12 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedauc.data.errors import DataError
-from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
+from fedauc.data.spellings import (
+    FALSE_SPELLINGS,
+    MISSING_SPELLINGS,
+    TRUE_SPELLINGS,
+    CategoryMatcher,
+)
 
 DecimalMark = Literal[".", ","]
 LineParser = Callable[[pa.Array], pa.RecordBatch]
@@ -95,15 +100,26 @@ class Batch:
         with np.errstate(over="ignore"):
             return numbers.astype(np.float32, copy=False)
 
-    def read_categories(self, column: str) -> tuple[list[str], NDArray[np.int32]]:
-        """Return the text of the values and each row's index into it. Missing is empty text."""
+    def read_categories(
+        self, column: str, known_values: CategoryMatcher | None = None
+    ) -> tuple[list[str], NDArray[np.int32]]:
+        """Return the text of the values and each row's index into it. Missing is empty text.
+
+        `known_values` decides whether the point in a code such as `5.012` separates digit groups.
+        """
         spellings, indexes = self._encode_dictionary(column)
         if column in self.untyped_columns:
             spellings = pc.utf8_trim_whitespace(spellings)
             if self.decimal_mark == ",":  # A spreadsheet writes the code 5012 as `5.012`.
                 is_grouped = pc.match_substring_regex(spellings, _POINT_GROUPED_CODE)
                 digits = pc.replace_substring(spellings, ".", "")
-                spellings = pc.if_else(is_grouped, digits, spellings)
+                cells, spellings = spellings, pc.if_else(is_grouped, digits, spellings)
+                if known_values:
+                    pairs = zip(cells.to_pylist(), spellings.to_pylist(), strict=True)
+                    return [
+                        cell if cell in known_values and known_values.find_index(code) < 0 else code
+                        for cell, code in pairs
+                    ], indexes
         return spellings.to_pylist(), indexes
 
     def parse_numbers(self, column: str) -> ParsedNumbers:

@@ -4,10 +4,12 @@ Every value with `MIN_CATEGORY_ROWS` rows gets an indicator or a lookup weight, 
 lookup weights. In a warm start, a value keeps the one that it has in the parent.
 """
 
+import re
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedauc.data.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
 from fedauc.data.spec import MAX_LOOKUP_VALUES, MAX_TEXT_LENGTH, CategoricalFeature
@@ -26,6 +28,8 @@ LARGE_COLUMN_CATEGORIES = 16
 # No customer has this many of a consortium's held-out rows, so such a value names no person.
 MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
+UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
+_UNUSED_VALUE = re.compile(rf"{UNUSED_VALUE_PREFIX}\d+")
 _BOOLEAN_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS}
 
 
@@ -47,11 +51,38 @@ class CategoricalColumn:
         texts.sort(key=lambda text: (-counts[text], compute_canonical_key(text), text))
         parent_values = self.parent_categories + self.parent_lookup_values
         matcher = parent and parent.get_matcher()
-        self.texts: dict[Value, str] = {}  # By the parent's value, or by itself if it is new.
+        self.texts: dict[Value, str] = {}  # By the parent's value, or by itself if it has none.
+        # The values that inherit each digest's weight. Any text that matches it may be its owner.
+        successors: dict[Value, list[Value]] = {
+            value: [] if is_public else [value] for value in parent_values if isinstance(value, int)
+        }
         for text in texts:
             index = matcher.find_index(text) if matcher else -1
-            is_new = index < 0 or parent_values[index] in self.texts
-            self.texts.setdefault(text if is_new else parent_values[index], text)
+            value = text if index < 0 else parent_values[index]
+            if isinstance(value, int) and (is_public or value in self.texts):
+                successors[value].append(text)
+                value = text
+            self.texts.setdefault(text if value in self.texts else value, text)
+        self.parent_categories, self.parent_lookup_values = (
+            tuple(successor for value in values for successor in successors.get(value, [value]))
+            for values in (self.parent_categories, self.parent_lookup_values)
+        )
+        if parent and not self.parent_categories:  # A feature needs an indicator.
+            self.parent_categories = (f"{UNUSED_VALUE_PREFIX}0",)
+        self._successors = successors
+
+    def update_hidden_values(self, parent: CategoricalFeature) -> CategoricalFeature:
+        """Hide or list the values of `parent` as a fit would, without moving any of them."""
+        values = [
+            next(iter(self._successors.get(value, [value])), f"{UNUSED_VALUE_PREFIX}{index}")
+            for index, value in enumerate(parent.categories + parent.lookup_values)
+        ]
+        updated = tuple(
+            f"{UNUSED_VALUE_PREFIX}{index}" if value is None else value
+            for index, value in enumerate(self.hide_rare_values(values))
+        )
+        width = len(parent.categories)
+        return replace(parent, categories=updated[:width], lookup_values=updated[width:])
 
     def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
         inherited = {*self.parent_categories, *self.parent_lookup_values}
@@ -73,6 +104,7 @@ class CategoricalColumn:
             and (value_hash := hash_value(value)) is not None
             and row_counts[value_hash] < self._min_listed_rows
             and compute_key(value) not in _BOOLEAN_KEYS
+            and not _UNUSED_VALUE.fullmatch(value)
         }
         used_digests = {value for value in values if isinstance(value, int)}
         digests = assign_digests(set(hashes.values()), set(row_counts), used_digests)

@@ -88,7 +88,7 @@ class _Interpolator:
 def _encode_categories(
     batch: Batch, feature: CategoricalFeature, matcher: ValueMatcher, output: NDArray[np.float32]
 ) -> None:
-    spellings, spelling_indexes = batch.read_categories(feature.column)
+    spellings, spelling_indexes = batch.read_categories(feature.column, matcher.listed)
     if quantity := feature.quantity:
         codes = np.fromiter(map(parse_code, spellings), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)

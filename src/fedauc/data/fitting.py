@@ -6,7 +6,7 @@
   identifier and timestamp columns are ignored, rare text is hidden, and rare numbers are rounded.
 - Features are sorted by name, so the order of the columns does not change the model.
 - In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
-  gives the parent's scores. `map_input_indexes` and `map_lookup_indexes` locate them.
+  gives the parent's scores. `list_source_inputs` and `list_source_lookups` locate them.
 
 The alternatives and their measurements are in journal/feature-encoding.md.
 """
@@ -37,11 +37,13 @@ from fedauc.data.inference import (
 from fedauc.data.spec import (
     MAX_INPUT_WIDTH,
     MAX_MAGNITUDE,
+    TEMPORARY_REASONS,
     CategoricalFeature,
     Feature,
     FeatureSettings,
     FeatureSpec,
     NumericFeature,
+    inherit_basis_counts,
     normalize_column_name,
 )
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
@@ -50,6 +52,7 @@ MAX_LEVEL_COUNT = 12  # An integer column with at most this many values also get
 MAX_LEVELS = 512  # Over all columns.
 # Daily warm starts accumulate indicators that no longer occur. Past this count, they are dropped.
 MAX_STALE_INPUT_COUNT = 384
+_LISTED_REASON = "listed in features.ignore"
 _KNOT_QUANTILES = [NormalDist().cdf(score) for score in np.linspace(-3.5, 3.5, 29)]
 
 
@@ -66,6 +69,12 @@ def fit_spec(
     )
     inherited = {feature.column: feature for feature in parent.features} if parent else {}
     quantities: dict[str, NumericFeature] = {}
+    # Members have not consented to the parent's identifiers, so inference must not add one.
+    inherited_reasons = {
+        normalize_column_name(column): reason
+        for column, reason in (parent.ignored_columns.items() if parent else ())
+        if reason not in (*TEMPORARY_REASONS, _LISTED_REASON)
+    }
 
     def fit_column(name: str) -> NumericFeature | CategoricalColumn:
         column, key, old = Column(batches, name), normalize_column_name(name), inherited.get(name)
@@ -77,6 +86,8 @@ def fit_spec(
             return CategoricalColumn(counts, old, is_public)
         if is_declared:
             return CategoricalColumn(column.count_categories(), None, is_public)
+        if key in inherited_reasons and key not in numeric_keys:
+            raise UnusableColumnError(inherited_reasons[key])
         try:
             if key in numeric_keys or (old and not column.count_text_cells()):
                 return _fit_numeric(name, column.require_numbers())
@@ -95,7 +106,7 @@ def fit_spec(
     with create_array_executor(COLUMN_THREAD_COUNT) as executor:
         futures = {column: executor.submit(fit_column, column) for column in columns}
     fitted: dict[str, NumericFeature | CategoricalColumn] = {}
-    reasons = dict.fromkeys(settings.ignore, "listed in features.ignore")
+    reasons = dict.fromkeys(settings.ignore, _LISTED_REASON)
     added_columns = sorted(futures.keys() - inherited.keys(), key=normalize_column_name)
     for column in [name for name in inherited if name in futures] + added_columns:
         try:
@@ -113,9 +124,27 @@ def fit_spec(
     if not features:
         raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
     try:
-        return settings.create_spec(features, reasons)
+        spec = settings.create_spec(features, reasons)
     except ValueError as error:
         raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
+    return inherit_basis_counts(spec, parent) if parent else spec
+
+
+def update_hidden_values(
+    batches: Sequence[Batch], spec: FeatureSpec, settings: FeatureSettings
+) -> FeatureSpec:
+    """Apply the rules for rare and public values to a spec whose inputs must keep their indexes."""
+    public_columns = [*settings.public, *(feature.column for feature in settings.spec)]
+    public_keys = set(map(normalize_column_name, public_columns))
+
+    def update_feature(feature: Feature) -> Feature:
+        if isinstance(feature, NumericFeature):
+            return feature
+        counts = count_inherited_categories(Column(batches, feature.column), is_declared=True)
+        is_public = normalize_column_name(feature.column) in public_keys
+        return CategoricalColumn(counts, feature, is_public).update_hidden_values(feature)
+
+    return replace(spec, features=tuple(map(update_feature, spec.features)))
 
 
 def _create_features(

@@ -13,6 +13,7 @@ from itertools import accumulate, repeat
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.column_statistics import TableStatistics
@@ -29,6 +30,10 @@ MAX_OUTPUT_MAGNITUDE = 100.0
 MAX_LOOKUP_VALUES = 8192  # Over all columns.
 # A lookup input is an index times this: exact in float32, and too small to affect a dense layer.
 LOOKUP_INPUT_UNIT = 2.0**-40
+MAX_BASIS_COUNT = 4  # The default model's basis functions per continuous input.
+MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions of new inputs.
+# Members consent in advance to a column that is in `ignored_columns` for one of these reasons.
+TEMPORARY_REASONS = ("constant", "no values", "every category is rare")
 
 _get_matcher = lru_cache(maxsize=32)(ValueMatcher)
 
@@ -51,8 +56,13 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
     outputs: tuple[float, ...]
     levels: tuple[float, ...] = ()
     has_missing_indicator: bool = False
+    min_basis_count: int = 0  # Keeps a parent's basis functions; see `inherit_basis_counts`.
 
     def __post_init__(self) -> None:
+        if not 0 <= self.min_basis_count <= MAX_BASIS_COUNT:
+            raise ValueError(
+                f"feature {self.column!r}: min_basis_count must be from 0 to {MAX_BASIS_COUNT}"
+            )
         if not 2 <= len(self.knots) == len(self.outputs) <= MAX_KNOT_COUNT:
             raise ValueError(
                 f"feature {self.column!r}: knots and outputs must have the same length, "
@@ -223,6 +233,42 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
         return None
 
 
+def compute_basis_count(input_width: int, continuous_count: int) -> int:
+    """Return the basis functions of each continuous input. Stored models depend on this."""
+    basis_count = (MAX_EMBEDDING_WIDTH - input_width) // max(continuous_count, 1)
+    return min(max(basis_count, 0), MAX_BASIS_COUNT)
+
+
+def get_continuous_feature(feature: Feature) -> NumericFeature | None:
+    """Return the feature of the first input, if that interpolates between more than two knots."""
+    numeric = feature if isinstance(feature, NumericFeature) else feature.quantity
+    return numeric if numeric and len(numeric.knots) > 2 else None
+
+
+def inherit_basis_counts(spec: FeatureSpec, parent: FeatureSpec) -> FeatureSpec:
+    """Set `min_basis_count` wherever `spec` would omit a basis function that `parent` has."""
+    old_features, new_features = (
+        list(filter(None, map(get_continuous_feature, item.features))) for item in (parent, spec)
+    )
+    old_count = compute_basis_count(parent.input_width, len(old_features))
+    new_count = compute_basis_count(spec.input_width, len(new_features))
+    counts = {
+        normalize_column_name(feature.column): max(old_count, feature.min_basis_count)
+        for feature in old_features
+    }
+
+    def update_feature(feature: Feature) -> Feature:
+        count = counts.get(normalize_column_name(feature.column), 0)
+        if count <= new_count or (numeric := get_continuous_feature(feature)) is None:
+            return feature
+        numeric = replace(numeric, min_basis_count=count)
+        return (
+            numeric if isinstance(feature, NumericFeature) else replace(feature, quantity=numeric)
+        )
+
+    return replace(spec, features=tuple(map(update_feature, spec.features)))
+
+
 def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
     """Return the index in `new_spec` of each input of `old_spec`, or -1 if it was dropped."""
     return _map_keys(old_spec, new_spec, _list_input_keys)
@@ -231,6 +277,38 @@ def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]
 def map_lookup_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
     """Do the same as `map_input_indexes` for the values of all lookup inputs."""
     return _map_keys(old_spec, new_spec, _list_lookup_keys)
+
+
+def list_source_inputs(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
+    """Return the index in `old_spec` of each input of `new_spec`, or -1 if it is new.
+
+    The values that matched one digest of `old_spec` share that source.
+    """
+    return _list_sources(old_spec, new_spec, _list_input_keys)
+
+
+def list_source_lookups(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
+    """Do the same as `list_source_inputs` for the values of all lookup inputs."""
+    return _list_sources(old_spec, new_spec, _list_lookup_keys)
+
+
+def _list_sources(
+    old_spec: FeatureSpec, new_spec: FeatureSpec, list_keys: Callable[[Feature], list[Hashable]]
+) -> list[int]:
+    old_features = {normalize_column_name(feature.column): feature for feature in old_spec.features}
+    old_keys = [(name, key) for name, feature in old_features.items() for key in list_keys(feature)]
+    old_indexes, sources = {key: index for index, key in enumerate(old_keys)}, []
+    for new in new_spec.features:
+        name = normalize_column_name(new.column)
+        old = old_features.get(name)
+        matcher = old.get_matcher() if isinstance(old, CategoricalFeature) else None
+        for key in list_keys(new):
+            digest = matcher.find_digest(key) if matcher and isinstance(key, Value) else None
+            sources.append(old_indexes.get((name, digest), -1))
+    for old_index, new_index in enumerate(_map_keys(old_spec, new_spec, list_keys)):
+        if new_index >= 0:
+            sources[new_index] = old_index
+    return sources
 
 
 def _map_keys(

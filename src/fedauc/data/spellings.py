@@ -46,6 +46,9 @@ class CategoryMatcher:
         self._indexes = {v: index for index, v in enumerate(values) if isinstance(v, str)}
         self._value_count = len(values)
 
+    def __contains__(self, text: str) -> bool:
+        return text in self._indexes
+
     @cached_property
     def indexes_by_key(self) -> dict[str, int]:
         indexes: dict[str, int] = {}

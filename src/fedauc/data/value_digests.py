@@ -35,11 +35,20 @@ class ValueMatcher:
     def find_index(self, text: str) -> int:
         """Return -1 if no value matches."""
         index = self.listed.find_index(text)
-        if index < 0 and self._bit_counts and (value_hash := hash_value(text)) is not None:
-            for bit_count in self._bit_counts:
-                if (digest := truncate_hash(value_hash, bit_count)) in self.indexes_by_digest:
-                    return self.indexes_by_digest[digest]
+        if index < 0 and self._bit_counts and (digest := self.find_digest(text)):
+            return self.indexes_by_digest[digest]
         return index
+
+    def find_digest(self, value: Value) -> int | None:
+        """Return the digest that matches a text, or every text of an equal or longer digest."""
+        if isinstance(value, int):
+            value_hash, max_bit_count = value, value.bit_length() - 1
+        elif (text_hash := hash_value(value)) is not None:
+            value_hash, max_bit_count = text_hash, max(self._bit_counts, default=0)
+        else:
+            return None
+        digests = (truncate_hash(value_hash, n) for n in self._bit_counts if n <= max_bit_count)
+        return next((digest for digest in digests if digest in self.indexes_by_digest), None)
 
 
 @cache

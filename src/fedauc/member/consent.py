@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 import tomli_w
 
-from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.data.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_name
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
@@ -21,7 +21,6 @@ from fedauc.training.settings import TrainingSettings
 CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5
 # A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
-TEMPORARY_REASONS = ("constant", "no values", "every category is rare")
 WAIVABLE_KINDS = (
     *("scale", "distribution", "missing_values", "unknown_values", "zero_values"),
     *("label_rate", "label_signal", "label_spelling", "unchanged", "volume"),

@@ -96,7 +96,7 @@ def validate_job_spec(spec: JobSpec) -> JobSpec:
         raise TypeError(f"a value has the unsupported type {type(value).__name__}")
 
     try:
-        return msgspec.convert(msgspec.to_builtins(spec, enc_hook=convert_value), JobSpec)
+        return convert_settings(msgspec.to_builtins(spec, enc_hook=convert_value), JobSpec)
     except (msgspec.ValidationError, TypeError) as error:
         raise JobFileError(f"invalid JobSpec: {error}") from error
 

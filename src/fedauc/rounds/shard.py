@@ -1,11 +1,13 @@
 """A leader's worker in a round: it holds shares of updates, and reports their linear functions."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
+from fedauc.algorithms.model import ModelError
 from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.shares import ShareReducer, add_partial_sums
 from fedauc.rounds.worker_messages import (
@@ -49,7 +51,9 @@ class Shard:
         self._unreported: list[dict[int, tuple[bytes, LeaderPayload]]] = [{} for _ in Route]
         # A worker host gets no chunks and no tasks, and may lack the module of the job's model.
         if job.chunks:
-            _ = self._evaluator, self._run_reference_task
+            # A follower needs no model. If it becomes the leader, this error fails the job.
+            with suppress(ModelError):
+                _ = self._evaluator, self._run_reference_task
 
     @cached_property
     def _evaluator(self) -> Evaluator:

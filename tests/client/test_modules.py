@@ -1,0 +1,148 @@
+"""A PyTorch module gives the scores that it was trained for, or an error."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+import torch
+from torch import nn
+
+from fedauc.algorithms.factory import create_model, create_spec_model
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
+from fedauc.api import export_onnx, load_model, predict_table, save_model
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.errors import FedaucError
+from tests.client.support import create_basis_model, run_onnx_outputs
+
+MODULE = f"{__name__}:create_network"
+KNOTS = (-5.0, 0.0, 5.0)
+SPEC = FeatureSpec((NumericFeature("x", KNOTS, KNOTS), CategoricalFeature("shop", ("a",), ("b",))))
+TABLE = pa.table({"x": np.linspace(-5, 5, 30), "shop": ["a", "b", "c"] * 10})
+
+
+class Network(nn.Module):
+    def __init__(self, input_width, names=("hidden", "output"), activation=torch.tanh):
+        super().__init__()
+        for name in names:
+            self.add_module(
+                name, nn.Linear(4, 1) if name == "output" else nn.Linear(input_width, 4)
+            )
+        self.first_name, self.activation = min(names), activation
+
+    def forward(self, rows):
+        return self.output(self.activation(self.get_submodule(self.first_name)(rows)))
+
+
+create_network = Network
+
+
+@pytest.fixture
+def install_network(monkeypatch):
+    def install_network(factory=Network, **options):
+        monkeypatch.setitem(globals(), "create_network", lambda width: factory(width, **options))
+
+    return install_network
+
+
+def assert_onnx_equals_predict(directory, model):
+    export_onnx(model, directory / "model.onnx", [MODULE])
+    actual = run_onnx_outputs(directory / "model.onnx", TABLE)["score"]
+    np.testing.assert_allclose(actual, predict_table(model, TABLE, [MODULE]), atol=1e-5)
+
+
+def test_layer_may_be_named_lookup(tmp_path, install_network):
+    install_network(names=("lookup", "output"))
+    model = create_basis_model(SPEC, module=MODULE)
+    assert len(model.create_network([MODULE]).parameter_shapes) == 5
+    save_model(model, tmp_path / "model", [MODULE])
+    assert_onnx_equals_predict(tmp_path, load_model(tmp_path / "model"))
+
+
+@pytest.mark.filterwarnings("ignore::torch.jit.TracerWarning")
+@pytest.mark.parametrize(
+    "activation",
+    [
+        lambda units: units.clamp(max=1) if (units > 1).any() else units,
+        lambda units: units.reshape(len(units), -1),
+        lambda units: units * torch.tensor((units > 0).tolist()),
+    ],
+)
+def test_export_refuses_code_that_a_trace_would_freeze(tmp_path, install_network, activation):
+    install_network(activation=activation)
+    with pytest.raises(FedaucError, match="Python code depends on the rows"):
+        export_onnx(create_basis_model(SPEC, module=MODULE), tmp_path / "model.onnx", [MODULE])
+    assert not list(tmp_path.iterdir())
+
+
+class AttentionNetwork(nn.Module):
+    def __init__(self, input_width, split_tokens):
+        super().__init__()
+        self.embedding, self.split_tokens = nn.Linear(input_width, 8), split_tokens
+        encoder = nn.TransformerEncoderLayer(4, 2, 4, batch_first=True)
+        self.layers = nn.Sequential(nn.BatchNorm1d(2), encoder, nn.Flatten(), nn.Linear(8, 1))
+
+    def forward(self, rows):
+        return self.layers(self.split_tokens(self.embedding(rows))) * torch.tensor(0.5)
+
+
+def test_export_accepts_literals_and_the_shape_checks_of_pytorchs_layers(tmp_path, install_network):
+    install_network(AttentionNetwork, split_tokens=lambda units: units.reshape(-1, 2, 4))
+    assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
+
+
+def test_export_refuses_a_row_count_that_pytorch_fixes_without_a_warning(tmp_path, install_network):
+    install_network(AttentionNetwork, split_tokens=nn.Unflatten(1, (2, 4)))
+    with pytest.raises(FedaucError, match="fixed row count"):
+        export_onnx(create_basis_model(SPEC, module=MODULE), tmp_path / "model.onnx", [MODULE])
+
+
+def test_file_without_a_signature_assigns_its_tensors_by_name(tmp_path, install_network):
+    model = create_basis_model(SPEC, module=MODULE)
+    save_model(model, tmp_path / "model", [MODULE])
+    expected, model = predict_table(model, TABLE, [MODULE]), load_model(tmp_path / "model")
+    install_network(names=("output", "hidden"))
+    np.testing.assert_array_equal(predict_table(model, TABLE, [MODULE]), expected)
+    install_network(names=("input", "output"))
+    with pytest.raises(FedaucError, match=r"another revision.*hidden\.bias"):
+        predict_table(model, TABLE, [MODULE])
+
+
+def test_factory_with_its_own_random_generator_is_refused(install_network):
+    def create_shuffled(input_width, draw_permutation):
+        order = torch.as_tensor(draw_permutation(4))
+        return Network(input_width, activation=lambda units: units[:, order])
+
+    install_network(create_shuffled, draw_permutation=torch.randperm)
+    create_spec_model(ModelSettings(module=MODULE), SPEC)
+    install_network(create_shuffled, draw_permutation=np.random.default_rng(0).permutation)
+    with pytest.raises(FedaucError, match="different scores for equal weights"):
+        create_spec_model(ModelSettings(module=MODULE), SPEC)
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [lambda _: nn.LazyLinear(1), lambda width: Network(width, activation=lambda x: x[:, 9])],
+)
+def test_unusable_module_is_an_error_that_names_it(install_network, factory):
+    install_network(factory)
+    with pytest.raises(Exception, match="create_network") as error:
+        create_spec_model(ModelSettings(module=MODULE), SPEC)
+    assert isinstance(error.value, FedaucError)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    ("names", "output_scale"),
+    [(("hidden", "output"), 0), (("hidden", "output"), 1e-7), (("hidden", "output", "unused"), 1)],
+)
+def test_row_norms_are_right_if_a_layer_has_no_gradient(install_network, names, output_scale):
+    install_network(names=names)
+    model = create_model(ModelSettings(module=MODULE), 3)
+    weights = model.initialize_weights(0)
+    weights[16:20] *= output_scale
+    rows = np.random.default_rng(0).standard_normal((60, 3), np.float32)
+    jacobian = model.compute_jacobian(weights, rows)
+    metric = RowMetric(fit_metric_factors(model, jacobian, np.full(60, 1 / 60, np.float32), 0.1), 0)
+    gradients = np.array(list(map(jacobian.sum_gradients, np.eye(60, dtype=np.float32))), float)
+    expected = np.sqrt(np.square(gradients @ np.transpose(metric._norm_vectors)).mean(axis=1))
+    np.testing.assert_allclose(metric.compute_row_norms(model, weights, rows), expected, rtol=0.18)
