@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import NoneType
 
@@ -14,6 +15,7 @@ import uvloop
 from fedauc import __version__
 from fedauc.api import FedaucError, JobError, JobSpec, load_model
 from fedauc.client.connection import ClusterConnection
+from fedauc.client.submission import read_job_holdout
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.pki.identity import Enrollment
@@ -72,6 +74,30 @@ def test_request_id_repeats_only_the_same_content(cluster, tmp_path):
     pq.write_table(pq.read_table(copy_path)[1:], copy_path)
     with pytest.raises(FedaucError, match=f"conflicts with job {job.job_id}.*other tables"):
         run_job(cluster, "monday", warm_start_version="latest", holdout=copy_path)
+
+
+def test_repeated_request_id_does_not_depend_on_the_promoted_model(cluster, tmp_path):
+    job = run_job(cluster, "before the new column", warm_start_version="latest")
+    table = pq.read_table(cluster.holdout)
+    values = np.random.default_rng(0).normal(size=len(table))
+    pq.write_table(table.append_column("added", [values]), path := tmp_path / "wider.parquet")
+    wider = run_job(cluster, holdout=path, features={"optional": ["added"]})
+    cluster.client.promote_version(wider.last_version)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_job, cluster, job.request_id, warm_start_version="latest")
+    assert (result.exception() or result.result()) == job
+
+
+def test_submission_uses_a_version_that_is_promoted_meanwhile(cluster, monkeypatch):
+    def read_after_rollback(*arguments):
+        cluster.client.promote_version(3)
+        return read_job_holdout(*arguments)
+
+    monkeypatch.setattr("fedauc.client.job_upload.read_job_holdout", read_after_rollback)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_job, cluster, warm_start_version="latest")
+    assert result.exception() is None
+    assert result.result().parent_version == result.result().promotion.baseline_version == 3
 
 
 def test_request_id_of_a_failed_job_starts_a_new_job(cluster):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedauc.api import load_model
+from fedauc.api import FedaucError, load_model
 from fedauc.client.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
 from fedauc.rounds.records import RECORD_FORMAT_VERSION
@@ -64,6 +64,20 @@ def test_old_warm_start_has_its_report(cluster, release):
         assert (member.status, sum(member.row_counts)) == ("participated", 1200)
         assert (member.update_count, member.software_version) == (4, release)
         assert member.data_digest
+
+
+@pytest.mark.parametrize("changes", [{}, {"seed": 1}, {"promote": False}])
+def test_old_request_id_returns_its_job_only_for_the_same_settings(
+    cluster, root, tmp_path, changes
+):
+    write_day(tmp_path, 2)
+    holdout = str(tmp_path / "data/holdout.parquet")
+    spec = replace(load_job_spec(root / "job-2.toml"), holdout=holdout, **changes)
+    try:
+        outcome = f"returned job {cluster.submit_job(spec, 'request-2').job_id}"
+    except FedaucError as error:
+        outcome = str(error)
+    assert ("other settings" if changes else "returned job 2") in outcome
 
 
 def test_rollback_and_members_model_files_are_kept(cluster, root):

@@ -131,12 +131,13 @@ def _report_job(cluster: "Cluster", job_id: int, wait: bool, is_json_output: boo
 
     from fedauc.cli.progress import JobProgress
     from fedauc.client.cluster import JobError
+    from fedauc.client.connection import UnavailableError
 
     if wait:
         try:
             with JobProgress() as progress, suppress(JobError):
                 cluster.wait_for_job(job_id, progress.show_progress)
-        except KeyboardInterrupt:
+        except (KeyboardInterrupt, UnavailableError):
             typer.echo(f"job {job_id} continues; `fedauc job cancel {job_id}` ends it", err=True)
             raise
     status = cluster.get_job_status(job_id)

@@ -59,19 +59,18 @@ class AsyncCluster:
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.
 
-        The leader refuses a `request_id` whose job has other settings or tables.
+        A `request_id` whose job has other settings or tables is refused.
         """
         spec = validate_job_spec(spec)
         enrollment = asyncio.create_task(self.publish_roster())
         try:
             # PyArrow would slow the start of every other command. Here it loads while the client
             # connects to the leader.
-            loading = asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
-            models, _ = await asyncio.gather(self._get_job_models(spec), loading)
-            from fedauc.client.job_upload import JobUpload
-
-            upload = JobUpload(self._call_leader, spec, *models, enrollment)
-            return await upload.submit_job(request_id or uuid.uuid4().hex)
+            await asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
+            if request_id and (job := await self._find_repeated_job(spec, request_id)):
+                await enrollment
+                return job
+            return await self._upload_job(spec, request_id or uuid.uuid4().hex, enrollment)
         finally:
             enrollment.cancel()
             await asyncio.gather(enrollment, return_exceptions=True)
@@ -125,6 +124,33 @@ class AsyncCluster:
             first_index += len(entries)
             for entry in entries:
                 yield entry
+
+    async def _find_repeated_job(self, spec: JobSpec, request_id: str) -> api.Job | None:
+        """This needs no model, because the job's table may not suit the one promoted since."""
+        from fedauc.client.submission import check_repeated_request
+        from fedauc.rounds.submission import SubmissionError, find_request_owner
+
+        if job := find_request_owner(request_id, await self.list_jobs()):
+            try:
+                await asyncio.to_thread(check_repeated_request, spec, job)
+            except SubmissionError as error:
+                raise RequestError(str(error)) from error
+        return job
+
+    async def _upload_job(
+        self, spec: JobSpec, request_id: str, enrollment: asyncio.Future[None]
+    ) -> api.Job:
+        """Start again if a version is promoted meanwhile, because the request depends on it."""
+        from fedauc.client.job_upload import JobUpload
+
+        while True:
+            parent, promoted = await self._get_job_models(spec)
+            try:
+                upload = JobUpload(self._call_leader, spec, parent, promoted, enrollment)
+                return await upload.submit_job(request_id)
+            except RequestError:
+                if await self.get_promoted_version() == (promoted.version if promoted else None):
+                    raise
 
     async def _get_job_models(
         self, spec: JobSpec

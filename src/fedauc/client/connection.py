@@ -42,8 +42,15 @@ class RequestError(FedaucError):
     """The leader refused the request."""
 
 
+class StaleRequestError(RequestError):
+    """The state has changed since the `read_index` of a `ConditionalRequest`."""
+
+
 class UnavailableError(FedaucError):
     """No replica could answer."""
+
+
+_ERROR_TYPES = {"error": RequestError, "stale": StaleRequestError, "unavailable": UnavailableError}
 
 
 class ClusterConnection:
@@ -64,6 +71,27 @@ class ClusterConnection:
             connection.abort("the client is done")
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
+        """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
+        if not isinstance(request, api.ConditionalRequest):
+            return await self._send_to_leader(request, result_type)
+        is_sent = False
+        try:
+            while True:
+                read_index = await self._send_to_leader(api.GetAppliedIndex(), int)
+                request, is_sent = msgspec.structs.replace(request, read_index=read_index), True
+                with suppress(StaleRequestError):
+                    return await self._send_to_leader(request, result_type)
+        except UnavailableError as error:
+            if not is_sent:
+                raise
+            raise UnavailableError(
+                f"{error}; the request's outcome is unknown: it can take effect until the next "
+                "promotion, or start or end of a job"
+            ) from error
+
+    async def _send_to_leader(
+        self, request: api.OperatorRequest, result_type: type[Result]
+    ) -> Result:
         """Return the leader's answer. A paused leader adds `TIMEOUTS.hedge_seconds` at most.
 
         The timeout restarts while the leader's connection is congested by a transfer in progress,
@@ -146,8 +174,7 @@ class ClusterConnection:
         require_same_protocol("client", PROTOCOL_VERSION, response.protocol_version)
         if response.outcome == "ok":
             return msgspec.msgpack.decode(response.body, type=result_type)
-        error_type = RequestError if response.outcome == "error" else UnavailableError
-        raise error_type(msgspec.msgpack.decode(response.body, type=str))
+        raise _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
 
     def _get_deadline(self, start_time: float) -> float:
         if self._leader_id in self._connections:

@@ -66,6 +66,10 @@ class JobReports:
         reader = await self.read_new_entries(job_id)
         job, state = self._archive.get_job(job_id), self._state
         description = reader.description
+        margin = "No margin is stated, because the job has no version."
+        if job.last_version > job.start_version:
+            margin = describe_margin(description, reader.reference_fraud_row_count)
+        outcomes = reader.outcomes.list_outcomes(job.is_new_data_expected, set(job.revoked_members))
         return JobReport(
             job=job,
             software_version=description.software_version,
@@ -74,14 +78,14 @@ class JobReports:
             used_columns=reader.used_columns,
             table_findings=description.table_findings + reader.outcomes.list_table_findings(),
             reference_fraud_row_count=reader.reference_fraud_row_count,
-            margin=describe_margin(description, reader.reference_fraud_row_count),
+            margin=margin,
             promoted_version=state.promoted_version or None,
             manual_promotions=[
                 promotion
                 for promotion in state.manual_promotions
                 if job.start_version < promotion.version <= job.last_version
             ],
-            members=_limit_data_findings(reader.outcomes.list_outcomes(job.is_new_data_expected)),
+            members=_limit_data_findings(outcomes),
         )
 
 

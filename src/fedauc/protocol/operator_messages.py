@@ -4,6 +4,7 @@ Every request is idempotent, so a client repeats it on another replica after any
 leader answers, after a linearizable read; `GetStatus` is the exception and is answered locally.
 """
 
+import sys
 from typing import Annotated, Literal
 
 import msgspec
@@ -23,7 +24,7 @@ MAX_PAGE_SIZE = 64
 MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
 JobState = Literal["running", "finished", "failed", "cancelled"]
-Outcome = Literal["ok", "error", "unavailable"]
+Outcome = Literal["ok", "error", "unavailable", "stale"]
 
 
 class Promotion(msgspec.Struct, frozen=True):
@@ -82,6 +83,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     promotion: Promotion | None = None  # Set when the job finishes.
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
+    revoked_members: list[str] = []  # Those that were revoked during the job.
 
 
 class JobStatus(msgspec.Struct, frozen=True):
@@ -156,11 +158,25 @@ class Request(msgspec.Struct, tag=True, frozen=True):
     pass
 
 
+class ConditionalRequest(Request, frozen=True, kw_only=True):
+    """Is answered with "stale" if `ReplicatedState.change_index` is above `read_index`.
+
+    Every other copy of the request is judged against the same roster, jobs and promotion. So a
+    delayed copy neither succeeds after a refusal nor undoes a later change.
+    """
+
+    read_index: int = sys.maxsize  # `ClusterConnection` sets it, from `GetAppliedIndex`.
+
+
+class GetAppliedIndex(Request, frozen=True):
+    """Returns `int`: the index of the newest log entry that the leader has applied."""
+
+
 class GetStatus(Request, frozen=True):
     """Returns `ReplicaStatus`."""
 
 
-class Enroll(Request, frozen=True):
+class Enroll(ConditionalRequest, frozen=True):
     enrollments: Annotated[list[Enrollment], msgspec.Meta(max_length=MAX_MEMBER_COUNT)]
 
 
@@ -191,7 +207,7 @@ class AnnounceJob(Request, frozen=True):
     feature_spec: FeatureSpec
 
 
-class SubmitJob(Request, frozen=True):
+class SubmitJob(ConditionalRequest, frozen=True):
     """Returns `Submission`. `rounds.submission.find_submitted_job` recognizes a repetition."""
 
     request_id: Name
@@ -219,7 +235,7 @@ class PrepareJob(Request, frozen=True):
     request: SubmitJob  # With only the chunks of the reference rows.
 
 
-class CancelJob(Request, frozen=True):
+class CancelJob(ConditionalRequest, frozen=True):
     """Returns `Job` once the job has ended."""
 
     job_id: int
@@ -257,7 +273,7 @@ class GetPromotedVersion(Request, frozen=True):
     """Returns `int`: 0 if no version is promoted."""
 
 
-class PromoteVersion(Request, frozen=True):
+class PromoteVersion(ConditionalRequest, frozen=True):
     version: int
     attempt_id: Name  # Keeps a retry from undoing a later promotion.
 
@@ -270,6 +286,7 @@ class GetRecords(Request, frozen=True):
 
 OperatorRequest = (
     GetStatus
+    | GetAppliedIndex
     | Enroll
     | Revoke
     | PutChunk

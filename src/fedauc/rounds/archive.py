@@ -86,6 +86,11 @@ class Archive:
 
     def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
         """Return the record and the digest of `version`."""
+        _, record, entry = self.find_version(version)
+        return record, compute_digest(entry)
+
+    def find_version(self, version: int) -> tuple[int, VersionRecord, bytes]:
+        """Return the log index, the record and the log entry of `version`."""
         if not 1 <= version <= self._state.version:
             newest = self._state.version
             available = f"the versions are 1 to {newest}" if newest else "none is committed"
@@ -105,7 +110,7 @@ class Archive:
                 index += version - record.version
             else:
                 self._last_found = version, index
-                return record, compute_digest(entry)
+                return index, record, entry
 
     def read_model(self, version: int) -> StoredModel:
         record, _ = self.read_version(version)

@@ -1,5 +1,6 @@
 """Derives each member's outcome from the committed records of one job."""
 
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 import msgspec
@@ -95,12 +96,16 @@ class MemberOutcomes:
         reports = [member.report for member in self._members.values() if member.report]
         return list_majority_findings(reports)
 
-    def list_outcomes(self, is_new_data_expected: bool) -> list[MemberOutcome]:
+    def list_outcomes(
+        self, is_new_data_expected: bool, revoked_members: Container[str] = ()
+    ) -> list[MemberOutcome]:
         outcomes, table_keys = [], set(map(get_finding_key, self.list_table_findings()))
         opened_sum_counts = self._weight_sums.sum(axis=0).round().clip(1)
         for index, member in self._members.items():
             positive, negative = (self._weight_sums[index] / opened_sum_counts).tolist()
             status, detail = self._classify_member(member)
+            if member.name in revoked_members and status in ("stopped", "too_slow"):
+                status, detail = "stopped", "was revoked during the job"
             report = member.report
             data_findings = _list_data_findings(member, table_keys, is_new_data_expected)
             has_new_finding = not all(finding.is_steady for finding in data_findings)

@@ -36,6 +36,8 @@ from fedauc.rounds.records import (
 
 class ReplicatedState(msgspec.Struct):
     applied_index: int = 0
+    # The log index of the newest enrollment, revocation, promotion, or start or end of a job.
+    change_index: int = 0
     roster: list[Enrollment] = []  # A member keeps its index for the life of the cluster.
     revoked_serials: set[int] = set()
     chunk_indexes: dict[bytes, int] = {}
@@ -76,12 +78,16 @@ class ReplicatedState(msgspec.Struct):
     def apply_record(self, record: DecodedRecord | None, entry: bytes) -> None:
         """Apply the next committed `entry`, which decodes to `record`."""
         self.applied_index += 1
+        if isinstance(
+            record, MembersEnrolled | CertificatesRevoked | VersionPromoted | JobDescription
+        ):
+            self.change_index = self.applied_index
         match record:
             case MembersEnrolled():
                 roster = {member.name: member for member in self.roster + record.enrollments}
                 self.roster = list(roster.values())
             case CertificatesRevoked():
-                self.revoked_serials.update(record.serials)
+                self._revoke_serials(record.serials)
             case ChunkStored():
                 self.chunk_indexes[compute_digest(record.data)] = self.applied_index
             case JobDescription():
@@ -101,6 +107,13 @@ class ReplicatedState(msgspec.Struct):
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
+
+    def _revoke_serials(self, serials: list[int]) -> None:
+        added = set(serials) - self.revoked_serials
+        self.revoked_serials.update(added)
+        names = [member.name for member in self.roster if member.serial in added]
+        if names and (job := self.get_running_job()):
+            self._update_job(revoked_members=job.revoked_members + names)
 
     def _add_manual_promotion(self, record: VersionPromoted) -> None:
         promotion = record.promotion
@@ -201,6 +214,7 @@ class ReplicatedState(msgspec.Struct):
             if (share := round(shares[update.member_index], 4)) >= LARGE_HOLDER_SHARE
             and update.row_counts[0] >= LARGE_HOLDER_ROW_COUNT
         }
+        self.change_index = self.applied_index
         self._update_job(large_holders=large_holders, **changes)
 
     def _update_job(self, **changes: object) -> None:

@@ -1,0 +1,24 @@
+from unittest.mock import MagicMock
+
+import pytest
+from typer import Typer
+from typer.testing import CliRunner
+
+from fedauc.cli.status import show_status
+from fedauc.client.connection import UnavailableError
+from fedauc.protocol.operator_messages import ReplicaStatus
+from fedauc.replication.interface import LogStatus
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_replicas_are_shown_if_the_newest_job_cannot_be_read(monkeypatch, options):
+    monkeypatch.setattr("fedauc.client.cluster.Cluster", cluster_type := MagicMock())
+    cluster = cluster_type().__enter__()
+    replica = ReplicaStatus(0, LogStatus("leader", 4711, 0, 9, 9), 5, True, 3, [])
+    cluster.get_replica_statuses.return_value = [replica]
+    cluster.get_job_status.side_effect = UnavailableError("entry 7 has no intact copy")
+    app = Typer()
+    app.command()(show_status)
+    result = CliRunner().invoke(app, ["--operator", "operator", *options])
+    assert result.exit_code == 0
+    assert "4711" in result.output and "entry 7 has no intact copy" in result.output
