@@ -45,7 +45,7 @@ def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings
         FEATURE_SPEC,
         select_probe_rows(features.__getitem__, len(features)),
         digests,
-        table_digests={"holdout": table_digest},
+        table_digests={"holdout": table_digest, "reference": str(len(state.jobs))},
         baseline=Baseline(state.promoted_version, [score_digest])
         if state.promoted_version
         else None,
@@ -161,6 +161,24 @@ def test_absence_ends_after_some_days_but_not_after_reruns(system):
             assert not run_job(system, present, table_digest=str(day)).is_promoted
     assert not run_job(system, range(1, 10), table_digest="far larger holder").is_promoted
     assert run_job(system, range(8), table_digest="next").is_promoted
+
+
+@pytest.mark.parametrize("history", ["trials", "rollback"])
+def test_only_delayed_promotions_since_the_last_one_end_an_absence(system, history):
+    for day in range(MAX_ABSENT_TABLE_COUNT):
+        run_job(system, range(1, 10), table_digest=str(day), promote=history != "trials")
+    if history == "rollback":
+        assert run_job(system).is_promoted
+        promote_version(system, 4, "rollback")
+    assert "lacks bank_0" in run_job(system, range(1, 10), table_digest="today").reason
+
+
+@pytest.mark.parametrize(("attended_count", "absent_members"), [(14, ["bank_0"]), (20, [])])
+def test_holder_that_misses_the_last_rounds_is_absent(system, attended_count, absent_members):
+    start_job(system, rounds=24)
+    for _ in range(attended_count):
+        system.send_updates()
+    assert finish_with_promotion(system, range(1, 10)).absent_members == absent_members
 
 
 def run_job_with_findings(system, directions, is_gross=True):

@@ -1,5 +1,7 @@
 """Alert thresholds: points of the ROC curve at fixed false-positive rates."""
 
+import math
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +12,10 @@ MAX_FALSE_POSITIVE_RATE = 1 / RATE_DENOMINATORS[-1]
 # The relative standard error of a threshold's rate is 1 / sqrt(false positives).
 MIN_FALSE_POSITIVE_COUNT = 10
 MAX_MARGIN = 1e-3  # Between a threshold and the highest held-out score that raises no alert.
+ALERT_RATE = 0.001  # The false-positive rate that banks work at.
+COMPARED_RATES = ALERT_RATE, 0.01  # A promotion compares the recall at these.
+MAX_ALERT_RATE_FACTOR = 3.0
+MIN_RECALL_SHARE = 2 / 3
 
 
 class Threshold(msgspec.Struct, frozen=True):
@@ -34,6 +40,20 @@ def compute_thresholds(
             midpoint = _find_midpoint(score, sorted_positive, sorted_negative)
             thresholds.append(Threshold(1 / denominator, midpoint, recall))
     return thresholds
+
+
+def compute_recall(
+    positive: NDArray[np.float32], negative: NDArray[np.float32], false_positive_count: int
+) -> float:
+    """Return the best recall with at most `false_positive_count` false positives."""
+    index = -1 - false_positive_count
+    return float((positive > np.partition(negative, index)[index]).mean())
+
+
+def is_recall_lost(earlier: float, current: float, positive_count: int) -> bool:
+    """Return whether the recall fell by a third, and by three standard errors."""
+    standard_error = math.sqrt((earlier + current) / positive_count)
+    return current < min(MIN_RECALL_SHARE * earlier, earlier - 3 * standard_error)
 
 
 def _find_midpoint(score: np.float32, *sorted_classes: NDArray[np.float32]) -> float:

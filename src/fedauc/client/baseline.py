@@ -35,9 +35,10 @@ class ScoredBaseline(NamedTuple):
 
 def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ScoredBaseline:
     """`holdout` must have been read with `model` as the promoted one."""
-    findings = list_column_findings(model, holdout.spec, spec.features.ignore)
+    findings: list[DataFinding] = []
     error = holdout.baseline_error
     try:
+        findings += list_column_findings(model, holdout, spec.features.ignore)
         scores = _score_report_rows(spec, model, holdout)
         findings += list_score_findings(model, scores)
     except DataError as data_error:

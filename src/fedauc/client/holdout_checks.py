@@ -12,57 +12,89 @@ import numpy as np
 
 from fedauc.algorithms.comparison import ClassScores, estimate_auc
 from fedauc.algorithms.metrics import Metrics
-from fedauc.algorithms.thresholds import MIN_FALSE_POSITIVE_COUNT
+from fedauc.algorithms.thresholds import (
+    ALERT_RATE,
+    COMPARED_RATES,
+    MAX_ALERT_RATE_FACTOR,
+    MIN_FALSE_POSITIVE_COUNT,
+    compute_recall,
+    is_recall_lost,
+)
 from fedauc.client.model_file import TrainedModel
 from fedauc.data.column_statistics import (
     MIN_CONTINUOUS_DISTINCT_COUNT,
     MIN_STANDARD_ERRORS,
+    TableStatistics,
     find_shifts,
 )
+from fedauc.data.profiling import profile_table
 from fedauc.data.row_hashes import hash_cells
 from fedauc.data.rows import Holdout
-from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
 
 INVERTED_LABELS = "inverted_labels"
 RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
-ALERT_RATE = 0.001  # The false-positive rate that banks work at.
 MAX_SIZE_FACTOR = 4.0
 COPY_SAMPLE_SIZE = 10_000
 UNIQUE_SHARE = 0.98  # Of the distinct rows: a column with that many values tells them apart.
-MAX_ALERT_RATE_FACTOR = 3.0
+MIN_RECALL_STANDARD_ERRORS = 3.0  # Of a rise of the alert rate that costs recall.
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
 
 def list_column_findings(
-    model: TrainedModel, spec: FeatureSpec, ignored_columns: Sequence[str]
+    model: TrainedModel, holdout: Holdout, ignored_columns: Sequence[str]
 ) -> list[DataFinding]:
-    """`spec` holds the statistics of the job's table. `ignored_columns` is `features.ignore`."""
-    assert spec.statistics is not None
-    shifts = find_shifts(spec.statistics, model.feature_spec.statistics)
-    findings = [
-        DataFinding(
+    """`ignored_columns` is `features.ignore`.
+
+    The table is profiled with the features of `model`, because the job's own features differ
+    between a cold start, a warm start and a warm start of a module.
+    """
+    if (earlier := model.feature_spec.statistics) is None:
+        return []
+    current, findings = _profile_columns(model, holdout, ignored_columns), {}
+    for (kind, key), shift in find_shifts(current, earlier).items():
+        # A column of few values, such as the month, may have only new ones.
+        has_many_values = current.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
+        findings[key] = DataFinding(
             kind=kind,
-            column=column,
-            text=f"column {column!r:.200}: {shift.description} that of version {model.version}",
-            is_fault=shift.is_gross,
+            column=key,
+            text=f"column {key!r:.200}: {shift.description} that of version {model.version}",
+            is_fault=shift.is_gross and (kind != "unknown_values" or has_many_values),
             direction=shift.direction,
         )
-        for (kind, column), shift in shifts.items()
-    ]
-    earlier = model.feature_spec.statistics.columns if model.feature_spec.statistics else {}
-    for name, reason in spec.ignored_columns.items():
-        key = normalize_column_name(name)
-        if key in earlier and key not in map(normalize_column_name, ignored_columns):
-            # A column of few values, such as the month, may be constant in one table.
-            is_fault = earlier[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
+    reasons = {
+        normalize_column_name(name): reason for name, reason in holdout.spec.ignored_columns.items()
+    }
+    for key in sorted(current.columns.keys() & earlier.columns.keys()):
+        # Such a column may also be constant in one table.
+        is_fault = earlier.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
+        if is_fault and (count := current.columns[key].distinct_count) < 2:
+            reasons[key] = "constant" if count else "no values"
+        if reason := reasons.get(key):
             text = (
                 f"column {key!r:.200} of version {model.version} is no longer usable: {reason:.200}"
             )
-            findings.append(DataFinding(kind="unusable", column=key, text=text, is_fault=is_fault))
-    return findings
+            is_fault |= key in findings and findings[key].is_fault
+            findings[key] = DataFinding(kind="unusable", column=key, text=text, is_fault=is_fault)
+    return list(findings.values())
+
+
+def _profile_columns(
+    model: TrainedModel, holdout: Holdout, ignored_columns: Sequence[str]
+) -> TableStatistics:
+    ignored_keys = set(map(normalize_column_name, ignored_columns))
+    job_features = {normalize_column_name(item.column): item for item in holdout.spec.features}
+    features = []
+    for feature in model.feature_spec.features:
+        if (key := normalize_column_name(feature.column)) not in ignored_keys:
+            job_feature = job_features.get(key, feature)  # Numbers may have become text.
+            features.append(job_feature if isinstance(feature, NumericFeature) else feature)
+    if not features:
+        return TableStatistics(0, {})
+    return profile_table(holdout.batches, FeatureSpec(tuple(features)))
 
 
 def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFinding]:
@@ -133,7 +165,7 @@ def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterato
 def _check_alert_rates(
     scores: ClassScores, recorded: Metrics, version: int
 ) -> Iterator[tuple[str, str]]:
-    negative, earlier_count = scores[1], sum(recorded.negative_histogram)
+    (positive, negative), earlier_count = scores, sum(recorded.negative_histogram)
     # The square root of a Poisson count has a variance of about 1/4.
     standard_error = math.sqrt(1 / len(negative) + 1 / earlier_count) / 2
     for threshold in recorded.thresholds:
@@ -143,13 +175,19 @@ def _check_alert_rates(
             tied_rate = float((negative >= below.max()).mean())
             rate = max(rate, min(tied_rate, threshold.false_positive_rate))
         low, high = sorted((rate, threshold.false_positive_rate))
-        if (
-            high >= MAX_ALERT_RATE_FACTOR * low
-            and math.sqrt(high) - math.sqrt(low) >= MIN_STANDARD_ERRORS * standard_error
-        ):
-            text = (
-                f"version {version} alerts on {rate:.2%} of its legitimate rows at the threshold "
-                f"for {100 * threshold.false_positive_rate:g}%"
-            )
+        error_count = (math.sqrt(high) - math.sqrt(low)) / standard_error
+        text = (
+            f"version {version} alerts on {rate:.2%} of its legitimate rows at the threshold "
+            f"for {100 * threshold.false_positive_rate:g}%"
+        )
+        if high >= MAX_ALERT_RATE_FACTOR * low and error_count >= MIN_STANDARD_ERRORS:
             yield "alert_rate", text
             return
+        # Unreported fraud raises the rate, so the thresholds from this table would be too strict.
+        if rate > low and low in COMPARED_RATES and error_count >= MIN_RECALL_STANDARD_ERRORS:
+            recall = float((positive > threshold.score).mean())
+            new_recall = compute_recall(positive, negative, int(low * len(negative)))
+            if is_recall_lost(recall, new_recall, len(positive)):
+                loss = f"would lower its recall from {recall:.3f} to {new_recall:.3f}"
+                yield "alert_rate", f"{text}; a threshold from this table {loss}"
+                return

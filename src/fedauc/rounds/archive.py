@@ -1,6 +1,9 @@
 """Reads committed records back from the log. Any method may raise `EntryUnavailableError`."""
 
 import bisect
+import math
+from collections.abc import Callable, Generator, Iterable
+from itertools import takewhile
 from typing import TypeVar
 
 import msgspec
@@ -26,6 +29,8 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.interface import Snapshot, TrainingError
+
+MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
 
 RecordType = TypeVar("RecordType", bound=DecodedRecord)
 
@@ -72,6 +77,21 @@ class Archive:
 
     def read_chunk(self, index: int) -> bytes:
         return self._read_typed_record(index, ChunkStored).data
+
+    def read_chunks(
+        self, indexes: Iterable[int], is_needed: Callable[[bytes], bool] = lambda chunk: True
+    ) -> Generator[float, None, list[bytes]]:
+        """Return the chunks before the first that is not needed.
+
+        Yields an expired deadline after each `MAX_READ_BYTES`, so that the event loop can run.
+        """
+        chunks, byte_count = [], 0
+        for chunk in takewhile(is_needed, map(self.read_chunk, indexes)):
+            chunks.append(chunk)
+            if (byte_count := byte_count + len(chunk)) >= MAX_READ_BYTES:
+                byte_count = 0
+                yield -math.inf
+        return chunks
 
     def cache_snapshot(self, index: int, snapshot: Snapshot) -> None:
         self._cached_snapshot = index, snapshot

@@ -10,18 +10,25 @@ So the client scores the report rows with that model, and submits the scores and
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from statistics import NormalDist
 
 import msgspec
 import numpy as np
 
-from fedauc.algorithms.comparison import Estimate, compare_auc
+from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc
+from fedauc.algorithms.thresholds import (
+    COMPARED_RATES,
+    MAX_ALERT_RATE_FACTOR,
+    MIN_FALSE_POSITIVE_COUNT,
+    compute_recall,
+    is_recall_lost,
+)
 from fedauc.masking.plan import MIN_GROUP_ROWS
-from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_evidence import (
+    FindingKey,
     compute_fraud_shares,
     estimate_member_auc,
     get_finding_key,
@@ -38,6 +45,7 @@ from fedauc.rounds.records import (
 from fedauc.rounds.scored_version import find_scored_version
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
+from fedauc.training.optional_columns import depends_on_optional_columns
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/promotion.md).
@@ -48,13 +56,46 @@ SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature spe
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
+MAX_ABSENT_ROUND_COUNT = 8  # A holder without an update in this many last rounds is absent.
 MAX_LISTED_OBJECTIONS = 3
+SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
+OPTIONAL_COLUMN = "optional_column"
+
+
+def list_promotion_chunks(job: JobStarted) -> list[bytes]:
+    """Return the digests of the chunks that `decide_promotion` reads."""
+    return (job.baseline.chunk_digests if job.baseline else []) + _sample_chunks(job)
+
+
+def _sample_chunks(job: JobStarted) -> list[bytes]:
+    step = math.ceil(len(job.chunk_digests) / SAMPLED_CHUNK_COUNT)
+    return job.chunk_digests[::step] if job.feature_spec.optional_columns else []
 
 
 def decide_promotion(
-    job: JobStarted, archive: Archive, shard_scores: list[bytes], auc: float
+    job: JobStarted,
+    chunks: Mapping[bytes, bytes],
+    is_interface_unchanged: bool,
+    weights: bytes,
+    shard_scores: list[bytes],
+    auc: float,
 ) -> Promotion:
-    """Compare the models. `shard_scores` and `auc` belong to the job's last version."""
+    """The last three arguments belong to the job's last version. It may run in another thread."""
+    promotion = _compare_models(job, chunks, is_interface_unchanged, shard_scores, auc)
+    spec, sample = job.feature_spec, [chunks[digest] for digest in _sample_chunks(job)]
+    if sample and depends_on_optional_columns(job.model_settings, spec, weights, sample):
+        keys = [(OPTIONAL_COLUMN, column, 0) for column in spec.optional_columns]
+        return msgspec.structs.replace(promotion, column_faults=keys)
+    return promotion
+
+
+def _compare_models(
+    job: JobStarted,
+    chunks: Mapping[bytes, bytes],
+    is_interface_unchanged: bool,
+    shard_scores: list[bytes],
+    auc: float,
+) -> Promotion:
     baseline = job.baseline
     if baseline is None:
         return Promotion(True, "no version was promoted before")
@@ -62,14 +103,14 @@ def decide_promotion(
         reason = f"it cannot be compared with version {baseline.version}: {baseline.error}"
         return Promotion(False, reason, baseline.version)
 
-    chunks = [archive.read_chunk(job.chunk_indexes[digest]) for digest in baseline.chunk_digests]
-    baseline_scores = np.frombuffer(b"".join(chunks), np.float32)
+    data = b"".join(chunks[digest] for digest in baseline.chunk_digests)
+    baseline_scores = np.frombuffer(data, np.float32)
     scores = collect_report_scores(shard_scores)
     positive, negative = np.split(baseline_scores, [len(scores[0])])
     difference = compare_auc((positive, negative), scores)
     baseline_auc = auc - difference.value
     has_same_scores = np.abs(np.concatenate(scores) - baseline_scores).max() <= SCORE_TOLERANCE
-    if has_same_scores and _has_same_interface(job, archive, baseline.version):
+    if has_same_scores and is_interface_unchanged:
         reason = f"training did not improve on version {baseline.version} (AUC {auc:.4f})"
         return Promotion(False, reason, baseline.version, baseline_auc, difference, True)
     is_promoted = is_difference_acceptable(difference)
@@ -79,16 +120,34 @@ def decide_promotion(
         f"version {baseline.version} on the same rows (difference {difference.value:+.4f}, "
         f"95% interval {difference.low:+.4f} to {difference.high:+.4f})"
     )
+    if is_promoted and (loss := next(_compare_recalls((positive, negative), scores), "")):
+        is_promoted, reason = False, f"{loss}; {reason}"
     return Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
+
+
+def _compare_recalls(baseline: ClassScores, scores: ClassScores) -> Iterator[str]:
+    """The highest scores raise the alerts, but have almost no weight in the AUC."""
+    for rate in COMPARED_RATES:
+        if (count := int(rate * len(scores[1]))) >= MIN_FALSE_POSITIVE_COUNT:
+            earlier = compute_recall(*baseline, count)
+            # The new model's threshold gets two standard errors of the two counts' difference.
+            bound = compute_recall(*scores, count + int(2 * math.sqrt(2 * count)))
+            if is_recall_lost(earlier, bound, len(scores[0])):
+                yield (
+                    f"the recall at {100 * rate:g}% false positives falls from {earlier:.3f} to "
+                    f"{compute_recall(*scores, count):.3f}"
+                )
 
 
 def is_difference_acceptable(difference: Estimate) -> bool:
     return difference.value >= -(AUC_TOLERANCE if difference.high < 0 else MAX_AUC_LOSS)
 
 
-def _has_same_interface(job: JobStarted, archive: Archive, version: int) -> bool:
+def has_same_interface(job: JobStarted, archive: Archive) -> bool:
     """Equal scores are still a new model if it needs fewer columns, or has a newer format."""
-    earlier = archive.read_description(archive.find_job(version))
+    if job.baseline is None or job.baseline.error:
+        return False
+    earlier = archive.read_description(archive.find_job(job.baseline.version))
     old, new = earlier.feature_spec, job.feature_spec
     return (
         earlier.format_version == RECORD_FORMAT_VERSION
@@ -114,10 +173,14 @@ def review_promotion(
     # Only a promoted model can show that members' values beyond the table's range are harmless.
     is_first = not state.promoted_version
     faults = [item for item in findings if item.is_fault or (is_first and item.kind == "scale")]
+    accepted_keys = _list_accepted_faults(state, archive)
+    optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
+    dependence = list(_describe_dependence([k for k in optional_keys if k not in accepted_keys]))
     absent_shares = _find_absent_holders(record, job, state, archive)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
-        *(f"held-out table: {fault.text}" for fault in _list_new_faults(faults, state, archive)),
+        *(f"held-out table: {f.text}" for f in faults if get_finding_key(f) not in accepted_keys),
+        *([] if is_first else dependence),  # No bank has alerts to lose before the first promotion.
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
         *_check_accumulated_loss(promotion, job, archive),
@@ -134,20 +197,25 @@ def review_promotion(
         promotion,
         is_promoted=promotion.is_promoted and not objections,
         is_unchanged=promotion.is_unchanged and not objections,
-        reason="; ".join([*objections, promotion.reason]),
-        column_faults=[get_finding_key(fault) for fault in faults if fault.column],
+        reason="; ".join([*objections, promotion.reason, *(dependence if is_first else [])]),
+        column_faults=[get_finding_key(fault) for fault in faults if fault.column] + optional_keys,
         absent_members=list(absent_shares),
     )
     return msgspec.structs.replace(record, promotion=promotion)
 
 
-def _list_new_faults(
-    faults: list[DataFinding], state: ReplicatedState, archive: Archive
-) -> list[DataFinding]:
+def _list_accepted_faults(state: ReplicatedState, archive: Archive) -> list[FindingKey]:
     """An operator who promoted a job despite a column's fault has accepted it while it lasts."""
     earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
-    accepted_keys = earlier.column_faults if earlier else []
-    return [fault for fault in faults if get_finding_key(fault) not in accepted_keys]
+    return earlier.column_faults if earlier else []
+
+
+def _describe_dependence(keys: list[FindingKey]) -> Iterator[str]:
+    if names := ", ".join(repr(column) for _, column, _ in keys):
+        yield (
+            f"at a bank without the optional {names:.200}, the alert rate would change by a factor "
+            f"of {MAX_ALERT_RATE_FACTOR:g} or more"
+        )
 
 
 def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archive) -> Iterator[str]:
@@ -190,7 +258,9 @@ def _check_accumulated_loss(
             return
         earlier = archive.find_job(version)
         step = earlier.promotion and earlier.promotion.auc_difference
-        if not (earlier.promotion and step and earlier.table_digests == job.table_digests):
+        is_same_table = earlier.table_digests.get("holdout") == job.table_digests.get("holdout")
+        # Only an operator promotes another version than a job's last, which starts a new chain.
+        if not (earlier.promotion and step and is_same_table and version == earlier.last_version):
             return
         promotion, version = earlier.promotion, earlier.promotion.baseline_version
         difference = msgspec.structs.replace(
@@ -248,7 +318,8 @@ def _find_absent_holders(
         return {}
     promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
     updates = [*state.accepted.values(), *record.updates]
-    shares = compute_fraud_shares(updates, job.row_ceilings, job.plan.start_version, record.version)
+    start_version = max(job.plan.start_version, record.version - 2 * MAX_ABSENT_ROUND_COUNT)
+    shares = compute_fraud_shares(updates, job.row_ceilings, start_version, record.version)
     holders = promoted_job.large_holders
 
     def has_waited_for(share: float) -> bool:
@@ -257,6 +328,8 @@ def _find_absent_holders(
             other.table_digests.get("holdout")
             for other in state.jobs[promoted_job.job_id :]
             if other.promotion
+            and other.start_index > state.promotion_index
+            and not other.is_trial
             and any(2 * holders.get(name, 0) >= share for name in other.promotion.absent_members)
         }
         return len(table_digests - {job.table_digests.get("holdout")}) >= MAX_ABSENT_TABLE_COUNT

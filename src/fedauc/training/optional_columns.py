@@ -1,0 +1,46 @@
+"""Measures whether a model's thresholds also hold at a bank that lacks its optional columns."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedauc.algorithms.factory import create_spec_model
+from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
+from fedauc.algorithms.thresholds import ALERT_RATE, MAX_ALERT_RATE_FACTOR
+from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.training.holdout_chunks import Part, decode_part
+
+MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
+
+
+def depends_on_optional_columns(
+    settings: ModelSettings, spec: FeatureSpec, weights: bytes, chunks: Sequence[bytes]
+) -> bool:
+    """Return whether the alert rate of the legitimate rows in `chunks` changes without them."""
+    rows = np.concatenate([decode_part(chunks, part, spec.input_width)[1] for part in Part])
+    alert_count = max(MIN_ALERT_COUNT, int(ALERT_RATE * len(rows)))
+    if len(rows) < 2 * alert_count:
+        return False
+    model, vector = create_spec_model(settings, spec), np.frombuffer(weights, np.float32)
+    scores = compute_precise_scores(model, vector, rows)
+    threshold = np.sort(scores)[-alert_count]
+    clear_optional_inputs(spec, rows)
+    low, high = sorted(
+        int((values >= threshold).sum())
+        for values in (scores, compute_precise_scores(model, vector, rows))
+    )
+    return high >= MAX_ALERT_RATE_FACTOR * low
+
+
+def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:
+    """Replace the inputs of each optional column by those of a missing value."""
+    offset = 0
+    for feature in spec.features:
+        inputs = rows[:, offset : (offset := offset + feature.width)]
+        if feature.column not in spec.optional_columns:
+            continue
+        inputs[:] = 0
+        if isinstance(feature, NumericFeature):
+            inputs[:, -1] = feature.has_missing_indicator
+        elif 0 <= (index := feature.get_matcher().find_index("")) < len(feature.categories):
+            inputs[:, bool(feature.quantity) + index] = 1

@@ -1,0 +1,127 @@
+"""The verdict on a held-out table does not depend on how the job starts, or on its network."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import torch
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.algorithms.model import ModelSettings
+from fedauc.api import FedaucError, JobSpec, TrainedModel, predict_table
+from fedauc.client.job_check import check_job
+from fedauc.client.submission import read_job_holdout
+from testing.table_corruptions import CORRUPTIONS, corrupt_table
+
+BUILT_IN = ModelSettings(hidden_sizes=())
+MODULE = ModelSettings(module=f"{__name__}:create_module")
+
+
+def create_module(input_width):
+    return torch.nn.Linear(input_width, 1)
+
+
+def create_table(seed, fraud_count=600, legitimate_count=4000):
+    generator = np.random.default_rng(seed)
+    labels = generator.permutation(fraud_count + legitimate_count) < fraud_count
+    values = generator.normal(0.8 * labels, 1, (6, len(labels)))
+    is_present = generator.random((2, len(labels))) < 0.5
+    return pa.table(
+        {
+            "amount": np.exp(3 + values[0]),
+            "balance": values[1],
+            "velocity": values[2],
+            "device_risk": np.where(is_present[0], values[3], np.nan),
+            "fee": np.exp(values[4]) * is_present[1],
+            "attempts": values[5].round().clip(-2, 2) + 2,
+            "channel": generator.choice(["web", "shop", "phone"], len(labels)),
+            "label": labels,
+        }
+    )
+
+
+def create_models(table, path):
+    """Return a built-in model and a module. Each scores the sum of the continuous inputs."""
+    pq.write_table(table, path)
+    holdout, models = read_job_holdout(JobSpec(holdout=str(path)), None), []
+    weights = np.concatenate(
+        [np.eye(item.width)[0] * (item.column != "channel") for item in holdout.spec.features]
+    )
+    for settings in BUILT_IN, MODULE:
+        model = TrainedModel(
+            version=1,
+            job_name="daily",
+            label="label",
+            feature_spec=holdout.spec,
+            model_settings=settings,
+            weights=np.float32([*weights, 0]).tobytes(),
+        )
+        scores = predict_table(model, table, [MODULE.module])[::2]
+        metrics = compute_metrics(scores[holdout.labels[::2]], scores[~holdout.labels[::2]])
+        models.append(msgspec.structs.replace(model, metrics=metrics))
+    return models
+
+
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    return create_models(create_table(0), tmp_path_factory.mktemp("verdicts") / "first.parquet")
+
+
+def list_verdicts(models, table, directory):
+    """Return whether a cold start, a warm start and a module's warm start refuse `table`."""
+    pq.write_table(table, path := directory / "holdout.parquet")
+    verdicts = []
+    for parent, promoted in (None, models[0]), *zip(models, models, strict=True):
+        spec = JobSpec(holdout=str(path), model=promoted.model_settings)
+        try:
+            verdicts.append(check_job(spec, parent, promoted).has_fault)
+        except FedaucError:
+            verdicts.append(True)
+    return verdicts
+
+
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_correct_table_passes(models, tmp_path, seed):
+    assert list_verdicts(models, create_table(seed), tmp_path) == [False] * 3
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+def test_corrupted_table_has_one_verdict(models, tmp_path, corruption, seed):
+    table, names = corrupt_table(create_table(seed), corruption, seed)
+    assert len(set(verdicts := list_verdicts(models, table, tmp_path))) == 1, (verdicts, names)
+
+
+@pytest.mark.parametrize(
+    ("column", "values", "is_refused"),
+    [
+        ("device_risk", [np.nan], True),
+        ("fee", [0.0], True),
+        ("attempts", [np.nan], True),
+        ("attempts", [-999.0], True),
+        ("attempts", [2.0], False),
+        ("channel", [""], True),
+        ("channel", ["app", "kiosk"], False),
+        ("channel", [f"id-{index}" for index in range(5000)], True),
+    ],
+)
+def test_replaced_column_has_one_verdict(models, tmp_path, column, values, is_refused):
+    table = create_table(1)
+    table = table.drop(column).append_column(column, [np.resize(values, len(table))])
+    assert list_verdicts(models, table, tmp_path) == [is_refused] * 3
+
+
+def test_members_get_the_statistics_of_the_jobs_own_table(models, tmp_path):
+    pq.write_table(create_table(1), path := tmp_path / "holdout.parquet")
+    warm, module = (read_job_holdout(JobSpec(holdout=str(path)), model).spec for model in models)
+    assert module.statistics == warm.statistics != models[0].feature_spec.statistics
+
+
+def test_unreported_fraud_that_would_halve_the_recall_is_refused(tmp_path):
+    models = create_models(create_table(0, 4000, 100_000), tmp_path / "first.parquet")
+    table = create_table(1, 4000, 100_000)
+    assert list_verdicts(models, table, tmp_path) == [False] * 3
+    labels = table["label"].to_numpy() & (np.random.default_rng(0).random(len(table)) > 0.45)
+    table = table.drop("label").append_column("label", [labels])
+    assert list_verdicts(models, table, tmp_path) == [True] * 3

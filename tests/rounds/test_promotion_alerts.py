@@ -1,0 +1,79 @@
+"""A promotion must keep the alerts at the exported thresholds, which the AUC hardly reflects."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedauc.algorithms.model import ModelSettings
+from fedauc.protocol.job import JobSpec
+from fedauc.protocol.operator_messages import Baseline, SubmitJob
+from fedauc.rounds.records import ChunkStored, compute_digest
+from fedauc.rounds.submission import create_job_record
+from fedauc.training.holdout import select_probe_rows
+from fedauc.training.holdout_chunks import encode_holdout_chunks
+from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
+from tests.rounds.test_promotion import ROW_COUNTS, finish_with_promotion
+from tests.rounds.test_promotion_order import promote_version
+
+LABELS = np.arange(31_000) < 1000
+FEATURES = np.concatenate([generate_rows(7, 1000, 1), generate_rows(8, 30_000, 0)])
+
+
+def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optional_columns=()):
+    coordinator, state = system.coordinator, system.coordinator.state
+    chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
+    for chunk in chunks:
+        coordinator.propose_record(ChunkStored(chunk))
+    system.run_until_idle()
+    *digests, score_digest = map(compute_digest, chunks)
+    request = SubmitJob(
+        "request",
+        JobSpec(model=ModelSettings(hidden_sizes=(4,)), rounds=8),
+        msgspec.structs.replace(FEATURE_SPEC, optional_columns=optional_columns),
+        select_probe_rows(features.__getitem__, len(features)),
+        digests,
+        baseline=Baseline(state.promoted_version, [score_digest])
+        if state.promoted_version
+        else None,
+    )
+    record = create_job_record(request, state, coordinator.archive, system.engine, system.now)
+    coordinator.propose_record(record)
+
+
+def run_job(system, **options):
+    start_job(system, **options)
+    system.run_until_idle()
+    return finish_with_promotion(system)
+
+
+@pytest.fixture
+def system():
+    system = System(ROW_COUNTS)
+    assert run_job(system).is_promoted
+    return system
+
+
+def test_higher_auc_does_not_replace_a_far_higher_recall(system):
+    baseline_scores = FEATURES[:, 0] + 10 * (np.arange(len(LABELS)) < 200)
+    promotion = run_job(system, baseline_scores=baseline_scores)
+    assert promotion.auc_difference.value > 0
+    assert not promotion.is_promoted
+    assert "the recall at 0.1% false positives falls from 0.2" in promotion.reason
+
+
+def test_model_whose_alerts_need_an_optional_column_needs_one_manual_promotion(system):
+    promotion = run_job(system, optional_columns=("b",))
+    assert not promotion.is_promoted
+    assert "without the optional 'b'" in promotion.reason
+    promote_version(system, system.coordinator.state.version, "accept")
+    assert run_job(system, optional_columns=("b",)).is_promoted
+
+
+def test_optional_column_that_hardly_changes_the_alerts_meets_no_objection(system):
+    promotion = run_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=("b",))
+    assert not promotion.column_faults and "optional" not in promotion.reason
+
+
+def test_first_job_is_promoted_but_names_the_optional_column():
+    promotion = run_job(System(ROW_COUNTS), optional_columns=("b",))
+    assert promotion.is_promoted and "without the optional 'b'" in promotion.reason
