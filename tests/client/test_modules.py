@@ -4,15 +4,19 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
-from fedauc.algorithms.factory import create_model, create_spec_model
+from fedauc.algorithms.factory import create_model, create_spec_model, transfer_weights
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.api import export_onnx, load_model, predict_table, save_model
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.data.holdout import read_holdout
+from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.errors import FedaucError
 from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.data.support import write_parquet
+from tests.data.test_inherited_features import create_shop_table, list_shops
 
 MODULE = f"{__name__}:create_network"
 KNOTS = (-5.0, 0.0, 5.0)
@@ -146,3 +150,20 @@ def test_row_norms_are_right_if_a_layer_has_no_gradient(install_network, names, 
     gradients = np.array(list(map(jacobian.sum_gradients, np.eye(60, dtype=np.float32))), float)
     expected = np.sqrt(np.square(gradients @ np.transpose(metric._norm_vectors)).mean(axis=1))
     np.testing.assert_allclose(metric.compute_row_norms(model, weights, rows), expected, rtol=0.18)
+
+
+def test_warm_start_hides_and_lists_values_without_moving_them(tmp_path):
+    names = list_shops(300)
+    table = create_shop_table(names)
+    path = write_parquet(tmp_path / "holdout.parquet", table)
+    absent_names = [f"Shop {index}" for index in range(300, 600)]
+    feature = CategoricalFeature("merchant", ("Mall", *names[:9]), (*names[9:300], *absent_names))
+    model = create_basis_model(FeatureSpec((feature,)), module=MODULE)
+    expected = predict_table(model, table, [MODULE])
+    for public in (), ("merchant",), ():
+        spec = read_holdout(path, "label", FeatureSettings(public=public), model.feature_spec).spec
+        assert repr(spec.features).count("Shop") == 300 * len(public)
+        assert bool(spec.features[0].get_matcher().indexes_by_digest) != bool(public)
+        weights = transfer_weights(model.model_settings, model.feature_spec, spec, model.weights)
+        model = replace(model, feature_spec=spec, weights=weights)
+        np.testing.assert_array_equal(predict_table(model, table, [MODULE]), expected)

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.api import export_onnx, predict_table
+from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, get_feature
 from tests.data.test_hidden_values import warm_start
@@ -90,3 +91,13 @@ def test_parents_identifier_becomes_a_feature_only_if_declared(
     for _ in range(2):
         model = warm_start(tmp_path, model, table, **settings)
         assert ("count_per_card_id" in model.feature_spec.column_names) == is_feature
+
+
+def test_warm_start_hides_a_parents_texts_in_a_column_of_personal_names(tmp_path):
+    names = list_shops(300)
+    feature = CategoricalFeature("customer_name", tuple(names[:16]), tuple(names[16:300]))
+    parent = create_basis_model(FeatureSpec((feature,)))
+    table = create_shop_table(names).rename_columns({"merchant": "customer_name"})
+    model = warm_start(tmp_path, parent, table)
+    assert "Shop" not in repr(model.feature_spec)
+    assert_equal_scores(model, parent, table[:300])

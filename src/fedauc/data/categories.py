@@ -44,7 +44,8 @@ class CategoricalColumn:
         self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
     ) -> None:
         self._counts = counts
-        self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total())
+        # `counts` is empty for a column of identifiers, whose inherited texts must all be hidden.
+        self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total() or 1)
         self.parent_categories = parent.categories if parent else ()
         self.parent_lookup_values = parent.lookup_values if parent else ()
         texts = [v for v in counts if counts[v] >= MIN_CATEGORY_ROWS and len(v) <= MAX_TEXT_LENGTH]
