@@ -42,6 +42,10 @@ class Truncate(Attack):
         if isinstance(message, Update):
             return [Update(message.job_id, message.base_version, b"short")]
         return [message]
+
+class Withhold(Attack):
+    def change_message(self, message):
+        return [] if isinstance(message, Update) else [message]
 """
 
 
@@ -293,10 +297,18 @@ def test_consortium_without_fraud_gives_one_message(simulation):
     assert simulation.read_report()["versions"] == []
 
 
-def test_job_without_a_possible_quorum_ends_with_the_reason(simulation):
-    scenario = {"hostile": [{"fraction": 0.5, "attacks": ["malformed"]}]}
+@pytest.mark.parametrize(
+    ("attack", "reason"),
+    [
+        ("user_attack:Withhold", "waiting for connected members:"),
+        ("malformed", "every member has answered, but there are"),
+    ],
+)
+def test_job_without_a_possible_quorum_ends_with_the_reason(simulation, attack, reason):
+    (simulation.directory / "user_attack.py").write_text(USER_ATTACK)
+    scenario = {"hostile": [{"fraction": 0.5, "attacks": [attack]}]}
     message = simulation.run_to_error("--stall-timeout=8", scenario=scenario)
-    assert "no quorum: updates from 6 of 12 members; 8 are required" in message
+    assert f"{reason} updates from 6 of 12 members; 8 are required" in message
     assert simulation.read_report()["violations"] == []
 
 
