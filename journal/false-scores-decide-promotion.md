@@ -13,6 +13,9 @@ could be 40% of a class's holders, a cap could favor them, and there is none.
 **Failed attempt.** Without the cap, members whose scores differ by a shift of 0.3 deviations hid a liar with 39%: the
 estimated separation was up to 2.6 times the true one, or negative.
 
+**A regression, found by the test suite.** With three fraud holders, an honest one was an outlier in some versions only. The estimate jumped
+between 0.83 and 0.91, which blocked a good warm start. Two compared versions now share their weights, and in a consortium of up to ten, a class needs five holders to have outliers.
+
 **What remains.** These are ratios of the estimated to the true separation, for normal scores, seven kinds of false scores from 5% of the members
 with 39% of the weight, and five seeds. An objection needs less than 0.6 of the table's separation.
 

@@ -5,7 +5,7 @@ from statistics import NormalDist
 import numpy as np
 import pytest
 
-from fedauc.algorithms.pool import GROUP_DTYPE, Segment
+from fedauc.algorithms.pool import GROUP_DTYPE, Segment, decode_segment
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.rounds.member_evidence import estimate_member_auc
 
@@ -59,3 +59,27 @@ def test_hostile_majority_of_the_fraud_holders_does_not_decide(attack):
     entries = encode_entries(shares, 5, 1.5, FALSE_SCORES[attack], np.random.default_rng(0))
     # No cap applies, so the hostile members keep 39% of the weight. An objection needs a 40% loss.
     assert estimate_distance(entries) == pytest.approx(1.5, rel=0.25)
+
+
+@pytest.mark.parametrize("member_count", [3, 6, 12])
+def test_unusual_honest_member_has_one_weight_in_both_compared_versions(member_count):
+    shares = np.full((member_count, 2), 1 / member_count)
+    for seed, shift in enumerate(np.linspace(0.1, 1.5, 30)):
+        first = encode_entries(
+            shares,
+            1,
+            1.5,
+            lambda scores, sign, shift=shift: scores - shift * sign,
+            np.random.default_rng(seed),
+        )
+        segment = decode_segment(first)
+        groups = segment.groups.copy()
+        groups["weight"][:2] /= 4
+        second = Segment(groups, segment.codes).encode_entries()
+        assert estimate_member_auc(first, second) == estimate_member_auc(second, first)
+
+
+def test_three_members_all_count_however_they_differ():
+    shares, generator = np.full((3, 2), 1 / 3), np.random.default_rng(0)
+    entries = encode_entries(shares, 1, 2, FALSE_SCORES["worse"], generator)
+    assert estimate_distance(entries) < 1.3

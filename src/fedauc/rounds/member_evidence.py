@@ -13,7 +13,7 @@ from fedauc.algorithms.pool import decode_segment
 from fedauc.protocol.data_report import MAX_FINDING_LENGTH, DataFinding, DataReport
 from fedauc.rounds.records import UpdateRecord
 from fedauc.screening.admission import compute_class_weights, convert_row_ceilings
-from fedauc.screening.robust_auc import estimate_robust_auc
+from fedauc.screening.robust_auc import compute_robust_weights, compute_weighted_auc
 
 MIN_VOTING_ROW_COUNT = 30  # A member with fewer rows can detect few differences.
 # A member with fewer fraud rows cannot be the main holder of a pattern that a job learns.
@@ -61,14 +61,19 @@ def estimate_member_auc(
 ) -> tuple[float, int] | None:
     """Return the AUC of one version's pool entries, and the count of their fraud scores.
 
-    With `paired_entries` of another version, only the members that are in both count.
+    With `paired_entries` of another version, each member's class has the lower of its weights in
+    the two. Otherwise a member that is absent or an outlier in only one would change the AUC.
     """
-    segment = decode_segment(pool_entries)
-    weights = segment.groups["weight"].astype(np.float64)
-    if paired_entries is not None:
-        paired_members = decode_segment(paired_entries).groups["member_index"]
-        weights *= np.isin(segment.groups["member_index"], paired_members)
-    return estimate_robust_auc(segment, weights)
+    segments = [decode_segment(data) for data in (pool_entries, paired_entries) if data is not None]
+    keys = [2 * item.groups["member_index"] + item.groups["class_index"] for item in segments]
+    masks = [np.isin(own, other) for own, other in zip(keys, keys[::-1], strict=True)]
+    robust_weights = [
+        compute_robust_weights(item, item.groups["weight"].astype(np.float64) * mask)[mask]
+        for item, mask in zip(segments, masks, strict=True)
+    ]
+    weights = np.zeros(len(keys[0]))
+    weights[masks[0]] = np.min(robust_weights, axis=0)  # The groups are ordered by their keys.
+    return compute_weighted_auc(segments[0], weights)
 
 
 def compute_fraud_shares(

@@ -20,24 +20,38 @@ HOSTILE_MEMBER_SHARE = 0.05
 MAX_HOSTILE_WEIGHT_SHARE = 0.4  # Of a class: 30% of its rows, declared at 1.5 times their count.
 LIMITED_WEIGHT_SHARE = 0.15
 ITERATION_COUNT = 6  # Each improves the other class's distribution, and the centre.
+MIN_GROUP_COUNT = 5  # Fewer groups do not show how much honest members differ.
 MAX_Z_SCORE = 2.0
 DECAY_EXPONENT = 4  # Of the weight of a group beyond its tolerance.
 
 
-def estimate_robust_auc(segment: Segment, weights: Vector) -> tuple[float, int] | None:
-    """Return the AUC and the effective count of fraud scores, or None if a class has no weight.
-
-    `weights` has one entry per group.
-    """
-    masks = [(segment.groups["class_index"] == index) & (weights > 0) for index in range(2)]
-    if not all(mask.any() for mask in masks):
-        return None
-    fraud, legitimate = (_ClassScores(segment, weights, mask) for mask in masks)
+def compute_robust_weights(segment: Segment, weights: Vector) -> Vector:
+    """Return each group's share of its class, or zeros if a class has none of `weights`."""
+    result = np.zeros(len(weights))
+    if not (masks := _list_class_masks(segment, weights)):
+        return result
+    hostile_count = round(HOSTILE_MEMBER_SHARE * len(np.unique(segment.groups["member_index"])))
+    fraud, legitimate = (_ClassScores(segment, weights, mask, hostile_count) for mask in masks)
     for iteration in range(ITERATION_COUNT):
         fraud.reweight_groups(legitimate.compute_ranks(), uses_median=iteration == 0)
         legitimate.reweight_groups(1 - fraud.compute_ranks(), uses_median=iteration == 0)
+    for mask, scores in zip(masks, (fraud, legitimate), strict=True):
+        result[mask] = scores.weights / scores.weights.sum()
+    return result
+
+
+def compute_weighted_auc(segment: Segment, weights: Vector) -> tuple[float, int] | None:
+    """Return the AUC and the effective count of fraud scores, or None if a class has no weight."""
+    if not (masks := _list_class_masks(segment, weights)):
+        return None
+    fraud, legitimate = (_ClassScores(segment, weights, mask, 0) for mask in masks)
     auc = np.average(fraud.compute_group_means(legitimate.compute_ranks()), weights=fraud.weights)
     return float(auc), round(fraud.weights.sum() ** 2 / (fraud.weights**2 / fraud.counts).sum())
+
+
+def _list_class_masks(segment: Segment, weights: Vector) -> list[NDArray[np.bool_]]:
+    masks = [(segment.groups["class_index"] == index) & (weights > 0) for index in range(2)]
+    return masks if all(mask.any() for mask in masks) else []
 
 
 def _limit_weights(weights: Vector, hostile_count: int) -> Vector:
@@ -53,10 +67,12 @@ def _limit_weights(weights: Vector, hostile_count: int) -> Vector:
 class _ClassScores:
     """The groups of one class. A table has one value per score code, from the lowest."""
 
-    def __init__(self, segment: Segment, weights: Vector, mask: NDArray[np.bool_]) -> None:
+    def __init__(
+        self, segment: Segment, weights: Vector, mask: NDArray[np.bool_], hostile_count: int
+    ) -> None:
         counts = segment.groups["score_count"].astype(np.intp)
         self.counts = counts[mask]
-        hostile_count = round(HOSTILE_MEMBER_SHARE * len(np.unique(segment.groups["member_index"])))
+        self._may_have_outliers = hostile_count > 0 or len(self.counts) >= MIN_GROUP_COUNT
         self.weights = self._full_weights = _limit_weights(weights[mask], hostile_count)
         self._table_indexes = segment.codes[mask.repeat(counts)].astype(np.intp) + MAX_SCORE_CODE
         self._row_counts = weights[mask] * self._compute_median(self.counts / weights[mask])
@@ -72,6 +88,8 @@ class _ClassScores:
         return np.asarray(np.add.reduceat(table[self._table_indexes], starts) / self.counts)
 
     def reweight_groups(self, placements: Vector, uses_median: bool) -> None:
+        if not self._may_have_outliers:
+            return
         means = self.compute_group_means(placements)
         mean = np.average(means, weights=self.weights)
         variance = np.average(
