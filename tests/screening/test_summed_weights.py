@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.pool import decode_segment
+from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.screening.cohort import Cohort, compute_mass_ratios
 from fedauc.screening.leader import LeaderScreening
@@ -90,6 +91,18 @@ def test_discrepancy_is_that_of_the_sum_after_its_levels_are_limited(monkeypatch
     expected = compute_mass_ratios(reference[:, -1], means[:, -1]) @ means - reference.sum(axis=0)
     actual = compare_to_reference(cohort, multipliers).discrepancy
     np.testing.assert_allclose(actual, expected, atol=1e-4 * abs(expected).max())
+
+
+def test_scores_of_an_excluded_member_do_not_enter_the_pool_with_another_members():
+    job = Job(create_consortium([(20, 300)] * 30), TrainingSettings(model=MODEL))
+    for _ in range(6):
+        updates = job.compute_updates()
+        declare_counts(updates[0], [4096, 300], [4096, 300])  # It then has no masked histogram.
+        updates[1].score_codes[0][:] = -MAX_SCORE_CODE
+        for index in (0, 1):
+            updates[index].gradients[1] *= -1
+        codes = decode_segment(job.apply_updates(updates).pool_entries).codes
+        assert len(codes) > 7000 and codes.min() > -MAX_SCORE_CODE
 
 
 def test_score_flood_of_the_largest_consortium_fits_a_log_entry():
