@@ -4,7 +4,7 @@
 
 | Case | Attempt | Result |
 |---|---|---|
-| Old partitions after a change of unit by 5 to 25 | Store the held-out table's medians. A fault if the table has moved, and a new partition has left the unit of all baselines | **Kept:** `test_unit_change_by_a_factor_of_ten_leaves_out_the_old_unit` |
+| Old partitions after a change of unit by 5 to 25 | Store the held-out table's medians. A fault if the table has moved, and a new partition has left the unit of all baselines. A column's fault stays with its path, since late labels rewrite old partitions | **Kept:** `test_unit_change_by_a_factor_of_ten_leaves_out_the_old_unit` |
 | One negated or -999 partition in a first job gave no finding | Report disjoint values if most other partitions are like the table | **Kept:** `test_first_job_reports_a_partition_with_disjoint_values` |
 | That partition trains | Make gross findings of a first job faults | Seven tests fail, among them a bank that never has a column, a date column and files per kind of transaction |
 | 35% of a file in cents | Make a tail shift a fault | Five tests fail: days with salaries or card testing are left out |

@@ -27,22 +27,6 @@ def test_days_in_cents_in_a_single_file_are_not_used(tmp_path, bad_day_count):
     assert bank.row_count <= 200 * (30 - bad_day_count)
 
 
-@mark_known_issue(
-    "baselines in the old unit excuse a rewritten partition that is under 25 times off"
-)
-def test_partition_that_is_rewritten_in_the_old_unit_is_not_used(tmp_path):
-    def change_unit(columns):
-        return {"amount": 10 * columns["amount"]}
-
-    bank = WindowBank(tmp_path, day_count=3)
-    bank.run_job()
-    bank.fit_spec(change_unit)
-    bank.run_day(change_unit)
-    pq.write_table(bank.draw_table(), bank.paths[0])
-    bank.run_job()
-    assert bank.row_count == ROW_COUNT
-
-
 @mark_known_issue("a first job has no baseline that separates a fault from an unusual partition")
 @pytest.mark.parametrize(("column", "value"), [("label", False), ("velocity", -999)])
 def test_constant_column_is_a_fault_in_a_first_job(tmp_path, column, value):

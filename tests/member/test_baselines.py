@@ -168,6 +168,19 @@ def test_partitions_with_wrong_labels_leave_a_valid_one_in(tmp_path, change, is_
     assert bank.report.row_counts[0] == 5 * 30 + 12
 
 
+def test_partition_that_is_rewritten_in_the_old_unit_is_not_used(tmp_path):
+    def change_unit(columns):
+        return {"amount": 10 * columns["amount"]}
+
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.run_job()
+    bank.fit_spec(change_unit)
+    bank.run_day(change_unit)
+    pq.write_table(bank.draw_table(), bank.paths[0])
+    bank.run_job()
+    assert bank.row_count == ROW_COUNT
+
+
 def test_rarer_label_is_no_fault(tmp_path):
     def add_label(columns):
         return {"takeover": columns["label"] & (columns["label"].cumsum() <= 20)}

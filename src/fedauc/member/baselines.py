@@ -38,7 +38,10 @@ class Baselines:
         self._label_columns = self._collect_checked_columns(self._label_jobs)
         self._any_label_columns = self._collect_checked_columns(history.jobs)
         self._fault_keys: dict[str, set[FindingKey]] = defaultdict(set)
+        checksums = {(os.fsencode(p.path), sum(p.row_counts)): p.checksum for p in partitions}
         for fault in history.faults:
+            if fault.column and (checksum := checksums.get((fault.path, sum(fault.row_counts)))):
+                self._fault_keys[checksum].add((fault.kind, fault.column))
             row_counts = self._row_counts.get(fault.checksum)
             if fault.column or (fault.label, fault.row_counts) == (self.label, row_counts):
                 self._fault_keys[fault.checksum].add((fault.kind, fault.column))

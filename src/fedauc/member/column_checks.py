@@ -2,8 +2,8 @@
 
 A difference from the held-out table is a finding. It is a fault, which leaves the partition out,
 only if it is gross and no baseline shares it. So a bank that is unusual but steady takes part, as
-does one whose change the held-out table shares. A fault lasts while the partition's content is the
-same and its difference is gross. See journal/data-checks.md.
+does one whose change the held-out table shares. A fault lasts while the partition's difference is
+gross, also if its file is renamed or rewritten. See journal/data-checks.md.
 """
 
 import math

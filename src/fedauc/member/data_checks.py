@@ -85,7 +85,9 @@ def check_partitions(
             faulty.update(partitions)
             key = message.kind, message.column
             faults += [
-                FaultRecord(item.checksum, baselines.label, item.row_counts, *key)
+                FaultRecord(
+                    item.checksum, baselines.label, item.row_counts, *key, os.fsencode(item.path)
+                )
                 for item in partitions
             ]
         findings.append(_name_partitions(message, partitions, len(entries)))
@@ -176,12 +178,15 @@ def _merge_faults(
 ) -> list[FaultRecord]:
     """A fault ends when a job with its label and its column uses the partition."""
     used_keys = {(item.checksum, baselines.label, item.row_counts) for item in used}
-    faults = [
-        fault
-        for fault in dict.fromkeys(baselines.faults + added)
-        if (fault.checksum, fault.label, fault.row_counts) not in used_keys
-        or (fault.column and fault.column not in baselines.read_keys)
-    ]
+    used_paths = {os.fsencode(partition.path) for partition in used}
+    faults: dict[FaultRecord, None] = {}
+    for fault in baselines.faults + added:
+        if not fault.column or fault.column in baselines.read_keys:
+            if (fault.checksum, fault.label, fault.row_counts) in used_keys:
+                continue
+            if fault.label == baselines.label and fault.path in used_paths:
+                fault = replace(fault, path=b"")
+        faults[fault] = None
     checksums = {partition.checksum for partition in (*used, *faulty)}
     absent = [fault for fault in faults if fault.checksum not in checksums]
     present = [fault for fault in faults if fault.checksum in checksums]
