@@ -10,6 +10,7 @@ from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
 from fedauc.client.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
+from fedauc.deployment.roster import mark_revoked
 from fedauc.protocol import operator_messages as api
 from fedauc.replication.interface import LogStatus
 from fedauc.timeouts import TIMEOUTS
@@ -23,6 +24,7 @@ class StubCluster:
     leader_id = 1
     is_answering = True
     replicated_bytes = 0
+    revoked_serials = ([], [], [])  # What each replica reports.
     remaining_bytes = 0  # Each status reports one more, and then the held requests are answered.
 
     async def connect(self, directory, timeout_seconds, bytes_per_second=None):
@@ -51,7 +53,10 @@ class StubCluster:
                     self.remaining_bytes -= 1
                 while held_calls and not self.remaining_bytes:
                     answer_call(held_calls.pop())
-                fields = {"replicated_bytes": self.replicated_bytes}
+                fields = {
+                    "replicated_bytes": self.replicated_bytes,
+                    "revoked_serials": self.revoked_serials[replica_id],
+                }
                 outcome, body = "ok", msgspec.structs.asdict(status) | fields
             elif self.remaining_bytes:
                 held_calls.append(data)
@@ -110,3 +115,26 @@ async def test_request_does_not_time_out_while_the_leader_replicates(cluster, tm
     cluster.remaining_bytes = 8
     results = await asyncio.gather(client.call_leader(CHUNK, int), return_exceptions=True)
     assert results == [1]
+
+
+@pytest.mark.parametrize("source", ["roster", "peers"])
+@run_in_loop
+async def test_revoked_leader_receives_no_request(cluster, tmp_path, source):
+    config = (await cluster.connect(tmp_path, timeout_seconds=1)).config
+    if source == "roster":
+        mark_revoked(config.directory, "replica", "1")
+    else:
+        serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
+        cluster.revoked_serials = [serial], [], [serial]
+    client = close_after_test(ClusterConnection(msgspec.structs.replace(config), 1))
+    with pytest.raises(UnavailableError):
+        await client.call_leader(CHUNK, int)
+    assert cluster.links[1].upstream_bytes < len(CHUNK.data)
+
+
+@run_in_loop
+async def test_one_replica_cannot_revoke_the_leader(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=20)
+    serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
+    cluster.revoked_serials = [serial], [], []
+    assert await client.call_leader(CHUNK, int) == 1

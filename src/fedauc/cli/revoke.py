@@ -18,14 +18,23 @@ def revoke_identity(
     from fedauc.client.cluster import Cluster
     from fedauc.deployment.config import load_operator_config
     from fedauc.deployment.roster import mark_revoked
+    from fedauc.transport.endpoints import CredentialsRejectedError
 
-    operator_directory = load_operator_config(directory / "operator").directory
-    serials = mark_revoked(operator_directory, role, name)
-    try:
-        with Cluster(operator_directory) as cluster:
+    config = load_operator_config(directory / "operator")
+    # The client reads the roster before its change, so that it still informs a revoked replica.
+    with Cluster(config.directory) as cluster:
+        serials = mark_revoked(config.directory, role, name)
+        try:
             cluster.revoke(serials)
-    except FedaucError as error:
-        raise FedaucError(
-            f"the revocation is not confirmed; repeat the command: {error}"
-        ) from error
+            # A roster from a backup lacks the certificates that were issued after it.
+            if unknown_serials := sorted(set(cluster.list_serials(role, name)) - set(serials)):
+                cluster.revoke(unknown_serials)
+                serials += unknown_serials
+        except FedaucError as error:
+            is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
+            # An operator who repeats its own revocation is confirmed by the refusal.
+            if not (is_refused and serials[-1] == config.credentials.identity.serial):
+                raise FedaucError(
+                    f"the revocation is not confirmed; repeat the command: {error}"
+                ) from error
     print(f"revoked {role} {name}: {len(serials)} certificate(s)")

@@ -5,6 +5,7 @@ import importlib
 import sys
 import uuid
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from numbers import Integral
 from pathlib import Path
 from types import NoneType
@@ -15,7 +16,9 @@ import msgspec
 from fedauc.client.connection import ClusterConnection, RequestError, Result
 from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
+from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
@@ -51,10 +54,30 @@ class AsyncCluster:
         return await asyncio.gather(*map(get_status, range(len(self._connection.config.replicas))))
 
     async def publish_roster(self) -> None:
+        # The cluster lacks a revocation that was not confirmed, or that a restore discarded.
+        if serials := load_roster(self._connection.config.directory).list_revoked_serials():
+            await self._call_leader(api.Revoke(serials), NoneType)
         await self._call_leader(api.Enroll(self._connection.config.read_roster()), NoneType)
 
     async def revoke(self, serials: list[int]) -> None:
+        """Return once `serials` are revoked in the log, and at every replica that responds."""
+        config = self._connection.config
+        request = api.RefuseSerials(sorted(set(serials) - {config.credentials.identity.serial}))
+
+        async def notify_replica(replica_id: int) -> None:
+            with suppress(FedaucError, TimeoutError, OverflowError):  # `Revoke` reports the error.
+                call = self._connection.call_replica(replica_id, request, NoneType)
+                await asyncio.wait_for(call, TIMEOUTS.status_seconds)
+
+        await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
         await self._call_leader(api.Revoke(serials), NoneType)
+        config.credentials.revocations.add_serials(serials)
+
+    async def list_serials(self, role: Role, name: str) -> list[int]:
+        """Return the serials of a member that the log holds, or of a replica that has answered."""
+        if role == "member":
+            return await self._call_leader(api.ListMemberSerials(name), list[int])
+        return self._connection.list_replica_serials(name) if role == "replica" else []
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.

@@ -18,6 +18,7 @@ import uvloop
 from fedauc.client.async_cluster import DEFAULT_TIMEOUT_SECONDS, AsyncCluster
 from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.job_report import JobReport
@@ -71,6 +72,9 @@ class Cluster:
 
     def revoke(self, serials: list[int]) -> None:
         self._run_coroutine(self._cluster.revoke(serials))
+
+    def list_serials(self, role: Role, name: str) -> list[int]:
+        return self._run_coroutine(self._cluster.list_serials(role, name))
 
     def submit_job(self, job: JobSpec | str | Path, request_id: str | None = None) -> api.Job:
         """Start a job from its spec or its file. `AsyncCluster.submit_job` explains the ID."""

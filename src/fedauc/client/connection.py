@@ -1,7 +1,8 @@
 """Sends an operator's requests to whichever replica leads, and repeats them across failover.
 
 A request goes only to a replica that says that it leads, so a large one crosses the link once.
-The others get status probes, which concurrent requests share.
+The others get status probes, which concurrent requests share, and which tell whether the leader's
+certificate is revoked.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import msgspec
 
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
+from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import PROTOCOL_VERSION, require_same_protocol
 from fedauc.timeouts import TIMEOUTS
@@ -58,6 +60,8 @@ class ClusterConnection:
         self.config = config
         self._timeout_seconds = timeout_seconds
         self._leader_id: int | None = None
+        self._leader_connection: Connection | None = None  # Has passed `_verify_leader`.
+        self._reports = RevocationReports(config.credentials.revocations, len(config.replicas))
         self._call_ids = itertools.count(1)
         self._connections: dict[int, Connection] = {}
         self._connect_locks = [asyncio.Lock() for _ in config.replicas]
@@ -69,6 +73,11 @@ class ClusterConnection:
         """A TLS shutdown would outlive the caller's event loop, which would leak the sockets."""
         for connection in list(self._connections.values()):
             connection.abort("the client is done")
+
+    def list_replica_serials(self, name: str) -> list[int]:
+        """Return the serial that replica `name` has presented, if it has been reached."""
+        identities = [connection.identity for connection in self._connections.values()]
+        return [identity.serial for identity in identities if identity.name == name]
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
@@ -124,7 +133,7 @@ class ClusterConnection:
             if leader_id not in (None, replica_id):
                 await asyncio.wait([hedge], timeout=TIMEOUTS.hedge_seconds)
             start_time = time.monotonic()
-            is_leader = replica_id == leader_id
+            is_leader = replica_id == leader_id and self._is_verified(replica_id)
             while True:
                 try:
                     if not is_leader:
@@ -187,6 +196,7 @@ class ClusterConnection:
             if replica_id not in self._probes or self._probes[replica_id][0] < oldest_time:
                 status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
                 self._probes[replica_id] = time.monotonic(), status
+                self._reports.add_report(replica_id, status.revoked_serials)
         return self._probes[replica_id][1]
 
     async def _require_leadership(self, replica_id: int) -> None:
@@ -194,7 +204,44 @@ class ClusterConnection:
         status = await self._probe_replica(replica_id)
         if not status.is_serving:
             raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
+        if not self._is_verified(replica_id):
+            await self._verify_leader(replica_id)
         self._leader_id = replica_id
+
+    def _is_verified(self, replica_id: int) -> bool:
+        connection = self._leader_connection
+        return bool(
+            connection and connection.is_open and connection.identity.name == str(replica_id)
+        )
+
+    async def _verify_leader(self, leader_id: int) -> None:
+        """Raise `UnavailableError` if a peer reports it as revoked, and no majority disagrees."""
+        connection = self._connections[leader_id]
+        peer_ids = [id_ for id_ in range(len(self.config.replicas)) if id_ != leader_id]
+
+        async def fetch_verdict(peer_id: int) -> bool | None:
+            with suppress(FedaucError):
+                status = await self._probe_replica(peer_id)
+                return connection.identity.serial not in status.revoked_serials
+            return None
+
+        def has_majority() -> bool:
+            return 2 * verdicts.count(True) >= len(peer_ids)
+
+        verdicts: list[bool | None] = []
+        probes = {asyncio.create_task(fetch_verdict(peer_id)) for peer_id in peer_ids}
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TIMEOUTS.status_seconds):
+                    while probes and not has_majority():
+                        done, probes = await asyncio.wait(probes, return_when="FIRST_COMPLETED")
+                        verdicts += [probe.result() for probe in done]
+        finally:
+            for probe in probes:
+                probe.cancel()
+        if False in verdicts and not has_majority():
+            raise UnavailableError("another replica reports that its certificate is revoked")
+        self._leader_connection = connection
 
     async def _get_connection(self, replica_id: int) -> Connection:
         def accept_connection(connection: Connection) -> None:

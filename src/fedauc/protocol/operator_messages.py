@@ -1,7 +1,7 @@
 """Requests of an operator and their responses, encoded as MessagePack.
 
 Every request is idempotent, so a client repeats it on another replica after any failure. Only the
-leader answers, after a linearizable read; `GetStatus` is the exception and is answered locally.
+leader answers, after a linearizable read; any replica answers `GetStatus` and `RefuseSerials`.
 """
 
 import sys
@@ -140,6 +140,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     worker_pids: list[int]
     worker_hosts: list[WorkerHostStatus] = []
     replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
+    revoked_serials: list[int] = []
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -182,6 +183,18 @@ class Enroll(ConditionalRequest, frozen=True):
 
 class Revoke(Request, frozen=True):
     serials: list[int]
+
+
+class RefuseSerials(Request, frozen=True):
+    """Adds to one replica's revocation list, so that a `Revoke` does not depend on the leader."""
+
+    serials: list[int]
+
+
+class ListMemberSerials(Request, frozen=True):
+    """Returns `list[int]`: every serial with which the member has been enrolled."""
+
+    name: str
 
 
 class PutChunk(Request, frozen=True):
@@ -289,6 +302,8 @@ OperatorRequest = (
     | GetAppliedIndex
     | Enroll
     | Revoke
+    | RefuseSerials
+    | ListMemberSerials
     | PutChunk
     | AnnounceJob
     | PrepareJob

@@ -40,6 +40,7 @@ class ReplicatedState(msgspec.Struct):
     change_index: int = 0
     roster: list[Enrollment] = []  # A member keeps its index for the life of the cluster.
     revoked_serials: set[int] = set()
+    member_serials: dict[str, set[int]] = {}  # Every serial that a name has had on the roster.
     chunk_indexes: dict[bytes, int] = {}
     jobs: list[Job] = []  # Job IDs count from 1.
 
@@ -86,6 +87,8 @@ class ReplicatedState(msgspec.Struct):
             case MembersEnrolled():
                 roster = {member.name: member for member in self.roster + record.enrollments}
                 self.roster = list(roster.values())
+                for member in record.enrollments:
+                    self.member_serials.setdefault(member.name, set()).add(member.serial)
             case CertificatesRevoked():
                 self._revoke_serials(record.serials)
             case ChunkStored():
