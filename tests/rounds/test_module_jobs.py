@@ -1,13 +1,21 @@
 """A replica runs a job's PyTorch module only if it lists it, and in the job's revision."""
 
 import asyncio
+from functools import partial
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
+from msgspec.structs import asdict
 
-from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.model import ModelError, ModelSettings
+from fedauc.client.model_file import TrainedModel, load_model, save_model
+from fedauc.client.submission import resolve_warm_start
 from fedauc.coordinator.worker import Worker
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.protocol.job import JobSpec
+from fedauc.rounds.records import JobStarted
 from tests.client import test_modules
 from tests.client.test_modules import MODULE, Network
 from tests.rounds import harness
@@ -34,3 +42,29 @@ def test_new_leader_runs_only_a_listed_module(system, monkeypatch, allowed_modul
     expected = (True, "running") if MODULE in allowed_modules else (False, "failed")
     assert (factory.called, job.state) == expected
     assert ("allowed_modules" in repr(job)) == (job.state == "failed")
+
+
+def test_version_and_plan_keep_their_function_in_another_revision(system, monkeypatch, tmp_path):
+    def create_member_network():
+        return create_model(plan.settings.model, plan.input_width)
+
+    archive = system.coordinator.archive
+    plan = system.engine.create_member_plan(system.list_records(JobStarted)[0].plan, 0)
+    save_model(TrainedModel(**asdict(archive.read_model(1))), tmp_path / "flat")
+    model, rows = load_model(tmp_path / "flat"), np.eye(plan.input_width, dtype=np.float32)
+    expected = create_member_network().compute_scores(model.get_weights(), rows)
+    warm_settings = resolve_warm_start(JobSpec(model=ModelSettings(module=MODULE)), model).model
+    for create_network in (
+        create_member_network,
+        partial(model.create_network, [MODULE]),
+        partial(create_model, warm_settings, plan.input_width),
+    ):
+        monkeypatch.setattr(
+            test_modules, "create_network", partial(Network, names=("output", "hidden"))
+        )
+        np.testing.assert_array_equal(
+            create_network().compute_scores(model.get_weights(), rows), expected
+        )
+        monkeypatch.setattr(test_modules, "create_network", partial(Network, activation=abs))
+        with pytest.raises(ModelError, match="another revision"):
+            create_network()
