@@ -6,6 +6,7 @@ import random
 import ssl
 from datetime import timedelta
 
+import msgspec
 import pytest
 
 from fedauc.pki.authority import Authority
@@ -229,6 +230,16 @@ async def test_peer_that_stops_reading_is_disconnected(network):
         connection.send(bytes(100_000))
     await wait_until_async(lambda: network.served.reasons)
     assert network.served.reasons == ["peer is not reading: over 100000 bytes are unsent"]
+
+
+@run_in_loop
+async def test_deeply_nested_message_closes_its_connection_without_a_traceback(network, caplog):
+    await network.serve()
+    connection = await network.connect()
+    network.served.connections[0].on_message = msgspec.msgpack.decode
+    connection.send(b"\x91" * 20_000 + b"\0")
+    await wait_until_async(lambda: network.dialed.reasons)
+    assert not any(record.exc_info for record in caplog.records)
 
 
 @run_in_loop

@@ -190,7 +190,7 @@ class Connection(asyncio.Protocol):
             if self._check_writable():
                 self._flush_frames()  # The answers to pings.
         except Exception as error:
-            if not isinstance(error, FedaucError | msgspec.DecodeError):
+            if not isinstance(error, FedaucError | msgspec.DecodeError | RecursionError):
                 logger.exception("closing the connection to %s", getattr(self, "identity", None))
             self.close(str(error) or type(error).__name__)
 
