@@ -16,7 +16,7 @@ from tests.rounds.test_voided_scores import falsify_histogram
 from tests.screening.support import SETTINGS, SmallConsortium
 from tests.screening.test_margin import FALSE_PATTERNS, GOAL, SHARED_NOISE
 from tests.screening.test_screens import OFFSET, Rounds
-from tests.training.support import create_consortium
+from tests.training.support import Job, create_consortium
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -98,6 +98,20 @@ def test_false_histogram_does_not_void_the_scores_of_honest_members():
         system.send_updates()
     segment = decode_segment(system.list_records()[-1].snapshot.pool_entries)
     assert 0 in segment.groups["class_index"]
+
+
+@expect_failure(reason="a class of under 64 rows is one group, which has its lowest member's level")
+def test_excluded_member_does_not_void_the_only_group_of_a_class():
+    job = Job(
+        create_consortium([(3, 300)] * 20),
+        TrainingSettings(model=SETTINGS["model"]),
+        min_class_rows=1,
+    )
+    for _ in range(4):
+        updates = job.compute_updates()
+        updates[0].gradients[1] *= -1
+        job.apply_updates(updates)
+    assert job.trace.opened.aggregate.coefficients[:, 0].any()
 
 
 @expect_failure(reason="without ceilings, a false row count cannot be told from a true one")
