@@ -93,10 +93,18 @@ class _HostSession:
         hello = HostHello(__version__, config.host, config.member_port, self._worker_count)
         self._connection.send(encode_message(hello))
         logger.info("serving replica %d with %d workers", config.replica_id, self._worker_count)
+        receive_time, silent_seconds = 0.0, 0.0
         while not (reason := workers.describe_unavailability()):
             if config.credentials.identity.serial != self._connection.own_serial:
                 # Members expect the serial that the replica has seen.
                 reason = "its certificate was renewed"
+                break
+            # The connection's own check has the resolution of a ping interval.
+            if receive_time != self._connection.receive_time:
+                receive_time, silent_seconds = self._connection.receive_time, 0.0
+            silent_seconds += TIMEOUTS.health_interval_seconds
+            if silent_seconds >= TIMEOUTS.short_silence_seconds:
+                reason = f"its replica was silent for {silent_seconds:g} s"
                 break
             self._send_report([])
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
