@@ -4,7 +4,7 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.offline import ReadOnlyLog
-from tests.replication.support import DROP, ScriptedCluster, read_available_entries
+from tests.replication.support import ScriptedCluster, read_available_entries
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
 
 
@@ -59,11 +59,12 @@ def test_stored_commit_index_does_not_apply_to_the_segments_of_a_backup():
 def test_replica_replaces_the_uncommitted_entries_of_a_copied_backup(stale_count):
     cluster = ScriptedCluster(3)
     leader_id = cluster.find_leader().replica_id
-    cluster.intercept = lambda sender_id, *_: DROP if sender_id == leader_id else 0
+    cluster.isolate_replica(leader_id)
     for _ in range(stale_count):
         cluster.propose_entry(b"uncommitted")
     cluster.wait_until(lambda: len(cluster.checker.committed) > 1)
     backup = cluster.disks[leader_id].copy_durable_contents()
+    assert b"uncommitted" in backup[records.get_segment_name(1)]
     cluster.intercept = None
     for _ in range(20):
         cluster.commit_entry(b"committed")
@@ -107,3 +108,8 @@ def test_acknowledged_entry_survives_the_torn_first_batch_of_the_next_term(repli
     cluster.start_all_replicas()
     cluster.wait_until(lambda: len(cluster.checker.committed) > index)
     assert cluster.read_from_all(index) == {b"acknowledged"}
+
+
+def test_copied_backup_of_format_2_is_replaced_before_a_gap(monkeypatch):
+    monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
+    test_replica_replaces_the_uncommitted_entries_of_a_copied_backup(stale_count=1)

@@ -1,5 +1,8 @@
+import operator
+
 import pytest
 
+from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import VoteRequest, VoteResponse
 from testing.deterministic.mutations import MUTATIONS
@@ -213,3 +216,23 @@ def test_incarnations_increase_across_lost_disks():
         cluster.wait_for_convergence()
         incarnations.append(cluster.processes[1].store.metadata.incarnations[1])
     assert incarnations == sorted(set(incarnations))
+
+
+def test_vote_is_sent_only_after_its_crash_vector_is_durable():
+    cluster = ScriptedCluster(5)
+    cluster.conditions.max_sync_seconds = 0.1
+    results = []
+
+    def check_vote(sender_id, receiver_id, message):
+        if isinstance(message.body, VoteResponse):
+            stored = records.read_metadata(cluster.disks[sender_id].create_durable_view())
+            is_durable = all(map(operator.ge, stored.incarnations, message.incarnations))
+            results.append((message.body.is_pre_vote, is_durable))
+        return 0
+
+    cluster.intercept = check_vote
+    for replica_id in range(5):
+        cluster.stop_replica(replica_id)
+    cluster.start_all_replicas()
+    cluster.commit_entry(b"data")
+    assert set(results) == {(True, True), (False, True)}
