@@ -30,8 +30,8 @@ own seed and bootstrap sample of the held-out table. Both runs below were stoppe
 | `mixed`, 12 members, before masking | 8 | -0.0021 to +0.0029 | 1 | 0 |
 | `census-rare` | 8 | -0.0020 to +0.0009 | 2 | 0 |
 
-So the rule has a tolerance of 0.002, which was fixed before these runs. It compares with the promoted
-version only, so a series of small losses can add up. It judges AUC, also for a partial-AUC objective.
+So the rule has a tolerance of 0.002, which was fixed before these runs.
+[promotion-and-recall.md](promotion-and-recall.md) has the rules on recall.
 
 `warm_start_version = "latest"` selects the promoted version, so a refused model or a rollback does not seed
 the next day.
@@ -91,7 +91,7 @@ On ea3aaf0, 7 of the 22 corrupted first tables gave a harmful model that was pro
 | Repeated rows | 18 times the stated alert rate | The copy check used the promoted model's scores. It now compares the rows' hashes, and needs no model | Refused |
 | Filtered by a column | AUC 0.892 for 0.930 | Most members had reported values beyond the table's range, which was not gross. Without a promoted model, that is now a fault | Refused |
 | Labels from a column | AUC 0.904; recall 0.03 for 0.18 | Refuse a table that separates the classes under 0.3 times as well as the members' rows | Removed again. It fired only where the AUC was below 0.55 anyway, and a higher share would refuse small tables that overfit |
-| Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Not built: those scores are of noisy inputs, and 5% hostile members outweigh a 0.1% tail |
+| Unreported fraud | Recall 0.08 at the threshold | Compare the alert rate with members' shared scores | Removed again: it [refused a correct table](first-job-promotion.md) |
 | An empty or constant column; a truncated table | AUC 0.909-0.924 | None | The model is weaker, but its recorded metrics are true, and `job submit` prints each unused column |
 
 On the fresh seed 6 (fe6aa17), 6 of 22 first tables still gave a harmful promoted model: dropped or emptied columns, a

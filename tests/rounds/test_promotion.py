@@ -100,7 +100,7 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
     state, archive = system.coordinator.state, system.coordinator.archive
     member_aucs = {
         archive.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
-        for version, auc in ((4, 0.93), (5, first_member_auc), (8, 0.90))
+        for version, auc in ((4, 0.93), (5, first_member_auc), (7, 0.90), (8, 0.90))
     }
     monkeypatch.setattr(
         "fedauc.rounds.promotion.estimate_member_auc",
@@ -111,6 +111,34 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
     reviewed = review_promotion(
         msgspec.structs.replace(record, metrics=metrics), state, archive, []
     )
+    assert reviewed.promotion.is_promoted == is_promoted
+
+
+@pytest.mark.parametrize(
+    ("new_aucs", "score_count", "margin", "is_promoted"),
+    [
+        ((0.83, 0.815), 2000, 0.02, True),
+        ((0.815, 0.815), 2000, 0.002, True),
+        ((0.815, 0.815), 2000, 0.02, False),
+        ((0.815, 0.815), 20_000, 0.002, False),
+    ],
+)
+def test_sampling_error_of_the_members_auc_does_not_prevent_a_promotion(
+    system, monkeypatch, new_aucs, score_count, margin, is_promoted
+):
+    difference = Estimate(0, margin / 2, -margin, margin)
+    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    run_job(system, warm_start_version=4)
+    records = system.list_records()
+    entries = [record.snapshot.pool_entries for record in records]
+    aucs = dict(zip(entries, (0.83,) * 6 + new_aucs, strict=True))
+    monkeypatch.setattr(
+        "fedauc.rounds.promotion.estimate_member_auc",
+        lambda entries, paired=None: (aucs[entries], score_count),
+    )
+    metrics, coordinator = msgspec.structs.replace(records[-1].metrics, auc=0.7), system.coordinator
+    record = msgspec.structs.replace(records[-1], metrics=metrics)
+    reviewed = review_promotion(record, coordinator.state, coordinator.archive, [])
     assert reviewed.promotion.is_promoted == is_promoted
 
 

@@ -42,7 +42,7 @@ from fedauc.rounds.records import (
     Record,
     VersionCommitted,
 )
-from fedauc.rounds.scored_version import find_scored_version
+from fedauc.rounds.scored_version import list_scored_versions
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import depends_on_optional_columns
@@ -222,10 +222,11 @@ def _check_member_auc(record: VersionCommitted, job: JobStarted, archive: Archiv
     """Members' shared scores measure the parent of a version without the table's labels."""
     if not _measure_parent(record, job, archive):
         return
-    if not (scored := find_scored_version(record, archive)):
+    if not (versions := list_scored_versions(record, archive)):
         if job.spec.min_sum_rows >= MIN_GROUP_ROWS:  # A smaller class never shares scores.
             yield "the job's last rounds lack the members' scores of a class"
         return
+    scored = versions[0]
     estimate = estimate_member_auc(scored.snapshot.pool_entries)
     if estimate and (parent := _measure_parent(scored, job, archive)):
         auc, separation = parent
@@ -281,7 +282,8 @@ def _check_recorded_aucs(
         or earlier.metrics.auc - record.metrics.auc <= MAX_AUC_LOSS
     ):
         return
-    job, scored = archive.get_job(record.job_id), find_scored_version(earlier, archive) or earlier
+    job = archive.get_job(record.job_id)
+    old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
     if difference.low > 0 and job.parent_version == version:
         # A new fraud pattern also lowers both AUCs. But it already does so in the job's first
         # round, in which members score their current rows with the promoted weights.
@@ -289,16 +291,42 @@ def _check_recorded_aucs(
         first = archive.read_version(first_version)[0] if first_version < record.version else record
         assert isinstance(first, VersionCommitted)
         if estimate_member_auc(first.snapshot.pool_entries):
-            scored = first
-    last = find_scored_version(record, archive) or record
-    entries = scored.snapshot.pool_entries, last.snapshot.pool_entries
-    old, new = estimate_member_auc(*entries), estimate_member_auc(*reversed(entries))
-    if old and new and old[0] - new[0] > MAX_AUC_LOSS:
+            old_versions = [first]
+    if not (comparison := _compare_member_aucs(old_versions, new_versions)):
+        return
+    old, new, standard_error = comparison
+    # If a warm start ranks the table like its parent, few scores must not outweigh that.
+    is_alike = (
+        job.parent_version == version and max(difference.high, -difference.low) < MAX_AUC_LOSS
+    )
+    if old - new > max(MAX_AUC_LOSS, 3 * standard_error * is_alike):
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
-            f"{record.metrics.auc:.3f} on the held-out table, and from {old[0]:.3f} to "
-            f"{new[0]:.3f} on the members' rows"
+            f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
+            f"{new:.3f} on the members' rows"
         )
+
+
+def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
+    """Return the scored versions in the second half of the job up to `record`."""
+    count = math.ceil((record.version - archive.get_job(record.job_id).start_version) / 2)
+    return list_scored_versions(record, archive)[:count] or [record]
+
+
+def _compare_member_aucs(
+    old_versions: list[VersionCommitted], new_versions: list[VersionCommitted]
+) -> tuple[float, float, float] | None:
+    """Return the mean AUC of each list, and a bound on the standard error of their difference."""
+    estimates = []
+    for index in range(max(len(old_versions), len(new_versions))):
+        entries = [v[index % len(v)].snapshot.pool_entries for v in (old_versions, new_versions)]
+        if all(pair := (estimate_member_auc(*entries), estimate_member_auc(*reversed(entries)))):
+            estimates.append(pair)
+    if not estimates:
+        return None
+    aucs, counts = np.array(estimates).mean(axis=0).T
+    variances = abs(aucs * (1 - aucs)) / (counts * [len(old_versions), len(new_versions)])
+    return aucs[0], aucs[1], math.sqrt(variances.sum())
 
 
 def _bound_separation(auc: float, fraud_row_count: int, direction: int) -> float:

@@ -1,14 +1,14 @@
-"""The version whose shared scores a promotion compares with the held-out table."""
+"""The versions whose shared scores a promotion compares with the held-out table."""
 
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_evidence import estimate_member_auc
 from fedauc.rounds.records import VersionCommitted
 
-SCORED_VERSION_COUNT = 4  # A job's last versions, of which one is selected.
+SCORED_VERSION_COUNT = 4  # A job's last versions.
 
 
-def find_scored_version(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
-    """Return the newest version of a job, up to `record`, that has its usual count of scores.
+def list_scored_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
+    """Return the versions from `record` backwards that have their job's usual count of scores.
 
     One member can void its group's weight in a round, and that group can hold a whole class.
     """
@@ -20,4 +20,4 @@ def find_scored_version(record: VersionCommitted, archive: Archive) -> VersionCo
         if estimate := estimate_member_auc(item.snapshot.pool_entries):
             candidates.append((item, estimate[1]))
     max_count = max((count for _, count in candidates), default=0)
-    return next((item for item, count in candidates if 2 * count >= max_count), None)
+    return [item for item, count in candidates if 2 * count >= max_count]
