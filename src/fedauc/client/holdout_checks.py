@@ -30,7 +30,7 @@ from fedauc.data.column_statistics import (
 from fedauc.data.profiling import profile_table
 from fedauc.data.row_hashes import hash_cells
 from fedauc.data.rows import Holdout
-from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
@@ -90,8 +90,11 @@ def _profile_columns(
     features = []
     for feature in model.feature_spec.features:
         if (key := normalize_column_name(feature.column)) not in ignored_keys:
-            job_feature = job_features.get(key, feature)  # Numbers may have become text.
-            features.append(job_feature if isinstance(feature, NumericFeature) else feature)
+            is_text = isinstance(job_features.get(key), CategoricalFeature)
+            has_become_text = is_text and isinstance(feature, NumericFeature)
+            features.append(
+                CategoricalFeature(feature.column, ("",)) if has_become_text else feature
+            )
     if not features:
         return TableStatistics(0, {})
     return profile_table(holdout.batches, FeatureSpec(tuple(features)))
