@@ -250,3 +250,14 @@ def test_clock_jump_does_not_move_the_round_deadline(jump_seconds, round_count):
     assert system.get_status().job.state == "running"
     system.run_until_idle(1)
     assert system.get_status().job.state == "failed"
+
+
+def test_table_of_a_running_job_has_a_fault_only_if_most_members_report_it():
+    system = System()
+    system.start_job()
+    finding = DataFinding(kind="scale", column="a", text="differs", direction=1, is_gross=True)
+    report = DataReport(job_id=1, row_counts=(50, 200), findings=[finding])
+    outcomes = MemberOutcomes(system.list_records(JobStarted)[0], start_version=0)
+    for report_count, member in enumerate(system.members, 1):
+        outcomes.add_reports(MembersReported(1, [], {member.name: report}, {}))
+        assert bool(outcomes.list_table_findings()) == (report_count > 3)

@@ -26,30 +26,35 @@ def get_finding_key(finding: DataFinding) -> FindingKey:
     return finding.kind, finding.column, finding.direction
 
 
-def list_majority_findings(reports: Collection[DataReport]) -> list[DataFinding]:
-    """Return the differences from the held-out table that most members report, as its findings."""
+def list_majority_findings(
+    reports: Collection[DataReport], pending_count: int = 0
+) -> list[DataFinding]:
+    """Return the differences from the held-out table that most members report, as its findings.
+
+    `pending_count` further members have not reported, and count as voters without a finding.
+    """
     voters = [
         report
         for report in reports
         if sum(report.row_counts) >= MIN_VOTING_ROW_COUNT
         or any(finding.direction for finding in report.findings)
     ]
-    votes = defaultdict(list)
+    votes, voter_count = defaultdict(list), len(voters) + pending_count
     for report in voters:
         for key, finding in {get_finding_key(f): f for f in report.findings if f.direction}.items():
             votes[key].append(finding)
     findings = []
     for (kind, column, direction), group in votes.items():
-        if 2 * len(group) > len(voters):
+        if 2 * len(group) > voter_count:
             text = sorted(finding.text for finding in group)[len(group) // 2]
             findings.append(
                 DataFinding(
                     kind=kind,
                     column=column,
-                    text=f"at {len(group):,} of {len(voters):,} members, {text}"[
+                    text=f"at {len(group):,} of {voter_count:,} members, {text}"[
                         :MAX_FINDING_LENGTH
                     ],
-                    is_fault=2 * sum(finding.is_gross for finding in group) > len(voters),
+                    is_fault=2 * sum(finding.is_gross for finding in group) > voter_count,
                     direction=direction,
                 )
             )

@@ -94,7 +94,8 @@ class MemberOutcomes:
 
     def list_table_findings(self) -> list[DataFinding]:
         reports = [member.report for member in self._members.values() if member.report]
-        return list_majority_findings(reports)
+        pending_count = 0 if self._is_finished else len(self._members) - len(reports)
+        return list_majority_findings(reports, pending_count)
 
     def list_outcomes(
         self, is_new_data_expected: bool, revoked_members: Container[str] = ()

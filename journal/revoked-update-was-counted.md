@@ -1,0 +1,11 @@
+# A version after a revocation held the revoked member's update
+
+**Found by** two independent model testers. The member had 25% of the fraud weight, and completed a quorum that the others lacked.
+
+**Cause.** A revocation changed the open round's member count, but kept its updates and its quorum decision.
+
+**Fix.** Proposing a revocation or an enrollment ends the epoch, and the next starts once that record is applied.
+
+**Test.** `test_no_version_after_a_revocation_holds_the_members_update`.
+
+**Cost.** One round is repeated per such record during a job.

@@ -1,0 +1,52 @@
+import shutil
+import ssl
+
+import pytest
+
+from fedauc.deployment.config import ReplicaAddress, load_operator_config
+from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
+from fedauc.pki.authority import Authority, decode_key, encode_certificate
+from fedauc.pki.certificates import Credentials, read_certificate
+from tests.coordinator.live_cluster import run_cluster
+
+
+def is_server_trusted(authority_path, server_context, host):
+    requests, responses = ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=authority_path)
+    client = context.wrap_bio(responses, requests, server_hostname=host)
+    for side in (client, server_context.wrap_bio(requests, responses, server_side=True)):
+        with pytest.raises(ssl.SSLWantReadError):
+            side.do_handshake()
+    try:
+        client.do_handshake()
+    except ssl.SSLCertVerificationError:
+        return False
+    return True
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ca.pem has no name constraints")
+def test_browser_that_trusts_the_authority_refuses_an_unrelated_host(tmp_path):
+    create_deployment(tmp_path, [ReplicaAddress("r0.example.org", 1, 2, 3)])
+    operator, replica = tmp_path / "operator", tmp_path / "replicas" / "0"
+    key = decode_key((operator / "ca-key.pem").read_bytes())
+    authority = Authority(key, read_certificate(operator / "ca.pem"))
+    public_key = read_certificate(replica / "certificate.pem").public_key()
+    certificate = authority.issue_certificate("replica", "0", public_key, host="bank.example.com")
+    (replica / "certificate.pem").write_bytes(encode_certificate(certificate))
+    context = Credentials(replica).get_dashboard_context()
+    assert not is_server_trusted(operator / "ca.pem", context, "bank.example.com")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only roster.json lists operators' certificates"
+)
+def test_stale_roster_revokes_an_operators_later_certificate(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        directory, applicants = cluster.directory, [Applicant("operator", "alice")]
+        enroll_applicants(directory, applicants)
+        shutil.copy(directory / "operator" / "roster.json", tmp_path)
+        enroll_applicants(directory, applicants)
+        shutil.copy(tmp_path / "roster.json", directory / "operator")
+        cluster.run_command("revoke", directory, "alice", "--role=operator").check_returncode()
+        identity = load_operator_config(directory / "operators" / "alice").credentials.identity
+        assert identity.serial in cluster.get_leader().revoked_serials
