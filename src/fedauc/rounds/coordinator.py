@@ -234,7 +234,10 @@ class Coordinator:
                 self._deadline = -math.inf
             elif self.state.applied_index == status.commit_index:
                 self._update_workers()
-                self._lead_job()
+                if self._workers.send_chunks():
+                    self._lead_job()
+                else:
+                    self._deadline = -math.inf
         except EntryUnavailableError as error:
             logger.warning("waiting for a repair: %s", error)
             self._deadline = self._environment.get_monotonic_time() + REPAIR_RETRY_SECONDS

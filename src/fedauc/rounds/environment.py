@@ -1,5 +1,6 @@
 """The boundary between the round state machines and the process that runs them."""
 
+import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -8,6 +9,8 @@ from typing import Any
 from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.worker_messages import CoordinatorMessage
 from fedauc.training.interface import Engine
+
+BATCH_CHUNK_COUNT = 16  # A longer step could make a worker seem to hang.
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,10 @@ class Environment:
         """Return a worker index for each worker process, so that work can be divided evenly."""
         host_slots = [index for index, size in self.host_sizes.items() for _ in range(size)]
         return [*range(self.worker_count), *host_slots]
+
+    def count_chunk_batches(self, chunk_count: int) -> int:
+        """Return in how many steps each local worker loads and scores its held-out shard."""
+        return math.ceil(chunk_count / (BATCH_CHUNK_COUNT * self.worker_count))
 
     def broadcast_message(self, message: CoordinatorMessage) -> None:
         self.send(self.list_worker_indexes(), message)

@@ -11,6 +11,7 @@ from fedauc.algorithms.model import ModelError
 from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.shares import ShareReducer, add_partial_sums
 from fedauc.rounds.worker_messages import (
+    AddChunks,
     Arrivals,
     ComputeReference,
     CoordinatorMessage,
@@ -50,14 +51,14 @@ class Shard:
         self._reducers = [ShareReducer() for _ in Route]
         self._unreported: list[dict[int, tuple[bytes, LeaderPayload]]] = [{} for _ in Route]
         # A worker host gets no chunks and no tasks, and may lack the module of the job's model.
-        if job.chunks:
-            # A follower needs no model. If it becomes the leader, this error fails the job.
-            with suppress(ModelError):
-                _ = self._evaluator, self._run_reference_task
+        self._chunk_batches: list[list[bytes]] = []
+        self._evaluators: dict[int, Evaluator] = {}  # By batch index.
 
-    @cached_property
-    def _evaluator(self) -> Evaluator:
-        return self._engine.create_evaluator(self.job.plan, self.job.chunks)
+    def _get_evaluator(self, batch_index: int) -> Evaluator:
+        if batch_index not in self._evaluators:
+            chunks = self._chunk_batches[batch_index]
+            self._evaluators[batch_index] = self._engine.create_evaluator(self.job.plan, chunks)
+        return self._evaluators[batch_index]
 
     @cached_property
     def _run_reference_task(self) -> Callable[[bytes], bytes]:
@@ -65,10 +66,16 @@ class Shard:
 
     @cached_property
     def _score_candidates(self) -> Callable[[bytes], bytes]:
-        return self._engine.create_candidate_scorer(self.job.plan, self.job.chunks)
+        chunks = [chunk for batch in self._chunk_batches for chunk in batch]
+        return self._engine.create_candidate_scorer(self.job.plan, chunks)
 
     def handle_message(self, message: CoordinatorMessage) -> None:
         match message:
+            case AddChunks():
+                self._chunk_batches.append(message.chunks)
+                # A follower needs no model. If it becomes the leader, this error fails the job.
+                with suppress(ModelError):
+                    _ = self._get_evaluator(len(self._chunk_batches) - 1), self._run_reference_task
             case OpenRound():
                 self.end_round()
                 for reducer in self._reducers:
@@ -86,9 +93,8 @@ class Shard:
                 self._send(ReferenceResult(round_id, self._score_candidates(request)))
             case Evaluate():
                 self.end_round()
-                self._send(
-                    ShardScores(message.round_id, self._evaluator.score_holdout(message.weights))
-                )
+                scores = self._get_evaluator(message.batch_index).score_holdout(message.weights)
+                self._send(ShardScores(message.round_id, scores))
 
     def end_round(self) -> None:
         self.is_open, self._unreported = False, [{} for _ in Route]

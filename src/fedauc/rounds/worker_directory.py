@@ -7,13 +7,11 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from fedauc.protocol.member_messages import Decline, RoundModel, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
 from fedauc.replication.interface import EntryUnavailableError
-from fedauc.rounds.archive import Archive
+from fedauc.rounds.archive import MAX_READ_BYTES, Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.records import (
@@ -27,6 +25,7 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.worker_messages import (
+    AddChunks,
     ConfirmRead,
     LoadJob,
     Presence,
@@ -44,6 +43,7 @@ class _Worker:
     host: WorkerHost | None = None  # None for a local worker.
     has_roster: bool = False
     job_id: int = 0
+    unsent_batches: list[list[int]] = field(default_factory=list)  # The chunks' log indexes.
     term: int = 0
     promoted: PromotedModel | None = None
     subscribers: dict[str, None] = field(default_factory=dict)  # An ordered set of names.
@@ -131,6 +131,19 @@ class WorkerDirectory:
         if indexes and state.is_newest_job_loadable():
             self._send_job(state.jobs[-1], indexes)
 
+    def send_chunks(self) -> bool:
+        """Send about `MAX_READ_BYTES` of the running job's table. Return whether all is sent."""
+        byte_count = 0
+        for index, worker in self._workers.items():
+            while worker.unsent_batches and self._state.get_running_job():
+                if byte_count >= MAX_READ_BYTES:
+                    return False
+                chunks = list(map(self._archive.read_chunk, worker.unsent_batches[0]))
+                self._environment.send([index], AddChunks(chunks))
+                byte_count += sum(map(len, chunks))
+                del worker.unsent_batches[0]
+        return True
+
     def stage_updates(self, updates: list[UpdateRecord]) -> None:
         """Take a round's largest message off the path from its commit to the members."""
         self._staged = updates
@@ -197,19 +210,14 @@ class WorkerDirectory:
             record.feature_spec,
             record.plan,
             record.members,
-            chunks=[],
         )
-        shard_count = environment.worker_count if job.state == "running" else 0
-        self._send_shard([index for index in worker_indexes if index >= shard_count], message)
-        for index in [index for index in worker_indexes if index < shard_count]:
-            digests = record.chunk_digests[index::shard_count]
-            chunks = [self._archive.read_chunk(record.chunk_indexes[digest]) for digest in digests]
-            self._send_shard([index], replace(message, chunks=chunks))
-
-    def _send_shard(self, worker_indexes: list[int], message: LoadJob) -> None:
-        self._environment.send(worker_indexes, message)
+        environment.send(worker_indexes, message)
+        log_indexes = [record.chunk_indexes[digest] for digest in record.chunk_digests]
+        count = environment.count_chunk_batches(len(log_indexes))
         for index in worker_indexes:
-            self._workers[index].job_id = message.job_id
+            worker, shard = self._workers[index], log_indexes[index :: environment.worker_count]
+            worker.job_id = job.job_id
+            worker.unsent_batches = [] if worker.host else [shard[i::count] for i in range(count)]
 
     def _create_publication(
         self, accepted: list[UpdateRecord] | None, leader: JobLeader | None
