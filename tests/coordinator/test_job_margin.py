@@ -18,6 +18,7 @@ def get_margin_text():
     """Return the report's sentence for a job with other settings, fields or reference rows."""
     system = System()
     system.start_job()
+    system.send_updates()
 
     async def get_text(settings, row_count, fields):
         reports = JobReports(system.coordinator.archive, system.coordinator.state)
