@@ -22,7 +22,8 @@ class RecordingClient(ClusterConnection):
     """Connected in memory to the leader of a cluster with one finished job."""
 
     def __init__(self):
-        super().__init__(SimpleNamespace(replicas=[None]), timeout_seconds=600)
+        config = SimpleNamespace(replicas=[None], credentials=SimpleNamespace(revocations=None))
+        super().__init__(config, timeout_seconds=600)
         self._leader_id, self.copies, self.is_delaying = 0, [], False
         self.system = system = System()
         system.start_job(rounds=2)
@@ -30,11 +31,14 @@ class RecordingClient(ClusterConnection):
         self.state = system.coordinator.state
         self.first_job = system.coordinator.archive.read_job(self.state.jobs[0])
         arguments = system.coordinator, None, system.log, system.engine, [], None, None
-        self.api = OperatorApi(*arguments, self.advance_state)
+        self.api = OperatorApi(*arguments, self.advance_state, None)
 
     def advance_state(self):
         self.system.run_until_idle()
         self.api.wake_waiters()
+
+    def _is_verified(self, replica_id):
+        return True
 
     async def _get_connection(self, replica_id):
         return SimpleNamespace(send=self.send_call)
