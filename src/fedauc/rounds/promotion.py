@@ -24,6 +24,7 @@ from fedauc.algorithms.thresholds import (
     compute_recall,
     is_recall_lost,
 )
+from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
@@ -144,7 +145,7 @@ def is_difference_acceptable(difference: Estimate) -> bool:
 
 
 def has_same_interface(job: JobStarted, archive: Archive) -> bool:
-    """Equal scores are still a new model if it needs fewer columns, or has a newer format."""
+    """Equal scores are still a new model if it needs fewer columns, hides others, or is newer."""
     if job.baseline is None or job.baseline.error:
         return False
     earlier = archive.read_description(archive.find_job(job.baseline.version))
@@ -153,7 +154,17 @@ def has_same_interface(job: JobStarted, archive: Archive) -> bool:
         earlier.format_version == RECORD_FORMAT_VERSION
         and set(old.column_names) <= set(new.column_names)
         and set(old.column_names).intersection(new.optional_columns) <= set(old.optional_columns)
+        and _list_hidden_columns(old) == _list_hidden_columns(new) & set(old.column_names)
     )
+
+
+def _list_hidden_columns(spec: FeatureSpec) -> set[str]:
+    features = (feature for feature in spec.features if isinstance(feature, CategoricalFeature))
+    return {
+        feature.column
+        for feature in features
+        if any(isinstance(value, int) for value in feature.categories + feature.lookup_values)
+    }
 
 
 def review_promotion(
