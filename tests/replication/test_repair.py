@@ -131,11 +131,11 @@ def test_slow_link_carries_each_large_entry_once(first_source):
         cluster.processes[4].node.handle_partial_message(sender_id)
 
     def delay_copies(sender_id, receiver_id, message):
-        if receiver_id != 4 or not (
-            isinstance(message.body, RepairResponse) and message.body.content
-        ):
+        if receiver_id != 4 or not isinstance(message.body, RepairResponse):
             return 0
         start_time = max([scheduler.now, *arrival_times])
+        if not message.body.content.startswith(b"large"):
+            return start_time - scheduler.now + 0.01  # A connection keeps the order.
         for seconds in range(transfer_seconds):
             scheduler.call_at(start_time + seconds, report_partial_message, sender_id)
         arrival_times.append(start_time + transfer_seconds)
@@ -175,3 +175,18 @@ def test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for():
     assert "fedauc recover" in detail
     cluster.start_replica(down_id)
     cluster.wait_for_convergence()
+
+
+def test_other_traffic_does_not_hide_a_lost_request():
+    cluster = ScriptedCluster(3)
+    cluster.commit_entry(b"large entry" + bytes(100_000))
+    cluster.scheduler.run_for(1)
+    cluster.stop_replica(2)
+    cluster.flip_bit_in(2, b"large entry")
+    cluster.isolate_replica(2)
+    cluster.start_replica(2)
+    for _ in range(10):
+        cluster.scheduler.run_for(0.5)
+        cluster.intercept = None
+        cluster.processes[2].node.handle_partial_message(0)
+    assert cluster.get_status(2).role == "follower"

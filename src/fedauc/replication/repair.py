@@ -5,10 +5,13 @@ discards it once its peers' answers show that a majority cannot have acknowledge
 Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
 
 Repairs proceed in batches of bounded size. A large batch is requested from one peer at a time, and
-again only after silence, so that a slow link carries each entry once.
+again only after silence or a loss, so that a slow link carries each entry once. A small probe
+follows the requests: if its answer arrives before theirs, they were lost.
 """
 
 from itertools import islice
+
+import msgspec
 
 from fedauc.replication import chain, records
 from fedauc.replication.interface import EntryUnavailableError
@@ -20,8 +23,6 @@ from fedauc.timeouts import TIMEOUTS
 _MAX_CONCURRENT_REPAIRS = 4
 _MAX_BATCH_BYTES = 1 << 20  # A batch ends with the entry that reaches this size.
 _MAX_BROADCAST_BYTES = 4096  # A batch up to this size is requested from all peers at once.
-# Other traffic can hide a lost request for this long. The largest entry then needs 1 Mbit/s.
-_MAX_BATCH_SECONDS = 120.0
 
 
 class Repair:
@@ -33,7 +34,8 @@ class Repair:
         self._unasked_ids: list[int] = []  # For the current batch.
         self._asked_ids: list[int] = []  # Most recently.
         self._is_batch_large = False
-        self._batch_deadline = 0.0
+        self._probe: RepairRequest | None = None
+        self._probe_time = 0.0
         # By current request and peer: the answers that had no content.
         self._answers: dict[RepairRequest, dict[int, tuple[Message, CopyState]]] = {}
 
@@ -43,6 +45,8 @@ class Repair:
             return
         is_batch_open = any(map(self._is_open, self._answers))
         if is_batch_open and state.now < self._retry_time:
+            if self._is_batch_large and state.now >= self._probe_time:
+                self._send_probe()
             return
         if not (is_batch_open and self._unasked_ids):
             self._start_batch()
@@ -52,6 +56,7 @@ class Repair:
         self._retry_time = state.now + (
             TIMEOUTS.max_busy_seconds if self._is_batch_large else state.election_timeout_seconds
         )
+        self._probe, self._probe_time = None, state.now + state.election_timeout_seconds
         for request in filter(self._is_open, self._answers):
             for peer_id in self._asked_ids:
                 state.send(peer_id, request)
@@ -60,14 +65,16 @@ class Repair:
         """Bytes have arrived from the peer, which may be a requested copy or precede one."""
         is_awaited = peer_id not in self._unasked_ids and not self._has_answered(peer_id)
         if self._is_batch_large and is_awaited:
-            retry_time = self._state.now + TIMEOUTS.max_busy_seconds
-            self._retry_time = max(self._retry_time, min(retry_time, self._batch_deadline))
+            self._retry_time = self._state.now + TIMEOUTS.max_busy_seconds
 
     def handle_request(self, peer_id: int, request: RepairRequest) -> None:
         self._state.send(peer_id, RepairResponse(request, *self._read_copy(request)))
 
     def handle_response(self, peer_id: int, message: Message, response: RepairResponse) -> None:
         store, request = self._store, response.request
+        if request == self._probe and peer_id in self._asked_ids:
+            self._retry_time = self._state.now
+            self.send_requests()
         if not self._is_open(request):
             return
         if response.state == "intact":
@@ -105,7 +112,13 @@ class Repair:
                 break
         self._is_batch_large = byte_count > _MAX_BROADCAST_BYTES
         self._unasked_ids = list(self._source_ids)
-        self._batch_deadline = self._state.now + _MAX_BATCH_SECONDS
+
+    def _send_probe(self) -> None:
+        state = self._state
+        request = next(item for item in self._answers if item.part == "data")
+        self._probe = msgspec.structs.replace(request, part="header")
+        self._probe_time = state.now + state.election_timeout_seconds
+        state.send(self._asked_ids[0], self._probe)
 
     def _has_answered(self, peer_id: int) -> bool:
         return all(peer_id in self._answers[item] for item in filter(self._is_open, self._answers))
