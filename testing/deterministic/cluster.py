@@ -184,12 +184,17 @@ class ReplicaProcess(Process):
         except OSError:
             self._cluster.handle_disk_failure(self.replica_id)
         else:
-            slow_seconds = conditions.slow_sync_seconds.get(self.replica_id, 0.0)
-            seconds = (
-                self._draw_sync_seconds() + (disk.sync_count - previous_sync_count) * slow_seconds
-            )
-            self.call_later(seconds, self.store.complete_batch)
-            self.scheduler.call_later(2 * seconds, disk.finish_background_syncs)
+            self._finish_batch(disk.sync_count - previous_sync_count, self._draw_sync_seconds())
+
+    def _finish_batch(self, sync_count: int, seconds: float) -> None:
+        """A slow disk delays each of the `sync_count` syncs that starts while it is slow."""
+        slow_seconds = self._cluster.conditions.slow_sync_seconds.get(self.replica_id, 0.0)
+        if slow_seconds and sync_count:
+            self.scheduler.call_later(slow_seconds, self._finish_batch, sync_count - 1, seconds)
+            return
+        self.call_later(seconds, self.store.complete_batch)
+        disk = self._cluster.disks[self.replica_id]
+        self.scheduler.call_later(2 * seconds + slow_seconds, disk.finish_background_syncs)
 
 
 class Cluster:
