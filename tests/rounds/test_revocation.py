@@ -1,7 +1,8 @@
 import pytest
 
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.member_messages import Decline
-from fedauc.rounds.records import CertificatesRevoked, VersionCommitted
+from fedauc.rounds.records import CertificatesRevoked, MembersEnrolled, VersionCommitted
 from fedauc.rounds.worker_messages import Presence
 from tests.rounds.harness import System
 
@@ -52,3 +53,16 @@ def test_new_epoch_does_not_restore_a_withdrawn_decline(system, stale_worker_ind
     for _ in range(20):
         system.run_until_idle(0.1)
     assert system.get_status().declined_members == {}
+
+
+def test_revoked_member_with_a_new_certificate_takes_part_only_after_its_enrollment(system):
+    member = system.members[0]
+    system.coordinator.propose_record(MembersEnrolled([Enrollment(member.name, 99, None)]))
+    system.coordinator.propose_record(CertificatesRevoked([99]))  # Its connection has serial 1.
+    system.run_until_idle()
+    system.send_updates()
+    assert sorted(system.list_participants()[-1]) == [1, 2, 3, 4, 5]
+    system.coordinator.propose_record(MembersEnrolled([Enrollment(member.name, 1, None)]))
+    system.run_until_idle()
+    system.send_updates()
+    assert sorted(system.list_participants()[-1]) == [0, 1, 2, 3, 4, 5]

@@ -19,7 +19,7 @@ from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.relay import Relay
-from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.rounds.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, maintain_connection
 from fedauc.transport.link import open_link
@@ -76,9 +76,7 @@ class _HostSession:
         self._relay = Relay(self._worker_count, self._workers.send)
         self._started_indexes: set[int] = set()
         connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds
-        connection.on_message = lambda data: self._relay.handle_coordinator_message(
-            _decode_coordinator_message(data)
-        )
+        connection.on_message = self._handle_replica_message
 
     async def run(self) -> None:
         """Serve until cancelled, which kills the workers."""
@@ -109,6 +107,12 @@ class _HostSession:
             self._send_report([])
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
         self._connection.close(reason)
+
+    def _handle_replica_message(self, data: bytes) -> None:
+        message = _decode_coordinator_message(data)
+        if isinstance(message, SetRoster):  # A host leaves a revoked replica for its replacement.
+            self._config.credentials.revocations.add_serials(message.revoked_serials)
+        self._relay.handle_coordinator_message(message)
 
     def _handle_worker_start(self, worker_index: int) -> None:
         if worker_index in self._started_indexes:

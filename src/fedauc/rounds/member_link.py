@@ -23,6 +23,7 @@ class MemberLink:
     close: Callable[[str], None]
     worker_host: WorkerHost | None = None
     member_index: int = -1  # In the roster, or -1 until the worker's roster has the member.
+    is_enrollment_revoked: bool = False  # See `SetRoster.revoked_names`.
     is_model_requested: bool = False
     newest: Position | None = None  # As the member claims.
     newest_sent: Position = (0, 0, False)

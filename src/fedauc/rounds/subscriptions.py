@@ -148,7 +148,7 @@ class Subscriptions:
             return
         links, self.unoffered_links = self.unoffered_links, {}
         for link in links:
-            update, member_index = link.update, shard.job.members.get(link.name)
+            update, member_index = link.update, _get_member_index(shard, link)
             if (
                 update is None
                 or member_index is None
@@ -268,7 +268,7 @@ class Subscriptions:
         shard = self._get_shard()
         if shard is None or not (link.is_model_requested or is_new_job):
             return None
-        member_index = shard.job.members.get(link.name)
+        member_index = _get_member_index(shard, link)
         if member_index is None and link.noticed_job_id != model.job_id:
             link.noticed_job_id = model.job_id
             link.send(Notice(f"job {model.job_id} started before {link.name!r} was enrolled"))
@@ -282,6 +282,11 @@ class Subscriptions:
             self._compressed_spec = job.feature_spec, compress_spec(job.feature_spec)
         spec = self._compressed_spec[1]
         return Assignment(job.job_id, job.job_name, job.label, spec, plan, job.attempt_id)
+
+
+def _get_member_index(shard: Shard, link: MemberLink) -> int | None:
+    """Return None unless the member belongs to the job."""
+    return None if link.is_enrollment_revoked else shard.job.members.get(link.name)
 
 
 def _create_receipt(update: HeldUpdate, status: ReceiptStatus, detail: str = "") -> Receipt:

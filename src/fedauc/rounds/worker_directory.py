@@ -181,7 +181,8 @@ class WorkerDirectory:
         if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
             names = [member.name for member in state.roster]
             serials = state.revoked_serials | self.uncommitted_serials
-            self._environment.send(indexes, SetRoster(names, serials))
+            revoked_names = {member.name for member in state.roster if member.serial in serials}
+            self._environment.send(indexes, SetRoster(names, serials, revoked_names))
             for index in indexes:
                 workers[index].has_roster = True
 

@@ -50,9 +50,7 @@ class _Job:
     member_names: dict[int, str]
     class_weights: ClassWeights
     payload_checker: PayloadChecker
-    # A revocation can commit between a round's quorum decision and its version, so the quorum may
-    # refer to any membership since the previous version.
-    memberships: list[set[int]] = field(default_factory=list)
+    active_members: set[int] = field(default_factory=set)  # Those that are not revoked.
     last_base_versions: dict[int, int] = field(default_factory=dict)
 
 
@@ -83,10 +81,10 @@ class LogChecker:
         match record:
             case MembersEnrolled():
                 self._roster.update({member.name: member for member in record.enrollments})
-                self._add_membership()
+                self._update_membership()
             case CertificatesRevoked():
                 self._revoked_serials.update(record.serials)
-                self._add_membership()
+                self._update_membership()
             case JobStarted() if job is None and record.job_id == self._job_id + 1:
                 self._start_job(record)
             case VersionCommitted() if job and record.job_id == self._job_id:
@@ -111,15 +109,15 @@ class LogChecker:
             ClassWeights(row_ceilings),
             PayloadChecker(record.spec, record.snapshot, self._violations),
         )
-        self._add_membership()
+        self._update_membership()
         self._publish_model(record.snapshot)
 
-    def _add_membership(self) -> None:
+    def _update_membership(self) -> None:
         if job := self._job:
             serials = {index: self._roster[name].serial for index, name in job.member_names.items()}
-            job.memberships.append(
-                {index for index, serial in serials.items() if serial not in self._revoked_serials}
-            )
+            job.active_members = {
+                index for index, serial in serials.items() if serial not in self._revoked_serials
+            }
 
     def _publish_model(self, snapshot: Snapshot | None) -> None:
         """`snapshot=None` ends the job."""
@@ -183,15 +181,12 @@ class LogChecker:
             self._violations.add_violation("at-most-once", f"version {record.version} {detail}")
 
     def _check_quorum(self, job: _Job, record: VersionCommitted) -> None:
-        shortfalls = [
-            job.class_weights.find_quorum_shortfall(job.spec, members, record.updates)
-            for members in job.memberships
-        ]
-        if all(shortfalls):
-            self._violations.add_violation(
-                "member-quorum", f"version {record.version} has {shortfalls[-1]}"
-            )
-        del job.memberships[:-1]
+        shortfall = job.class_weights.find_quorum_shortfall(
+            job.spec, job.active_members, record.updates
+        )
+        if shortfall:
+            detail = f"version {record.version} has {shortfall}"
+            self._violations.add_violation("member-quorum", detail)
 
     def _check_roles(self, record: VersionCommitted, sent_updates: list[SentUpdate]) -> None:
         receiver_ids = {record.leader, *(sent.replica for sent in sent_updates)}
