@@ -33,9 +33,15 @@ def count_nested_calls(events, outer, inner):
 
 
 @pytest.mark.parametrize(
-    ("module", "name"), [(promotion, "compare_auc"), (evaluator, "compute_metrics")]
+    ("module", "name"),
+    [
+        (promotion, "compare_auc"),
+        (promotion, "list_majority_findings"),
+        (promotion, "estimate_member_auc"),
+        (evaluator, "compute_metrics"),
+    ],
 )
-def test_report_rows_are_ranked_only_in_tasks(monkeypatch, module, name):
+def test_long_computation_runs_only_in_tasks(monkeypatch, module, name):
     record_calls(monkeypatch, events := [], harness, "run_task")
     record_calls(monkeypatch, events, module, name)
     system = harness.System(ROW_COUNTS)

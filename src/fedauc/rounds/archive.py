@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Callable, Generator, Iterable
+from copy import copy
 from itertools import takewhile
 from typing import TypeVar
 
@@ -174,6 +175,23 @@ class Archive:
         if not isinstance(record, record_type):
             raise RecordError(f"entry {index} is not a {record_type.__name__} record")
         return record
+
+
+class ArchiveCopy(Archive):
+    """The state and some records of `source`, for a thread other than the event loop's."""
+
+    def __init__(self, source: Archive, indexes: Iterable[int], versions: Iterable[int]) -> None:
+        self.state = self._state = ReplicatedState(
+            *map(copy, msgspec.structs.astuple(source._state))
+        )
+        self._entries = {index: source._log.read_entry(index) for index in indexes}
+        self._versions = {version: source.read_version(version) for version in sorted(versions)}
+
+    def read_record(self, index: int) -> DecodedRecord | None:
+        return decode_record(self._entries[index])
+
+    def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
+        return self._versions[version]
 
 
 def _restore_split(job: JobDescription) -> FeatureSpec:

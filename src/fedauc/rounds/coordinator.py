@@ -20,7 +20,7 @@ from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.leader import JobLeader
-from fedauc.rounds.promotion import review_promotion
+from fedauc.rounds.promotion import prepare_review
 from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
     CertificatesRevoked,
@@ -121,11 +121,7 @@ class Coordinator:
     def propose_record(self, record: Record) -> int:
         """Return the record's log index. It is committed once applied in the same serving term."""
         if isinstance(record, VersionCommitted | JobAborted):
-            self._get_reports().release_messages(record, self.state.roster)
-            self._propose_reports()
-        if isinstance(record, VersionCommitted):
-            proposals = [proposal for proposal, _ in self._proposals.values()]
-            record = review_promotion(record, self.state, self.archive, proposals)
+            self._release_reports(record)
         entry = encode_record(record)
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
@@ -353,6 +349,7 @@ class Coordinator:
             self._round_ids,
             self.propose_record,
             self._workers.stage_updates,
+            self._prepare_review,
         )
         leader.participation.add_subscribers(self._workers.list_subscribers())
         return leader
@@ -396,6 +393,15 @@ class Coordinator:
 
     def _collect_report(self, name: str, message: DataReport | Decline) -> None:
         self._get_reports().add_message(name, message, self._environment.get_monotonic_time())
+
+    def _release_reports(self, record: VersionCommitted | JobAborted) -> None:
+        self._get_reports().release_messages(record, self.state.roster)
+        self._propose_reports()
+
+    def _prepare_review(self, record: VersionCommitted) -> Callable[[], VersionCommitted]:
+        self._release_reports(record)
+        proposals = [proposal for proposal, _ in self._proposals.values()]
+        return prepare_review(record, self.state, self.archive, proposals)
 
     def _propose_reports(self) -> None:
         names = (name for name, _ in self._workers.list_subscribers())

@@ -10,7 +10,7 @@ So the client scores the report rows with that model, and submits the scores and
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from statistics import NormalDist
 
 import msgspec
@@ -27,7 +27,7 @@ from fedauc.algorithms.thresholds import (
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.operator_messages import Promotion
-from fedauc.rounds.archive import Archive
+from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
     FindingKey,
     compute_fraud_shares,
@@ -43,7 +43,7 @@ from fedauc.rounds.records import (
     Record,
     VersionCommitted,
 )
-from fedauc.rounds.scored_version import list_scored_versions
+from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import depends_on_optional_columns
@@ -167,6 +167,26 @@ def _list_hidden_columns(spec: FeatureSpec) -> set[str]:
     }
 
 
+def prepare_review(
+    record: VersionCommitted, state: ReplicatedState, archive: Archive, proposals: list[Record]
+) -> Callable[[], VersionCommitted]:
+    """Read what `review_promotion` needs, and return its call, which may run in another thread."""
+
+    def list_versions(last_version: int) -> range:
+        first_version = archive.find_job(last_version).start_version + 1
+        return range(first_version, last_version + 1)[-SCORED_VERSION_COUNT:]
+
+    job, versions = state.jobs[-1], set()
+    if job.last_version > job.start_version:
+        versions = {job.start_version + 1, *list_versions(job.last_version)}
+    if earlier := _find_better_baseline(record, archive):
+        versions.update(list_versions(earlier.version))
+    elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
+        versions.add(record.promotion.baseline_version)
+    copy = ArchiveCopy(archive, [job.start_index, *state.report_indexes], versions)
+    return lambda: review_promotion(record, copy.state, copy, proposals)
+
+
 def review_promotion(
     record: VersionCommitted, state: ReplicatedState, archive: Archive, proposals: Iterable[Record]
 ) -> VersionCommitted:
@@ -285,13 +305,7 @@ def _check_recorded_aucs(
 ) -> Iterator[str]:
     """A damaged column lowers both models alike on the table, but only the new one at members."""
     version, difference = promotion.baseline_version, promotion.auc_difference
-    if not (promotion.is_promoted and version and difference):
-        return
-    earlier = archive.read_version(version)[0]
-    if (
-        not isinstance(earlier, VersionCommitted)
-        or earlier.metrics.auc - record.metrics.auc <= MAX_AUC_LOSS
-    ):
+    if not (difference and (earlier := _find_better_baseline(record, archive))):
         return
     job = archive.get_job(record.job_id)
     old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
@@ -316,6 +330,17 @@ def _check_recorded_aucs(
             f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
             f"{new:.3f} on the members' rows"
         )
+
+
+def _find_better_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
+    """Return the version that `record` would replace, if its recorded AUC is clearly higher."""
+    if not (
+        record.promotion and record.promotion.is_promoted and record.promotion.baseline_version
+    ):
+        return None
+    earlier = archive.read_version(record.promotion.baseline_version)[0]
+    is_better = earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS
+    return earlier if is_better and isinstance(earlier, VersionCommitted) else None
 
 
 def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
