@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A restore undid later revocations. Repeating them, as documented, revoked the new replicas | Only the log held them, and `revoke` covers a name's current certificates | The restore copies `revocations.json`, the leader commits what its log lacks, and `job submit` repeats the roster's revocations. `revoke` must leave a majority |
+| A restore undid later revocations. Repeating them, as documented, revoked the new replicas | Only the log held them, and `revoke` covers a name's current certificates | The restored replica gets a new certificate and `revocations.json`, the leader commits what its log lacks, and `job submit` repeats the roster's revocations. `revoke` must leave a majority |
 | With an older `roster.json`, `revoke` missed a renewed certificate, and `job submit` dropped a member | The command used only local serials, and the leader enrolled a revoked serial | It adds the member's serials from the log, or the serial that the replica presents. The leader ignores a revoked enrollment |
 | Revoking `admin` always reported a failure | The connection closed before the response | The response goes first. For a repetition, the refusal is the confirmation |
 

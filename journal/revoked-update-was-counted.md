@@ -6,6 +6,8 @@
 
 **Fix.** Proposing a revocation or an enrollment ends the epoch, and the next starts once that record is applied.
 
-**Test.** `test_no_version_after_a_revocation_holds_the_members_update`.
+A revoked member with a new certificate also sent updates that no quorum counted. It now waits for its enrollment.
+
+**Tests.** `tests/rounds/test_revocation.py`.
 
 **Cost.** One round is repeated per such record during a job.

@@ -76,8 +76,7 @@ class Procedures(Runbook):
         save_config(config)
         self.directories[replica_id] = directory
 
-    def replace_replica(self, leader_offset):
-        replica_id = (self.cluster.get_leader().replica_id + leader_offset) % 3
+    def replace_replica(self, replica_id):
         script = find_command("operations.md", "--output replacement")
         self.run_script(script.replace(" 1 ", f" {replica_id} "))
         self.kill_replica(replica_id)
@@ -92,10 +91,10 @@ class Procedures(Runbook):
         self.start_replica(replica_id)
 
     def replace_leader(self):
-        self.replace_replica(0)
+        self.replace_replica(self.cluster.get_leader().replica_id)
 
-    def replace_follower(self):
-        self.replace_replica(1)
+    def replace_backup_source(self):
+        self.replace_replica(0)
 
     def renew_certificates(self):
         command = find_command("deployment.md", "fedauc enroll consortium NAME")
@@ -122,15 +121,15 @@ class Procedures(Runbook):
         for replica_id in range(3):
             self.kill_replica(replica_id)
         lost_directories = list(self.directories)
-        self.directories[0] = self.backup
-        for replica_id in (1, 2):
+        for replica_id in range(3):
             command = find_command("operations.md", "--output DIRECTORY")
             self.run_script(command, ID=replica_id, DIRECTORY="replacement")
             self.install_directory(replica_id)
         for directory in lost_directories:
             shutil.rmtree(directory)
         command = find_command("operations.md", "DIRECTORY/revocations.json")
-        self.run_script(command, DIRECTORY=self.directories[1].name)
+        new_directory, self.directories[0] = self.directories[0], self.backup
+        self.run_script(command, DIRECTORY=new_directory.name)
         for replica_id in (0, 1):
             self.run_script(find_command("operations.md", "fedauc recover /var"), replica_id)
             self.start_replica(replica_id)
@@ -155,7 +154,7 @@ def test_each_procedure_twice_keeps_the_versions_and_the_revocations(tmp_path):
         procedures.check_cluster()
         for run_procedure in (
             procedures.create_backup,
-            procedures.replace_follower,
+            procedures.replace_backup_source,
             procedures.restore_backup,
             procedures.renew_certificates,
             procedures.restart_replicas,
