@@ -16,6 +16,10 @@ with opposite offsets in its classes and a legitimate batch of 32.
 The last two were not needed for the tester's two attacks. The third was found by reading, and the fourth in
 [false-scores-decide-promotion.md](false-scores-decide-promotion.md).
 
+**An adapted attack.** With equal weights alone, 32 declared fraud rows and an offset of norm 2^17 still cost a small set 0.0083 on mixed-300 and 0.0090 on
+regional-300. The fraud class used the norm limit of the legitimate one, which the tail loss enlarges. Each class now has its own limit too, and those runs cost
+-0.0001 and 0.0040; norms from 2^13 cost at most 0.0047. Seven of eight honest jobs with patterns that the reference lacks kept their AUC, and one gained 0.0007.
+
 **Tests.** `tests/screening/test_summed_weights.py`, and `test_few_scores_imply_the_mass_of_the_batch_whose_weight_they_have`.
 The attack grid's plan `counts` has false row counts, batch sizes and score counts in each class and direction;
 [results.md](../docs/results.md#hostile-members) has its losses. `few_scores` no longer hides false rows, so `normal_mass` now forges its scores too.
