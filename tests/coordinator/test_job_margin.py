@@ -10,7 +10,9 @@ from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.settings import TrainingSettings
 from tests.rounds.harness import System
+from tests.training.support import Job, create_consortium
 
 
 @pytest.fixture(scope="module")
@@ -71,3 +73,19 @@ def test_working_set_has_its_own_margin(get_margin_text):
     spec = FeatureSpec(tuple(NumericFeature(f"x{index}", knots, knots) for index in range(400)))
     assert "is 0.016 AUC" in get_margin_text({}, feature_spec=spec)
     assert "no margin" in get_margin_text({}, 1000, feature_spec=spec)
+
+
+@pytest.mark.parametrize("copy_count", [3, 10])
+def test_copies_of_a_reference_row_count_once(copy_count):
+    counts = []
+    for count in (1, copy_count):
+        consortium = create_consortium()
+        hashes = np.random.PCG64(0).random_raw(len(consortium.holdout_labels))
+        consortium.holdout_hashes = hashes.repeat(count)
+        consortium.holdout_features = consortium.holdout_features.repeat(count, axis=0)
+        consortium.holdout_labels = consortium.holdout_labels.repeat(count)
+        snapshot = Job(
+            consortium, TrainingSettings(model=ModelSettings(hidden_sizes=(4,)))
+        ).run_round()
+        counts.append(snapshot.validation.reference_positive_count)
+    assert counts[0] == counts[1] > 100
