@@ -9,7 +9,6 @@ with 1 if the term rose during the second job, or its models were not compared.
 """
 
 import argparse
-import asyncio
 import json
 import tempfile
 import time
@@ -24,8 +23,6 @@ from msgspec.structs import replace
 from benchmarks.local_deployment import run_deployment
 from benchmarks.quality.promotion_faults import run_job
 from fedauc.protocol.job import JobSpec
-
-POLL_SECONDS = 0.1
 
 
 def write_table(path: Path, row_count: int, column_count: int, seed: int) -> None:
@@ -50,20 +47,14 @@ async def run_jobs(directory: Path, arguments: argparse.Namespace) -> bool:
         first = await run_job(client, deployment.spec)
         await client.promote_version(first.last_version)
         first_term = (await deployment.wait_until_healthy(first.last_version)).log.term
-        task = asyncio.create_task(
-            run_job(client, replace(deployment.spec, holdout=str(large_path)))
-        )
-        times = [time.monotonic()]
-        while not task.done():
-            await asyncio.gather(client.get_replica_statuses(), asyncio.sleep(POLL_SECONDS))
-            times.append(time.monotonic())
-        job = task.result()
+        start_time = time.monotonic()
+        job = await run_job(client, replace(deployment.spec, holdout=str(large_path)))
+        job_seconds = time.monotonic() - start_time
         term = (await deployment.wait_until_healthy(job.last_version)).log.term
     assert job.promotion is not None
     result = {
         "election_count": term - first_term,
-        "job_seconds": round(times[-1] - times[0], 1),
-        "longest_status_seconds": round(float(np.diff(times).max()), 2),
+        "job_seconds": round(job_seconds, 1),
         "promotion": job.promotion.reason,
     }
     print(json.dumps(result))
