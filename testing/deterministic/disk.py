@@ -62,6 +62,9 @@ class SimulatedDisk:
             self._files[name].content[offset : None if length is None else offset + length]
         )
 
+    def has_read_error(self, name: str) -> bool:
+        return False  # Simulated damage is permanent, and changes the bytes.
+
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         if file := self._files.get(name):
             file.write_back()

@@ -185,3 +185,23 @@ def test_read_error_stops_the_replica_and_not_its_caller(tmp_path, monkeypatch):
                 await cluster.tasks[0]
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("suffixes", [(".segment",), (".segment", ".index"), ("",)])
+def test_transient_read_error_during_recover_deletes_no_entry(tmp_path, monkeypatch, suffixes):
+    read_range = LocalFileSystem._read_range
+
+    def fail_to_read(filesystem, name, offset, length):
+        if name.endswith(suffixes):
+            raise OSError(errno.EIO, "transient error")
+        return read_range(filesystem, name, offset, length)
+
+    async def write_log():
+        async with run_cluster(tmp_path, 1) as cluster:
+            await commit_versions(cluster)
+
+    asyncio.run(write_log())
+    with monkeypatch.context() as patch, suppress(StorageError):
+        patch.setattr(LocalFileSystem, "_read_range", fail_to_read)
+        override_recovery(tmp_path / "0", "test", 0, 1)
+    assert [data for *_, data in open_log_read_only(tmp_path / "0") if data] == VERSIONS

@@ -39,6 +39,9 @@ class FileSystem(Protocol):
     def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         """Return up to `length` bytes. A missing file reads as empty, a bad sector as zeros."""
 
+    def has_read_error(self, name: str) -> bool:
+        """Return whether a `read` of the file has returned zeros for a bad sector."""
+
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         """Sync the file, and make the next read come from the disk. `length=0` means all."""
 
@@ -72,6 +75,7 @@ class LocalFileSystem:
         self._descriptors: dict[str, int] = {}
         self._executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "log-sync")
         self._background_syncs: list[Future[None]] = []
+        self._unreadable_names: set[str] = set()
 
     def list_files(self) -> list[str]:
         try:
@@ -93,6 +97,7 @@ class LocalFileSystem:
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
+        self._unreadable_names.add(name)
         # Bisection keeps the readable blocks.
         size = self.get_size(name) or 0
         end = size if length is None else min(size, offset + length)
@@ -100,6 +105,9 @@ class LocalFileSystem:
         if not offset < middle < end:
             return bytes(max(end - offset, 0))
         return self.read(name, offset, middle - offset) + self.read(name, middle, end - middle)
+
+    def has_read_error(self, name: str) -> bool:
+        return name in self._unreadable_names
 
     def drop_cache(self, name: str, offset: int = 0, length: int = 0) -> None:
         # The kernel drops only pages that lie wholly inside the range.

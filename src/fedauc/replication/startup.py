@@ -120,6 +120,7 @@ def restore_log(
     The extent's `tail` also holds each earlier segment in which a gap was found.
     """
     extent = find_extent(filesystem, metadata, durable_index)
+    _require_readable_end(filesystem, extent)
     active_index = extent.first_indexes[-1]
     active_records = extent.tail[active_index]
     last_term = active_records[-1].header.term if active_records else 0
@@ -163,6 +164,25 @@ def restore_log(
     for _, name in records.list_files_by_index(filesystem, ".attachment"):
         filesystem.delete(name)
     return extent, damaged_indexes
+
+
+def _require_readable_end(filesystem: FileSystem, extent: LogExtent) -> None:
+    """A read error may be transient, so it must not decide which bytes are deleted."""
+    active_index = extent.first_indexes[-1]
+    for first_index in segments.list_first_indexes(filesystem):
+        name = records.get_segment_name(first_index)
+        if first_index < active_index or not filesystem.has_read_error(name):
+            continue
+        kept_bytes = records.get_end_offset(extent.tail.get(first_index, []))
+        has_index = records.read_index(filesystem, first_index) and not filesystem.has_read_error(
+            records.get_index_name(first_index)
+        )
+        if (filesystem.get_size(name) or 0) > kept_bytes and not has_index:
+            raise StorageError(
+                f"{name} has an I/O error after entry {extent.last_index}, and its index is "
+                "unreadable too; nothing was changed. If the error persists and the other "
+                "replicas are ready, move this log directory away"
+            )
 
 
 def _write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
