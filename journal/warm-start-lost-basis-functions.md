@@ -5,4 +5,4 @@
 - **Fix:** `inherit_basis_counts` stores `min_basis_count` in each inherited feature that would lose one. The count is per column,
   so that many new columns do not take a narrow parent's four functions past the parameter limit.
 - **Test:** `test_new_inputs_remove_no_basis_function`. The tester's script now starts at .8615, from a parent of .8616.
-- **Cost:** model format 5. An inherited embedding may exceed 2,048 terms; past 262,144 parameters, the warm start is refused.
+- **Cost:** model format 4. An inherited embedding may exceed 2,048 terms; past 262,144 parameters, the warm start is refused.

@@ -24,7 +24,7 @@ from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
-FORMAT_VERSION = 5
+FORMAT_VERSION = 4
 _METADATA_KEY = "fedauc"
 _FLAT_TENSOR_NAME = "weights"
 
