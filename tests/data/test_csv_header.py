@@ -86,3 +86,58 @@ def test_sample_is_not_reused_if_a_request_finds_another_header(tmp_path):
     assert partition.convert_sample(ColumnRequest("label", columns=("city", "channel"))) is None
     request = ColumnRequest("label", columns=("city", "channel"))
     assert read_partition(path, "", request, (9, 9), lambda counts: counts).row_counts == (0, 1)
+
+
+def find_header_row(path, label):
+    try:
+        return detect_layout(path, [label]).header_row
+    except DataError:
+        return None
+
+
+def test_first_data_row_with_words_above_numbers_is_not_the_header(tmp_path):
+    for seed in range(300):
+        generator = random.Random(seed)
+        names = generator.sample(["iban", "customer", "amount", "day"], generator.randint(1, 4))
+        words = generator.sample(
+            ["SW1A 1AA", "unknown", "K1A", "E"], generator.randint(1, len(names))
+        )
+        labels = generator.choice([["legit"], ["no"], ["fraud", "legit"]])
+        with (path := tmp_path / "rows.csv").open("w", newline="") as file:
+            for index in range(30):
+                codes = [generator.randrange(10**4, 10**5) for _ in words] if index else words
+                label = generator.choice(labels) if index else "fraud"
+                cells = [CELL_FACTORIES[name](generator) for name in names]
+                csv.writer(file).writerow([*cells, *codes, label])
+        assert find_header_row(path, "fraud") is None, seed
+
+
+@pytest.mark.parametrize(
+    ("label", "values"),
+    [
+        ("label", ["True", "False"]),
+        ("label", ["fraud", "legit"]),
+        ("fraud", ["yes", "no"]),
+        ("Is Bad", ["False"]),
+    ],
+)
+@pytest.mark.parametrize(
+    ("header", "cells"),
+    [
+        ("1,2,3,4", "1.5,2.5,3.5,4.5"),
+        ("0,1,3,4", "7,8,9,5"),
+        ("amount,30,60", "1.5,8,9"),
+        ("channel,online", "chip,online"),
+        ("Created by,Anna,\nchannel,mode", "chip,online"),
+    ],
+)
+def test_header_with_numeric_or_recurring_names_is_found(tmp_path, label, values, header, cells):
+    lines = [f"{header},{label}", *(f"{cells},{value}" for value in values * 10)]
+    (tmp_path / "rows.csv").write_text("\n".join(lines))
+    assert find_header_row(tmp_path / "rows.csv", label) == 1 + header.count("\n")
+
+
+@pytest.mark.parametrize("titles", ["Created by,Anna,\n", "Bank,North\nRows,0\n", "Export\n\n"])
+def test_header_of_a_file_without_rows_is_found_below_titles(tmp_path, titles):
+    (tmp_path / "rows.csv").write_text(f"{titles}amount,channel,label\n")
+    assert find_header_row(tmp_path / "rows.csv", "label") == 1 + titles.count("\n")

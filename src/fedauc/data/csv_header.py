@@ -2,8 +2,8 @@
 
 Column names are published with a job, so a data row must not become the header, even if one of its
 cells equals an expected name, as the label `fraud` can. The evidence for a header is a word above
-a column of numbers. A row without it is a candidate only if it precedes the table's other rows and
-does not look like them.
+a column of numbers, or the label's name above labels. A row without it is a candidate only if it
+precedes the table's other rows and does not look like them.
 """
 
 import re
@@ -12,10 +12,14 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
 
 _WIDTH_SAMPLE_ROW_COUNT = 9  # The last rows, because titles may outnumber a small table's rows.
 _NUMBER = re.compile(r"\W*\d[\W\d]*(e[-+]?\d+)?")  # Also a date, or an amount with a symbol.
+_DIGITS = re.compile(r"\d+")
+_YEAR = re.compile(r"(19|20)\d\d")
+_BOOLEAN_SPELLINGS = {*TRUE_SPELLINGS, *FALSE_SPELLINGS}
+_LABEL_NAMES = {"label", "class", "is_fraud", "isfraud"}  # Unlike `fraud`, they are never a label.
 
 
 class _HeaderRank(NamedTuple):
@@ -31,6 +35,8 @@ class _RowEvidence(NamedTuple):
     names: set[str]  # The row's words above columns of numbers.
     number_count: int
     repeated_cells: set[str]  # Those that occur again in their columns.
+    value_count: int  # Of cells, except years, that differ only in digits from a cell below them.
+    label_names: set[str]
 
 
 def select_header(
@@ -75,29 +81,45 @@ def _rank_candidates(
     rows = [[_normalize_cell(cell) for cell in row] for row in rows]
     table_width = _find_table_width(rows)
     filled_counts = [sum(map(bool, row)) * (len(row) == table_width) for row in rows]
-    is_in_table = follows_data = False
+    is_in_table = follows_data = has_data = False
+    max_cell_count = 0
     for index, (row, evidence) in enumerate(zip(rows, _collect_evidence(rows), strict=True)):
         names, is_full = evidence.names, 2 * filled_counts[index] > max(filled_counts)
-        is_data = not names and bool(
-            evidence.number_count or _compute_keys(evidence.repeated_cells) - expected_keys
-        )
+        # In a file without rows, the titles look like a narrower table.
+        is_below_titles = index == len(rows) - 1 and len(row) > table_width
+        may_be_header = not has_data or (is_below_titles and not evidence.number_count)
+        if (cell_count := sum(map(bool, row))) > max_cell_count and may_be_header:
+            names = names | (_compute_keys(evidence.label_names) & expected_keys)
+        has_expected_name = bool(_compute_keys(names) & expected_keys)
+        is_data = not has_expected_name and _is_data_row(evidence, expected_keys)
         if (
-            _compute_keys(names) & expected_keys
-            or (len(names) > evidence.number_count and not follows_data)
+            has_expected_name
+            or (len(names) > evidence.number_count and not follows_data and not is_data)
             or (any(row) and not is_in_table and not is_data)
         ):
             match_count = len(_compute_keys(set(row)) & expected_keys)
             yield index, _HeaderRank(match_count, is_full, len(names), len(row))
         is_in_table, follows_data = is_in_table or is_full, is_full and is_data
+        has_data, max_cell_count = has_data or follows_data, max(max_cell_count, cell_count)
+
+
+def _is_data_row(evidence: _RowEvidence, expected_keys: set[str]) -> bool:
+    """A data row can also have words above numbers, such as a foreign postal code."""
+    repeated_count = len(_compute_keys(evidence.repeated_cells) - expected_keys)
+    if not evidence.names:
+        return bool(evidence.number_count or repeated_count)
+    has_values = evidence.value_count > 0 or repeated_count > 1
+    return has_values and evidence.value_count + len(evidence.repeated_cells) >= len(evidence.names)
 
 
 def _collect_evidence(rows: Sequence[Sequence[str]]) -> list[_RowEvidence]:
     """Compare each row with the later rows of the same length."""
     later_cells: defaultdict[tuple[int, int], set[str]] = defaultdict(set)
     number_surpluses: defaultdict[tuple[int, int], int] = defaultdict(int)  # Numbers minus words.
+    later_patterns: defaultdict[tuple[int, int], set[str]] = defaultdict(set)
     evidence = []
     for row in reversed(rows):
-        names, numbers, repeated_cells = set(), [], set()
+        names, numbers, repeated_cells, label_names, value_count = set(), [], set(), set(), 0
         for index, cell in enumerate(row):
             if not cell:
                 continue
@@ -108,13 +130,24 @@ def _collect_evidence(rows: Sequence[Sequence[str]]) -> list[_RowEvidence]:
                 names.add(cell)
             elif cell in later_cells[column]:
                 repeated_cells.add(cell)
+            elif cell in _LABEL_NAMES or _is_above_booleans(cell, later_cells[column]):
+                label_names.add(cell)
+            if "0" in (pattern := _DIGITS.sub("0", cell)):
+                value_count += pattern in later_patterns[column] and not _YEAR.fullmatch(cell)
+                later_patterns[column].add(pattern)
             later_cells[column].add(cell)
             number_surpluses[column] += 1 if is_number else -1
-        evidence.append(_RowEvidence(names, len(numbers), repeated_cells))
+        evidence.append(_RowEvidence(names, len(numbers), repeated_cells, value_count, label_names))
     # pandas names the columns of an array 0, 1, 2 and so on, in the file's first row.
     if rows and len(numbers) > 2 and numbers == list(map(str, range(len(numbers)))):
-        evidence[-1] = evidence[-1]._replace(number_count=0)
+        evidence[-1] = evidence[-1]._replace(number_count=0, value_count=0)
     return evidence[::-1]
+
+
+def _is_above_booleans(cell: str, later_cells: set[str]) -> bool:
+    """`no` alone is no evidence: the other label may be `fraud`."""
+    is_boolean = later_cells <= _BOOLEAN_SPELLINGS and cell not in _BOOLEAN_SPELLINGS
+    return is_boolean and (len(later_cells) > 1 or bool(later_cells & {"true", "false"}))
 
 
 def _normalize_cell(cell: str) -> str:
