@@ -81,3 +81,12 @@ def test_date_text_is_not_a_feature(tmp_path, template):
 def test_letters_beside_other_integers_are_codes(tmp_path):
     spec = fit_holdout(tmp_path, replace_column(create_table(), "match", list("YN012") * 60)).spec
     assert set(getattr(get_feature(spec, "match"), "categories", ())) == set("YN012")
+
+
+@pytest.mark.parametrize(
+    "template", ["Mon 0{}:00", "sunrise 0{}:00", "Early, {}:30", "Monitor 1-{}-24"]
+)
+def test_word_before_a_time_is_a_category(tmp_path, template):
+    values = [template.format(1 + index % 4) for index in range(300)]
+    spec = fit_holdout(tmp_path, replace_column(create_table(), "slot", values)).spec
+    assert not spec.ignored_columns

@@ -51,7 +51,9 @@ _MONTH_NAME = (
     r"(jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[yig]|mei|ju[nil]|giu|lug|aug|aoû|ago|se[pt]"
     r"|o[cktu]t|nov|d[eéi][cz])[^\W\d]*"
 )
-_WEEKDAY = r"((mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?|[^\W\d]+\.?,) +"
+_WEEKDAY = (  # Only before a date: `Mon 09:00` is a category.
+    r"((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?\.?|[^\W\d]+\.?,) +(?!\d\d?:)"
+)
 _TIME_TEXT = re.compile(
     rf"({_WEEKDAY})?(\d{{4}}[-/.]({_MONTH}|{_MONTH_NAME})[-/.]{_DAY}|0000-00-00"
     rf"|([01]?\d|2[0-4]):[0-5]\d|(19|20)\d\d[01]\d[0-3]\d(?=T\d{{4}})"
