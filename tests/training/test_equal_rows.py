@@ -1,5 +1,7 @@
 """Equal rows get equal scores wherever a model is measured, and those are `predict`'s scores."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -9,7 +11,8 @@ from sklearn.metrics import roc_auc_score
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.model import ModelError, ModelSettings, compute_precise_scores
+from fedauc.algorithms.torch_model import TorchModel
 from fedauc.client.baseline import score_baseline
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.scorer import Scorer
@@ -25,10 +28,15 @@ from fedauc.training.holdout import encode_table
 from fedauc.training.validation import Validator, ValidatorState
 from tests.data.support import write_parquet
 
+pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+
 SETTINGS = {
     "default": ModelSettings(),
     "relu": ModelSettings(hidden_sizes=(33, 17)),
     "module": ModelSettings(module=f"{__name__}:Float32Module"),
+    "epsilon": ModelSettings(module=f"{__name__}:EpsilonModule"),
+    "norm": ModelSettings(module=f"{__name__}:NormModule"),
+    "scripted": ModelSettings(module=f"{__name__}:create_scripted_module"),
 }
 
 
@@ -44,6 +52,66 @@ class Float32Module(torch.nn.Module):
         units = torch.zeros(len(rows), 17)
         units[:] = torch.sigmoid(self.norm(self.first(rows.float()))) @ self.projection
         return self.last(units)
+
+
+class EpsilonModule(Float32Module):
+    def forward(self, rows):
+        return super().forward(torch.log(rows.relu() + torch.finfo(rows.dtype).eps) / 8)
+
+
+class NormModule(Float32Module):
+    def forward(self, rows):
+        norms = torch.linalg.vector_norm(rows, dim=1, keepdim=True, dtype=torch.float32)
+        return super().forward(rows / (1 + norms))
+
+
+class SizeModule(Float32Module):
+    def forward(self, rows):
+        return super().forward(rows / rows.shape[1:].numel())
+
+
+class ComplexModule(Float32Module):
+    def forward(self, rows):
+        matrix = torch.eye(rows.shape[1], dtype=torch.complex64)
+        return super().forward((torch.complex(rows, rows) @ matrix).real)
+
+
+class RoundingModule(Float32Module):
+    def forward(self, rows):
+        return super().forward(rows + 2.0**23 - 2.0**23)
+
+
+class BitModule(Float32Module):
+    def forward(self, rows):
+        return super().forward((rows.view(torch.int32) >> 23) / 128)
+
+
+def create_scripted_module(input_width):
+    module = Float32Module(input_width)
+    module.norm = torch.jit.script(module.norm)
+    return module
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "EpsilonModule",
+        "NormModule",
+        "SizeModule",
+        "ComplexModule",
+        "RoundingModule",
+        "BitModule",
+        "create_scripted_module",
+    ],
+)
+def test_measured_scores_are_those_of_the_trained_float32_module(name):
+    network, rows = None, np.random.default_rng(0).normal(size=(100, 5)).astype(np.float32)
+    with suppress(ModelError):
+        network = TorchModel(f"{__name__}:{name}", 5)
+    assert network
+    weights = network.initialize_weights(0)
+    expected = network.module(torch.tensor(rows)).detach().numpy().ravel()
+    np.testing.assert_allclose(compute_precise_scores(network, weights, rows), expected, 1e-4, 1e-4)
 
 
 @pytest.fixture(params=[(name, seed) for name in SETTINGS for seed in range(3)], ids=str)

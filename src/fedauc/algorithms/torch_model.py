@@ -9,14 +9,14 @@ import math
 import pkgutil
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 from typing import Any
 
 import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_map
 
 from fedauc.algorithms.model import (
     Dropout,
@@ -34,6 +34,8 @@ _FACTOR_SAMPLE_COUNT = 4  # Backward passes per block of rows.
 _DIFFERENCE_STEP = 0.01  # The norm of the weight change in a finite difference.
 _PROBE_ROW_COUNT = 16
 _PROBE_TOLERANCE = 1e-4  # A buffer's last digits depend on the processor.
+_WIDE_DTYPES = {torch.float32: torch.float64, torch.complex64: torch.complex128}
+_ROUNDING_TOLERANCE = 1e-3  # Between the float32 and the float64 score of a row.
 _lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
 
 
@@ -50,13 +52,21 @@ def _use_one_thread() -> Iterator[None]:
 
 
 class _Float64Mode(TorchFunctionMode):
-    """Converts every float32 tensor. `Module.double` would miss a module's constants and casts."""
+    """Converts every float32 tensor. `Module.double` misses a module's constants and casts."""
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        convert_tensors = partial(
-            tree_map_only, torch.Tensor, lambda x: x.double() if x.dtype == torch.float32 else x
-        )
-        return convert_tensors(func(*convert_tensors(args), **convert_tensors(kwargs or {})))
+        # Unless it is a leaf, a `torch.Size` becomes a tuple.
+        convert = partial(tree_map, _widen_dtype, is_leaf=lambda x: isinstance(x, torch.Size))
+        result = func(*convert(args), **convert(kwargs or {}))
+        if isinstance(result, torch.dtype):  # `torch.finfo(rows.dtype)` must not change.
+            return torch.float32 if result == torch.float64 else result
+        return convert(result)
+
+
+def _widen_dtype(value: Any) -> Any:
+    if isinstance(value, torch.Tensor):
+        return value.to(_widen_dtype(value.dtype))
+    return _WIDE_DTYPES.get(value, value) if isinstance(value, torch.dtype) else value
 
 
 class TorchModel(Model):
@@ -68,6 +78,8 @@ class TorchModel(Model):
         self._factory_name, self._input_width = factory_name, input_width
         # The fixed seed gives every process the same buffers and frozen parameters.
         self.module = self._create_module(seed=0)
+        # `_Float64Mode` does not reach the buffers of a scripted submodule.
+        self._float64_module = self._create_module(seed=0).double()
         self.parameter_shapes = {
             name: tuple(parameter.shape)
             for name, parameter in self.module.named_parameters()
@@ -129,10 +141,11 @@ class TorchModel(Model):
     @_use_one_thread()
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
         vector, scores = torch.tensor(weights), np.empty(len(rows), np.float32)
-        with torch.no_grad(), _Float64Mode() if vector.dtype == torch.float64 else nullcontext():
+        score_block = self._score_precisely if vector.dtype == torch.float64 else self._call_module
+        with torch.no_grad():
             for start in range(0, len(rows), _BLOCK_ROW_COUNT):
                 block = slice(start, start + _BLOCK_ROW_COUNT)
-                scores[block] = self._call_module(vector, rows[block]).numpy()
+                scores[block] = score_block(vector, rows[block]).numpy()
         return scores
 
     @_use_one_thread()
@@ -160,12 +173,28 @@ class TorchModel(Model):
         scores = compute_precise_scores(self, np.concatenate(parts, axis=None), rows)
         return tuple(np.nan_to_num(scores).tolist())
 
-    def _call_module(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
+    def _score_precisely(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
+        """Use a float64 score only if it confirms the float32 score, which training optimizes.
+
+        A module may depend on its dtype, or have operations that `_Float64Mode` cannot convert.
+        """
+        scores = self._call_module(vector.float(), rows.astype(np.float32))
+        try:
+            with _Float64Mode():
+                precise_scores = self._call_module(vector, rows, is_float64=True)
+        except (RuntimeError, TypeError, ValueError, AssertionError):
+            return scores
+        precise_scores = precise_scores.to(scores.dtype)
+        is_close = torch.isclose(precise_scores, scores, _ROUNDING_TOLERANCE, _ROUNDING_TOLERANCE)
+        return torch.where(is_close, precise_scores, scores)
+
+    def _call_module(
+        self, vector: torch.Tensor, rows: FloatArray, is_float64: bool = False
+    ) -> torch.Tensor:
         parts = zip(self.parameter_shapes.items(), vector.split(self._sizes), strict=True)  # type: ignore[no-untyped-call]
         parameters = {name: part.view(shape) for (name, shape), part in parts}
-        output: torch.Tensor = torch.func.functional_call(
-            self.module, parameters, torch.tensor(rows)
-        )
+        module = self._float64_module if is_float64 else self.module
+        output: torch.Tensor = torch.func.functional_call(module, parameters, torch.tensor(rows))
         return output.reshape(len(rows))
 
     def _create_module(self, seed: int) -> torch.nn.Module:
