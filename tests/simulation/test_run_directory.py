@@ -1,4 +1,5 @@
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -68,6 +69,16 @@ def test_file_that_a_user_wrote_after_a_run_is_not_deleted(tmp_path, name):
     with pytest.raises(RunDirectoryError, match=name):
         write_run(tmp_path)
     assert read_files(tmp_path) == expected
+
+
+@pytest.mark.parametrize("name", ["notes.txt", "replica-0.copy.log", "saved/model.safetensors"])
+def test_file_that_a_user_wrote_during_a_run_is_not_deleted(tmp_path, name):
+    with claim_run_directory(tmp_path):
+        (path := tmp_path / "cluster" / name).parent.mkdir(exist_ok=True)
+        path.touch()
+    with suppress(RunDirectoryError):
+        write_run(tmp_path)
+    assert path.exists()
 
 
 def test_run_after_a_killed_run_keeps_its_cluster_directory(tmp_path):

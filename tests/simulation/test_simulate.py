@@ -99,7 +99,14 @@ class Simulation:
         assert process.returncode == expected_status, output
         assert "Traceback" not in output
         assert self.list_processes() == []
+        self.assert_outputs_are_recorded()
         return output
+
+    def assert_outputs_are_recorded(self):
+        """Otherwise the next run would refuse the directory."""
+        paths = filter(Path.is_file, self.output_directory.glob("cluster/**/*"))
+        if names := {str(path.relative_to(self.output_directory)) for path in paths}:
+            assert names <= json.loads((self.output_directory / ".fedauc-run").read_text()).keys()
 
     def run_to_error(self, *options, **settings):
         """Return the one error message of a failed run."""

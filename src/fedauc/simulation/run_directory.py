@@ -5,6 +5,7 @@ A run replaces the outputs of the previous run and nothing else.
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -18,7 +19,25 @@ REPORT_FILE = "report.json"
 REPORT_PAGE_FILE = "report.html"
 CLUSTER_DIRECTORY = "cluster"  # The deployment, the processes' logs and the logged payloads.
 
-_OUTPUT_NAMES = (MODEL_FILE, HISTORY_FILE, REPORT_FILE, REPORT_PAGE_FILE, CLUSTER_DIRECTORY)
+_FILE_NAMES = (MODEL_FILE, HISTORY_FILE, REPORT_FILE, REPORT_PAGE_FILE)
+_OUTPUT_NAMES = (*_FILE_NAMES, CLUSTER_DIRECTORY)
+# What a run creates in `CLUSTER_DIRECTORY`. A user may add other files while it runs.
+_CLUSTER_PATTERNS = (
+    "deployment",
+    "backups/[0-9]",
+    "job.json",
+    "version-gate",
+    "replica-[0-9].log",
+    "worker-*.log",
+    "members.log",
+    *(
+        f"{stem}.{suffix}"
+        for stem in ("operator", "members", "members-[0-9]*")
+        for suffix in ("jsonl", "payloads", "summary.json")
+    ),
+    ".*.tmp",  # From `replace_file` in a killed process.
+)
+_RECORDED_PATTERNS = (*_FILE_NAMES, *(f"{CLUSTER_DIRECTORY}/{p}" for p in _CLUSTER_PATTERNS))
 
 
 class RunDirectoryError(FedaucError):
@@ -41,4 +60,4 @@ def claim_run_directory(directory: Path) -> Iterator[None]:
             yield
         finally:
             unfinished_path.unlink(missing_ok=True)
-            outputs.record_outputs(directory)
+            replace(outputs, patterns=_RECORDED_PATTERNS).record_outputs(directory)
