@@ -18,8 +18,8 @@ A model stores one `TableSketch` per table of its lineage, with that table's rul
   same table, or a superset of it, is never taken for a changed one. Eight keys each omit an eighth of the columns.
 - **Each key has its chance rate**: twice the repeated values per unique value in its class (Good and Turing). Matches
   must exceed twice the expected count by 8.
-- Legitimate rows also have minimal keys. Compromised cards recur more than chance predicts, so fraud rows must
-  agree in all text and discrete columns, and in most groups of continuous ones.
+- Minimal keys survive a change of many columns. Cards and payments recur more than chance predicts, so some
+  matches need confirmation: see [recurring-payments.md](recurring-payments.md).
 
 Sketches of 0.3.0 are still read, with chance rates from the new table's fraud rows. A filter of all trained rows was
 not built: it would tell every member whether any given transaction is in the table, and would not survive a changed column.

@@ -10,9 +10,16 @@ from msgspec.structs import replace
 
 from fedauc.client.evaluation import evaluate_model
 from fedauc.data.errors import DataError
+from fedauc.data.holdout_split import trace_rows
 from fedauc.data.spec import FeatureSpec
 from fedauc.training.holdout import compute_report_mask
-from testing.card_tables import CARD_COLUMNS, ID_COLUMN, TRANSACTION_COLUMNS, create_card_day
+from testing.card_tables import (
+    CARD_COLUMNS,
+    ID_COLUMN,
+    TRANSACTION_COLUMNS,
+    create_card_day,
+    create_daily_payments,
+)
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column, write_parquet
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
@@ -36,18 +43,34 @@ def list_traceable_ids(table):
     return list_ids(table.filter(np.ptp(values, axis=0) != 0))
 
 
-def assert_evaluation_excludes_trained_rows(model, table, is_new):
-    evaluation = evaluate_model(create_basis_model(model.spec), table)
-    assert evaluation.excluded_row_count >= len(model.trained_ids & list_ids(table))
-    assert not (is_new and evaluation.excluded_row_count)
+def assert_evaluation_excludes_trained_rows(model, table, holdout, is_new):
+    names = holdout.batches[0].cells.column_names
+    tracer = trace_rows((holdout.batches, holdout.labels), [model.spec.split], names)
+    is_excluded = tracer.find_trained_rows(model.spec.split)[0]
+    assert not model.trained_ids & list_ids(remaining := table.filter(~is_excluded))
+    assert not (is_new and is_excluded.any())
+    trained_model = create_basis_model(model.spec)
+    evaluation = evaluate_model(trained_model, table)
+    assert evaluation.excluded_row_count == is_excluded.sum()
+    assert evaluation.auc == evaluate_model(trained_model, remaining, all_rows=True).auc
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_history_measures_no_trained_row_and_accepts_unchanged_tables(tmp_path, seed):
+def create_day(seed, day, payment_count, rows_per_card=3):
+    table = create_card_day(seed, day, 400, 1600, rows_per_card)
+    payments = [create_daily_payments(seed, day, payment_count)] if payment_count else []
+    return pa.concat_tables([table, *payments])
+
+
+@pytest.mark.parametrize(
+    ("seed", "payment_count"), list(enumerate([0] * 12 + [200, 700, 1600] * 3))
+)
+def test_history_measures_no_trained_row_and_accepts_unchanged_tables(
+    tmp_path, seed, payment_count
+):
     random = Random(seed)
     rows_per_card, dropped = random.choice([1, 2, 3, 5]), random.choice([[], [], CARD_COLUMNS])
     days = [
-        create_card_day(seed, day, 400, 1600, rows_per_card).drop_columns(dropped)
+        create_day(seed, day, payment_count, rows_per_card).drop_columns(dropped)
         for day in range(36)
     ]
     promoted, models, first_day, used_days = NO_MODEL, [], 0, set()
@@ -69,7 +92,7 @@ def test_history_measures_no_trained_row_and_accepts_unchanged_tables(tmp_path, 
         try:
             holdout = read_table(tmp_path, table, **arguments)
             if promoted.spec:
-                assert_evaluation_excludes_trained_rows(promoted, table, is_new)
+                assert_evaluation_excludes_trained_rows(promoted, table, holdout, is_new)
             error = holdout.baseline_error
         except DataError as data_error:
             error = str(data_error)
@@ -221,3 +244,67 @@ def test_change_of_an_earlier_split_column_is_detected(tmp_path):
     spec = read_table(tmp_path, table, promoted_spec=spec).spec
     changed = replace_column(table, ID_COLUMN, table[ID_COLUMN].to_numpy() + 7)
     assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.parametrize("payment_count", [200, 1600])
+def test_recurring_payments_of_a_separate_reference_are_new_rows(tmp_path, payment_count):
+    path = write_parquet(tmp_path / "reference.parquet", create_day(0, 0, payment_count))
+    spec = read_table(tmp_path, create_day(0, 1, payment_count), reference=path).spec
+    holdout = read_table(tmp_path, create_day(0, 2, payment_count), promoted_spec=spec)
+    assert not holdout.baseline_error
+
+
+def test_recurring_payments_beside_shared_fraud_rows_are_not_changed_rows(tmp_path):
+    old, new = create_day(0, 0, 700), create_day(0, 1, 700)
+    first = read_table(tmp_path, old)
+    second = read_table(tmp_path, table := combine_classes(old, new), promoted_spec=first.spec)
+    assert not second.baseline_error
+    assert list_report_rows(table, second) & list_ids(old) <= list_report_rows(old, first)
+
+
+def combine_classes(fraud_source, legitimate_source):
+    sources = enumerate([legitimate_source, fraud_source])
+    return pa.concat_tables(t.filter(t["label"].to_numpy() == label) for label, t in sources)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_change_of_most_columns_is_detected_in_shared_fraud_rows(tmp_path, seed):
+    old, new = create_table(2 * seed), create_table(2 * seed + 1)
+    for name in (names := Random(seed).sample(NUMBER_COLUMNS, 8)):
+        old, new = (replace_column(t, name, t[name].to_numpy().round()) for t in (old, new))
+    spec, changed = read_table(tmp_path, old).spec, scale_columns(combine_classes(old, new), names)
+    assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.parametrize("card_column_count", [8, 10, 11])
+def test_recurring_cards_with_one_fraud_row_and_only_continuous_columns(
+    tmp_path, card_column_count
+):
+    def create_rows(seed):
+        table = create_table(seed).drop_columns("channel")
+        labels = table["label"].to_numpy()
+        cards = np.random.default_rng(seed).integers(400, len(table), len(table))
+        cards[labels] = np.arange(labels.sum())
+        card_table = create_table(9).take(cards)
+        for name in NUMBER_COLUMNS[:card_column_count]:
+            table = replace_column(table, name, card_table[name].to_numpy())
+        return table
+
+    spec = read_table(tmp_path, create_rows(0)).spec
+    assert not read_table(tmp_path, create_rows(1), promoted_spec=spec).baseline_error
+    assert evaluate_model(create_basis_model(spec), create_rows(1)).excluded_row_count == 0
+
+
+def test_transaction_id_finds_a_minority_of_shared_legitimate_rows(tmp_path):
+    old, new = create_table(0), create_table(1)
+    first = read_table(tmp_path, old, split_column=ID_COLUMN)
+    table = pa.concat_tables([old.filter(~old["label"].to_numpy())[:200], new])
+    second = read_table(tmp_path, table, parent_spec=first.spec, reference_fraction=0.2)
+    assert list_report_rows(table, second, 0.2) & list_ids(old) <= list_report_rows(old, first)
+
+
+def test_segment_without_fraud_rows_is_recognized(tmp_path):
+    first = read_table(tmp_path, table := create_table(0))
+    segment = table.filter(~table["label"].to_numpy())[:200]
+    evaluation = evaluate_model(create_basis_model(first.spec), segment)
+    assert evaluation.excluded_row_count == len(list_ids(segment) - list_report_rows(table, first))

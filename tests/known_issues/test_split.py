@@ -9,7 +9,7 @@ from fedauc.client.evaluation import evaluate_model
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
-from tests.data.test_lineage_histories import scale_columns
+from tests.data.test_lineage_histories import combine_classes, scale_columns
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few keys match the changed rows")
@@ -56,3 +56,28 @@ def test_model_file_of_0_2_is_not_measured_on_trained_rows(tmp_path, split_colum
     holdout = read_table(tmp_path, old, parent_spec=spec, split_column=split_column)
     model, report = create_basis_model(spec), new.take(sorted(list_report_rows(old, holdout)))
     assert evaluate_model(model, new).auc == evaluate_model(model, report, all_rows=True).auc
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the segment has too few sampled rows"
+)
+def test_small_segment_of_a_trained_table_is_recognized(tmp_path):
+    holdout = read_table(tmp_path, table := create_table(0, 30_000))
+    expected_count = len(set(range(100)) - list_report_rows(table, holdout))
+    evaluation = evaluate_model(create_basis_model(holdout.spec), table[:100])
+    assert evaluation.excluded_row_count == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like recurring payments")
+def test_minority_of_shared_legitimate_rows_is_recognized_without_an_id(tmp_path):
+    first = read_table(tmp_path, old := create_table(0))
+    table = pa.concat_tables([old.filter(~old["label"].to_numpy())[:200], create_table(1)])
+    assert evaluate_model(create_basis_model(first.spec), table).excluded_row_count > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like shared rows")
+def test_majority_of_exactly_recurring_payments_is_evaluated_whole_without_an_id(tmp_path):
+    spec = read_table(tmp_path, old := create_table(0)).spec
+    table = combine_classes(create_table(1), old)
+    table = replace_column(table, "transaction_id", len(old) + np.arange(len(table)))
+    assert evaluate_model(create_basis_model(spec), table).excluded_row_count == 0

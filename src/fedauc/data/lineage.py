@@ -5,7 +5,7 @@ such rows at all, and whether changed cells have hidden them from the rules. See
 journal/split-lineage.md and journal/table-recognition.md.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -24,14 +24,16 @@ from fedauc.data.row_hashes import (
 )
 from fedauc.data.sketches import (
     MAX_ROW_COLLISION_RATE,
+    MIN_DISTINCT_SHARE,
     Mask,
+    count_distinct,
     count_occurrences,
     estimate_collision_rate,
 )
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.split import (
     DIGEST_MODULUS,
-    ClassSketch,
+    MIN_DIGEST_COUNT,
     RowKey,
     Sketch,
     Split,
@@ -43,6 +45,9 @@ from fedauc.data.split import (
 
 MIN_MATCH_COUNT = 4  # Of whole rows. Fewer may be chance.
 MIN_KEY_MATCH_COUNT = 8  # Fewer may be corrections of single rows.
+# Up to these shares of the legitimate rows may be recurring payments, if no fraud row matches.
+MAX_RECURRING_ROW_SHARE, MAX_RECURRING_KEY_SHARE = 0.5, 0.75
+MIN_FRAUD_MATCH_RATIO = 0.25  # Of the fraud rows' match rate to the legitimate rows'.
 _FILTER_SIZE = 1 << 22
 
 
@@ -58,12 +63,19 @@ class _KeyRows(NamedTuple):
 class BatchHashes(NamedTuple):
     row_count: int
     rule_hashes: dict[SplitRule, tuple[Hashes, Hashes]]  # For the split, and of the whole row.
-    key_rows: dict[RowKey, _KeyRows]
+    key_rows: dict[tuple[RowKey, bool], _KeyRows]  # By key and `is_fraud`.
 
 
 class _Evidence(NamedTuple):
     has_overlap: bool | None  # None if no digest applies.
     has_hidden_rows: bool = False
+
+
+class _KeyMatch(NamedTuple):
+    key: RowKey
+    is_conclusive: bool  # Without a match in the other class.
+    is_significant: bool  # Otherwise it only confirms a match in the other class.
+    has_hidden_rows: bool
 
 
 class RowTracer:
@@ -72,22 +84,27 @@ class RowTracer:
     def __init__(self, splits: Sequence[Split], column_names: Collection[str]) -> None:
         self._names = set(map(normalize_column_name, column_names))
         rules = [r for s in splits for r in s.rules if not self._list_missing(r.list_columns())]
-        self._rules, keys = list(dict.fromkeys(rules)), []
-        self._released_keys: set[RowKey] = set()  # These need the hashes of all fraud rows.
+        self._rules = list(dict.fromkeys(rules))
+        keys = defaultdict[bool, set[RowKey]](set)  # By `is_fraud`.
         self._is_sketched = np.zeros(_FILTER_SIZE, np.bool_)  # By the low bits of a key's hash.
         for table in (table for split in splits for table in split.list_tables()):
-            self._released_keys |= {RowKey(item.columns, None) for item in table.sketch.sketches}
-            for key in (key for sketch in table.sketch.classes for key in sketch.keys):
-                keys.append(key.get_row_key(table.rules[0]))
-                self._is_sketched[decode_digests(key.digests) % _FILTER_SIZE] = True
-        self._keys = [
-            key
-            for key in self._released_keys.union(keys)
-            if not self._list_missing(filter(None, [*key.columns, key.split_column]))
-        ]
+            keys[True] |= {RowKey(item.columns, None) for item in table.sketch.sketches}
+            for sketch in table.sketch.classes:
+                for key in sketch.keys:
+                    keys[sketch.is_fraud].add(key.get_row_key(table.rules[0]))
+                    self._is_sketched[decode_digests(key.digests) % _FILTER_SIZE] = True
+        self._fraud_keys, self._legitimate_keys = (
+            [
+                key
+                for key in keys[is_fraud]
+                if not self._list_missing(filter(None, [*key.columns, key.split_column]))
+            ]
+            for is_fraud in (True, False)
+        )
         self.row_hashes: dict[SplitRule, Hashes] = {}
         self.row_digests: dict[SplitRule, Hashes] = {}
-        self._key_rows: dict[RowKey, _KeyRows] = {}
+        self._key_rows: dict[tuple[RowKey, bool], _KeyRows] = {}
+        self._id_columns: set[str] = set()  # Each `split_column` that has one value per row.
         self._class_digests: dict[tuple[SplitRule, bool], Hashes] = {}  # Sorted.
         self._labels = np.empty(0, np.bool_)
 
@@ -97,12 +114,13 @@ class RowTracer:
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, compute_row_digests(batch, rule, hashes)
-        for key, hashes in zip(self._keys, hash_keys(batch, self._keys), strict=True):
-            is_released = key in self._released_keys
-            rows = np.flatnonzero(
-                labels if is_released else self._is_sketched[hashes % _FILTER_SIZE]
-            )
-            result.key_rows[key] = _KeyRows(rows, hashes[rows])
+        keys, rows = self._fraud_keys, np.flatnonzero(labels)
+        for key, hashes in zip(keys, hash_keys(batch.take_rows(rows), keys), strict=True):
+            result.key_rows[key, True] = _KeyRows(rows, hashes)
+        keys = self._legitimate_keys
+        for key, hashes in zip(keys, hash_keys(batch, keys), strict=True):
+            rows = np.flatnonzero(self._is_sketched[hashes % _FILTER_SIZE] & ~labels)
+            result.key_rows[key, False] = _KeyRows(rows, hashes[rows])
         return result
 
     def set_hashes(self, batch_hashes: Iterable[BatchHashes], labels: Mask) -> None:
@@ -116,8 +134,10 @@ class RowTracer:
             self.row_hashes[rule] = (
                 hashes if rule.split_column else separate_equal_rows(hashes, labels)
             )
+            if rule.split_column and count_distinct(hashes) >= MIN_DISTINCT_SHARE * len(hashes):
+                self._id_columns.add(rule.split_column)
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
-        for key in self._keys:
+        for key in batches[0].key_rows:
             rows, key_hashes = zip(*(batch.key_rows[key] for batch in batches), strict=True)
             self._key_rows[key] = _KeyRows(
                 np.concatenate(list(map(np.add, rows, starts))), np.concatenate(key_hashes)
@@ -170,67 +190,107 @@ class RowTracer:
     def _match_table(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
         if table.sketch.sketches:
             return self._match_released_sketches(table.sketch.sketches, is_trained)
-        results = [self._match_class(table, sketch, is_trained) for sketch in table.sketch.classes]
-        overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
-        if not (overlaps and table.sketch.is_recognizable()):
+        if not table.sketch.is_recognizable():
             return _Evidence(None)
-        return _Evidence(any(overlaps), any(result.has_hidden_rows for result in results))
+        results = self._match_whole_rows(table, is_trained), self._match_keys(table, is_trained)
+        overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
+        has_hidden_rows = any(result.has_hidden_rows for result in results)
+        return _Evidence(any(overlaps) if overlaps else None, has_hidden_rows)
 
-    def _match_class(self, table: TrainedTable, sketch: ClassSketch, is_trained: Mask) -> _Evidence:
-        rule, digests = table.rules[0], decode_digests(sketch.digests)
-        is_class = self._labels == sketch.is_fraud
-        is_present = np.zeros(len(digests), np.bool_)
-        has_overlap, has_hidden_rows = None, False
-        if rule in self.row_digests:
-            is_present = self._mark_present_digests(rule, sketch.is_fraud, digests)
-            rate = min(sketch.collision_rate, MAX_ROW_COLLISION_RATE)
-            has_overlap = _is_significant(is_present, rate, MIN_MATCH_COUNT)
-            # A `reference` table has no rule, and an inherited rule may hash other columns.
-            if has_overlap and (table.sketch.is_separate or len(table.rules) > 1):
-                is_hidden = is_present & ~_mark_members(
-                    digests, np.sort(self.row_digests[rule][is_class & is_trained])
-                )
-                has_hidden_rows = _is_significant(is_hidden, sketch.collision_rate, MIN_MATCH_COUNT)
+    def _match_whole_rows(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
+        if (rule := table.rules[0]) not in self.row_digests:
+            return _Evidence(None)
+        digests = {item.is_fraud: decode_digests(item.digests) for item in table.sketch.classes}
+        matches = {
+            is_fraud: _mark_members(values, self._get_class_digests(rule, is_fraud))
+            for is_fraud, values in digests.items()
+        }
+        has_overlap = self._confirm_row_matches(table, matches, MAX_ROW_COLLISION_RATE)
+        # A `reference` table has no rule, and an inherited rule may hash other columns.
+        if not (has_overlap and (table.sketch.is_separate or len(table.rules) > 1)):
+            return _Evidence(has_overlap)
+        for is_fraud, values in digests.items():
+            trained = self.row_digests[rule][(self._labels == is_fraud) & is_trained]
+            matches[is_fraud] &= ~_mark_members(values, np.sort(trained))
+        return _Evidence(True, self._confirm_row_matches(table, matches, np.inf))
 
-        scale = max(1.0, float(is_class.sum()) / sketch.row_count)
-        results = defaultdict[bool, list[_Evidence]](list)  # By `is_partial`.
-        for key in sketch.keys:
-            if (key_rows := self._key_rows.get(key.get_row_key(rule))) is None:
-                continue
-            # A row that is present has not changed, whichever other rows have its key.
-            absent = decode_digests(key.digests)
-            absent = absent[(absent != 0) & ~is_present[: len(absent)]]
-            rows, hashes = (values[is_class[key_rows.rows]] for values in key_rows)
-            is_changed = _is_significant(
-                np.isin(absent, hashes % DIGEST_MODULUS),
-                scale * key.collision_rate,
-                MIN_KEY_MATCH_COUNT,
+    def _confirm_row_matches(
+        self, table: TrainedTable, matches: dict[bool, Mask], max_collision_rate: float
+    ) -> bool:
+        """Return whether `matches`, by `is_fraud`, exceed chance and recurring payments."""
+        rule, sketches = table.rules[0], {item.is_fraud: item for item in table.sketch.classes}
+        significant_classes = {
+            is_fraud
+            for is_fraud, item in sketches.items()
+            if _is_significant(
+                matches[is_fraud], min(item.collision_rate, max_collision_rate), MIN_MATCH_COUNT
             )
-            untrained = hashes[~is_trained[rows]] % DIGEST_MODULUS
-            results[key.is_partial].append(
-                _Evidence(is_changed, is_changed and bool(np.isin(absent, untrained).any()))
-            )
-        for is_partial, evidence in results.items():
-            changed = [item for item in evidence if item.has_overlap]
-            is_changed = len(changed) > (len(evidence) / 2 if is_partial else 0)
-            has_overlap = has_overlap or is_changed
-            has_hidden_rows |= is_changed and any(item.has_hidden_rows for item in changed)
-        return _Evidence(has_overlap, has_hidden_rows)
+        }
+        if significant_classes != {False} or rule.split_column in self._id_columns:
+            return bool(significant_classes)
+        if True not in sketches or (
+            len(matches[True]) < MIN_DIGEST_COUNT
+            and sketches[True].collision_rate > MAX_ROW_COLLISION_RATE
+        ):
+            return True  # Too few fraud rows are recognizable to contradict the legitimate ones.
+        size_ratio = min(1, len(self._get_class_digests(rule, False)) / sketches[False].row_count)
+        return bool(
+            matches[False].mean() > MAX_RECURRING_ROW_SHARE * size_ratio
+            or matches[True].mean() >= MIN_FRAUD_MATCH_RATIO * matches[False].mean()
+        )
 
-    def _mark_present_digests(self, rule: SplitRule, is_fraud: bool, digests: Hashes) -> Mask:
-        if (present := self._class_digests.get((rule, is_fraud))) is None:
-            present = np.sort(self.row_digests[rule][self._labels == is_fraud])
-            self._class_digests[rule, is_fraud] = present
-        return _mark_members(digests, present)
+    def _match_keys(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
+        rule, matches, is_applicable = table.rules[0], list[_KeyMatch](), False
+        for sketch in table.sketch.classes:
+            is_present = _mark_members(
+                decode_digests(sketch.digests), self._get_class_digests(rule, sketch.is_fraud)
+            )
+            scale = max(1.0, float((self._labels == sketch.is_fraud).sum()) / sketch.row_count)
+            for key in sketch.keys:
+                row_key = key.get_row_key(rule)
+                if (key_rows := self._key_rows.get((row_key, sketch.is_fraud))) is None:
+                    continue
+                is_applicable, hashes = True, key_rows.hashes % DIGEST_MODULUS
+                # A row that is present has not changed, whichever other rows have its key.
+                absent = decode_digests(key.digests)
+                absent = absent[(absent != 0) & ~is_present[: len(absent)]]
+                is_match, rate = np.isin(absent, hashes), scale * key.collision_rate
+                if _is_significant(is_match, rate, MIN_MATCH_COUNT):
+                    match = _KeyMatch(
+                        row_key,
+                        not key.is_partial
+                        or row_key.split_column in self._id_columns
+                        or bool(not sketch.is_fraud and is_match.mean() > MAX_RECURRING_KEY_SHARE),
+                        _is_significant(is_match, rate, MIN_KEY_MATCH_COUNT),
+                        bool(np.isin(absent, hashes[~is_trained[key_rows.rows]]).any()),
+                    )
+                    matches.append(match)
+        class_counts = Counter(match.key for match in matches)
+        changes = [
+            match
+            for match in matches
+            if match.is_significant and (match.is_conclusive or class_counts[match.key] == 2)
+        ]
+        has_hidden_rows = any(match.has_hidden_rows for match in changes)
+        return _Evidence(bool(changes) if is_applicable else None, has_hidden_rows)
+
+    def _get_class_digests(self, rule: SplitRule, is_fraud: bool) -> Hashes:
+        """Return the sorted, distinct digests; none if the table lacks a column of `rule`."""
+        if rule not in self.row_digests:
+            return np.empty(0, np.uint64)
+        if (rule, is_fraud) not in self._class_digests:
+            digests = self.row_digests[rule][self._labels == is_fraud]
+            self._class_digests[rule, is_fraud] = np.unique(digests, return_counts=True)[0]
+        return self._class_digests[rule, is_fraud]
 
     def _match_released_sketches(self, sketches: Iterable[Sketch], is_trained: Mask) -> _Evidence:
         """fedauc 0.3 stored no collision rates, so this table's fraud rows give them."""
         matched_rows = defaultdict[bool, set[int]](set)  # By whether the columns identify a row.
         has_hidden_rows = False
         for sketch in sketches:
-            if (key_rows := self._key_rows.get(RowKey(sketch.columns, None))) is None:
+            if (key_rows := self._key_rows.get((RowKey(sketch.columns, None), True))) is None:
                 continue
-            is_used = self._labels[key_rows.rows] & (key_rows.hashes != 0)
+            is_used = key_rows.hashes != 0
             rows, digests = key_rows.rows[is_used], key_rows.hashes[is_used] >> np.uint64(32)
             stored, rate = np.array(sketch.digests, np.uint64), estimate_collision_rate(digests)
             matched_rows[rate <= MAX_ROW_COLLISION_RATE].update(rows[np.isin(digests, stored)])

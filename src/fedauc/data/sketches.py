@@ -5,8 +5,10 @@ records how often that happens among the table's own rows of that class.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.row_hashes import (
@@ -30,23 +32,51 @@ from fedauc.data.split import (
 
 SAMPLE_ROW_COUNT = 1 << 14  # Per class.
 MAX_GROUP_COUNT = 8  # Of each kind of key.
-MAX_LEVEL_COUNT = 32  # A numeric column with more values is continuous.
 MAX_RECURRENCE = 1e-3  # The expected count of a sketched row in a new table of the same size.
 # Copies of rows raise a table's collision rate, but must not hide more of an overlap than this.
 MAX_ROW_COLLISION_RATE = 0.05
 MAX_KEY_COLLISION_RATE = 0.4  # Above this, not even a match of every digest is significant.
 MINIMAL_KEY_COLLISION_RATE = 0.01
+# Columns identify a row if this share of this many rows is distinct in them.
+MIN_DISTINCT_SHARE, DISTINCT_SAMPLE_ROW_COUNT = 0.999, 4096
+MAX_COLLISION_RATIO = 4  # Of a key's equal pairs to those that independent columns would have.
 
 Mask = NDArray[np.bool_]
+
+
+class _ClassSample(NamedTuple):
+    sketch: ClassSketch  # Without keys.
+    cells: Hashes  # See `_hash_sample`.
+    selected: NDArray[np.intp]  # The indexes in `cells` of the rows of `sketch.digests`.
+
+    @property
+    def scale(self) -> float:
+        return self.sketch.row_count / int(self.cells.shape[1])
 
 
 def create_class_sketches(
     table: Holdout, rule: SplitRule, row_digests: Hashes, is_reference: Mask
 ) -> tuple[ClassSketch, ...]:
-    sketches = (
-        _create_class_sketch(table, rule, row_digests, is_reference, is_fraud)
+    fraud, legitimate = (
+        _sample_class(table, rule, row_digests, is_reference, is_fraud)
         for is_fraud in (True, False)
     )
+    numeric = {
+        normalize_column_name(feature.column)
+        for feature in table.spec.features
+        if isinstance(feature, NumericFeature)
+    }
+    is_numeric = np.array([normalize_column_name(c) in numeric for c in rule.columns] + [False])
+    masks = list(_iterate_keys(legitimate.cells, is_numeric, legitimate.scale))
+    pair_rates = np.array([_compute_equal_pair_rate(hashes) for hashes in legitimate.cells])
+    fraud_masks = [
+        (mask, is_partial or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask]))
+        for mask, is_partial in masks
+    ]
+    first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
+    cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)
+    fraud_masks += [(mask, False) for mask in _list_identifying_keys(cells, is_numeric)]
+    sketches = _add_keys(fraud, fraud_masks), _add_keys(legitimate, [(m, True) for m, _ in masks])
     return tuple(sketch for sketch in sketches if sketch.digests)
 
 
@@ -56,13 +86,12 @@ def estimate_collision_rate(digests: Hashes) -> float:
     return 2 * int((counts > 1).sum()) / max(int((counts == 1).sum()), 1)
 
 
-def _create_class_sketch(
+def _sample_class(
     table: Holdout, rule: SplitRule, row_digests: Hashes, is_reference: Mask, is_fraud: bool
-) -> ClassSketch:
+) -> _ClassSample:
     rows = np.flatnonzero(table.labels == is_fraud)
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
     sample = rows[first_indexes[:SAMPLE_ROW_COUNT]]  # Distinct rows, in the order of their digests.
-    scale = len(counts) / len(sample)
     cells = _hash_sample(table, rule, sample, 0)
     is_eligible = is_reference[sample] & (counts[: len(sample)] == counts.min())
     is_rare = is_eligible & (_estimate_row_probabilities(cells) * len(counts) <= MAX_RECURRENCE)
@@ -70,31 +99,24 @@ def _create_class_sketch(
     if is_rare.sum() >= KEY_DIGEST_COUNT or row_collision_rate > MAX_ROW_COLLISION_RATE:
         is_eligible = is_rare
     selected = np.flatnonzero(is_eligible)[:ROW_DIGEST_COUNT]
+    digests = encode_digests(row_digests[sample[selected]])
+    sketch = ClassSketch(is_fraud, len(counts), digests, row_collision_rate, ())
+    return _ClassSample(sketch, _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT), selected)
 
-    cells, keys = _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT), {}
-    numeric = {
-        normalize_column_name(feature.column)
-        for feature in table.spec.features
-        if isinstance(feature, NumericFeature)
-    }
-    is_numeric = np.array([normalize_column_name(c) in numeric for c in rule.columns] + [False])
-    for mask, is_partial in _iterate_keys(cells, is_numeric, is_fraud, scale):
-        digests = cells[mask].sum(axis=0) % DIGEST_MODULUS
+
+def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, bool]]) -> ClassSketch:
+    """`masks` has the columns of each key, with `KeySketch.is_partial`."""
+    keys = {}
+    for mask, is_partial in masks:
+        digests = sample.cells[mask].sum(axis=0) % DIGEST_MODULUS
         # One more collision than observed keeps the rate above 0 for a larger table.
-        collision_rate = scale * (estimate_collision_rate(digests) + 1 / len(sample))
+        collision_rate = sample.scale * (estimate_collision_rate(digests) + 1 / len(digests))
         if collision_rate <= MAX_KEY_COLLISION_RATE:
-            stored = (digests * (count_occurrences(digests) == 1))[selected[:KEY_DIGEST_COUNT]]
+            digests *= count_occurrences(digests) == 1
+            stored = encode_digests(digests[sample.selected[:KEY_DIGEST_COUNT]])
             column_mask = np.packbits(mask).tobytes()
-            keys[column_mask] = KeySketch(
-                column_mask, encode_digests(stored), collision_rate, is_partial
-            )
-    return ClassSketch(
-        is_fraud,
-        len(counts),
-        encode_digests(row_digests[sample[selected]]),
-        row_collision_rate,
-        tuple(keys.values()),
-    )
+            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, is_partial)
+    return replace(sample.sketch, keys=tuple(keys.values()))
 
 
 def _hash_sample(
@@ -122,24 +144,15 @@ def _estimate_row_probabilities(cells: Hashes) -> NDArray[np.float64]:
     return probabilities
 
 
-def _iterate_keys(
-    cells: Hashes, is_numeric: Mask, is_fraud: bool, scale: float
-) -> Iterator[tuple[Mask, bool]]:
-    """Yield the columns of each key, with `KeySketch.is_partial`."""
+def _iterate_keys(cells: Hashes, is_numeric: Mask, scale: float) -> Iterator[tuple[Mask, bool]]:
+    """Yield the columns of each key of both classes, and whether they may all describe a card."""
     indexes = np.arange(len(cells))
     is_split_column = indexes == indexes[-1]
-    value_counts = np.array([len(np.unique_counts(hashes).counts) for hashes in cells])
-    if is_fraud:
-        # Text and discrete numbers tell a card's transactions apart, and are rarely recomputed.
-        is_continuous = is_numeric & (value_counts > MAX_LEVEL_COUNT)
-        group_count = np.clip(is_continuous.sum() // 2, 1, MAX_GROUP_COUNT)
-        for group in np.array_split(indexes[is_continuous], group_count):
-            yield ~is_continuous | np.isin(indexes, group), True
-    else:
-        # Coarse ranks give most of a lineage's tables the same keys, which are then hashed once.
-        ranked = np.argsort(-np.log10(value_counts).astype(int), kind="stable")
-        for mask in _list_minimal_keys(cells, ranked[is_numeric[ranked]], scale):
-            yield mask | is_split_column, False
+    value_counts = np.array([count_distinct(hashes) for hashes in cells])
+    # Coarse ranks give most of a lineage's tables the same keys, which are then hashed once.
+    ranked = np.argsort(-np.log10(value_counts).astype(int), kind="stable")
+    for mask in _list_minimal_keys(cells, ranked[is_numeric[ranked]], scale):
+        yield mask | is_split_column, True
     if cells[-1].any():
         yield ~is_split_column, False
     for remainder in range(min(len(cells) - 1, MAX_GROUP_COUNT)):
@@ -158,6 +171,38 @@ def _list_minimal_keys(cells: Hashes, columns: NDArray[np.intp], scale: float) -
                 return masks
             masks.append(np.zeros(len(cells), np.bool_))
     return masks[:-1]
+
+
+def _list_identifying_keys(cells: Hashes, is_numeric: Mask) -> list[Mask]:
+    """Return disjoint sets of numeric columns, each with one more than identify a row."""
+    ranked = np.argsort([-count_distinct(hashes) for hashes in cells], kind="stable")
+    is_split_column = np.arange(len(cells)) == len(cells) - 1
+    masks, mask = [], np.zeros_like(is_numeric)
+    for column in (columns := ranked[is_numeric[ranked]]):
+        mask[column] = is_numeric[:-1].all() and column == columns[-1]  # No column follows.
+        distinct_share = count_distinct(cells[mask].sum(axis=0)) / cells.shape[1]
+        mask[column] = True
+        if distinct_share >= MIN_DISTINCT_SHARE:
+            masks.append(mask | is_split_column)
+            mask[:] = False
+    return masks[:MAX_GROUP_COUNT]
+
+
+def _has_dependent_columns(cells: Hashes, column_pair_rates: NDArray[np.float64]) -> bool:
+    """Return whether the values repeat together, as those that describe a card do."""
+    pair_count = cells.shape[1] * (cells.shape[1] - 1) / 2
+    expected_count = pair_count * float(column_pair_rates.prod())
+    equal_count = pair_count * _compute_equal_pair_rate(cells.sum(axis=0))
+    return bool(equal_count > MAX_COLLISION_RATIO * (expected_count + 1))
+
+
+def _compute_equal_pair_rate(hashes: Hashes) -> float:
+    counts = np.unique_counts(hashes).counts
+    return int(counts @ (counts - 1)) / max(len(hashes) * (len(hashes) - 1), 1)
+
+
+def count_distinct(hashes: Hashes) -> int:
+    return len(np.unique_counts(hashes).counts)
 
 
 def count_occurrences(hashes: Hashes) -> NDArray[np.intp]:
