@@ -6,8 +6,9 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
+from fedauc.replication.messages import Vote
 from testing.deterministic.override_schedule import stop_and_override
-from tests.replication.support import ScriptedCluster
+from tests.replication.support import DROP, ScriptedCluster
 
 
 def create_cluster_with_stale_log():
@@ -149,3 +150,37 @@ def roll_back_to_override(is_third_replica_informed):
 
 def test_rollback_does_not_repeat_an_override():
     assert roll_back_to_override(is_third_replica_informed=True) is None
+
+
+def test_rolled_back_override_does_not_commit_for_a_deposed_leader():
+    cluster = ScriptedCluster(3)
+    snapshots = []
+    for replica_id in range(3):
+        stop_and_override(cluster, replica_id)
+        snapshots.append(cluster.disks[replica_id].copy_durable_contents())
+    cluster.start_all_replicas()
+    cluster.read_from_all(cluster.commit_entry(b"first"))
+    leader_id, restored_id, other_id = cluster.list_leader_first()
+    cluster.isolate_replica(leader_id)
+    cluster.scheduler.run_for(0.01)
+    cluster.processes[leader_id].pause()
+    cluster.scheduler.run_for(3)
+    cluster.stop_replica(other_id)
+    cluster.replace_disk(restored_id, snapshots[restored_id])
+    cluster.checker.check_commit = lambda *_: None
+    cluster.intercept = lambda *items: DROP if isinstance(items[2].body, Vote) else 0
+    cluster.start_replica(restored_id)
+    cluster.processes[leader_id].resume()
+    index = cluster.propose_entry(b"second history", leader_id)
+    cluster.scheduler.run_for(3)
+    assert cluster.get_status(leader_id).commit_index < index
+
+
+def test_header_is_not_repaired_from_a_discarded_history():
+    cluster, index = create_diverged_cluster()
+    cluster.stop_replica(1)
+    cluster.stop_and_erase_header(0, index - 1)
+    for replica_id in (0, 2):
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(3)
+    assert cluster.processes[0].store.is_gap(index - 1)

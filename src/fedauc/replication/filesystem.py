@@ -123,18 +123,7 @@ class LocalFileSystem:
 
     def write(self, name: str, offset: int, buffers: Sequence[bytes]) -> None:
         descriptor = self._get_descriptor(name)
-        try:
-            written_bytes = os.pwritev(descriptor, buffers, offset)
-        except OSError as error:
-            # The kernel reads a block before it changes part of it, so a bad one is written whole.
-            end = offset + sum(map(len, buffers))
-            if error.errno != errno.EIO or self._are_bytes_readable(name, offset, end - 1):
-                raise
-            head_bytes = offset % _BLOCK_BYTES
-            offset -= head_bytes
-            tail = self.read(name, end, -end % _BLOCK_BYTES)
-            buffers = [self.read(name, offset, head_bytes).ljust(head_bytes, b"\0"), *buffers, tail]
-            written_bytes = os.pwritev(descriptor, buffers, offset)
+        written_bytes = os.pwritev(descriptor, buffers, offset)
         if written_bytes < sum(map(len, buffers)):
             # After a short write, the next write either continues or raises the cause.
             self.write(name, offset + written_bytes, [b"".join(buffers)[written_bytes:]])
@@ -166,14 +155,6 @@ class LocalFileSystem:
         self._executor.shutdown()
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
-
-    def _are_bytes_readable(self, name: str, *offsets: int) -> bool:
-        try:
-            for offset in offsets:
-                self._read_range(name, offset, 1)
-        except OSError:
-            return False
-        return True
 
     def _read_range(self, name: str, offset: int, length: int | None) -> bytes:
         with (self._directory / name).open("rb") as file:

@@ -151,7 +151,9 @@ class Repair:
             return self._read_candidate(request)
         # Two logs that both have an entry of one term at or after `index` agree up to `index`.
         later_index = max(index, store.find_last_index(store.last_index, request.term))
-        is_committed = request.is_committed and index <= store.commit_index
+        # Two committed entries of one index are equal, unless `fedauc recover` discarded one.
+        precedes_override = store.get_term(index) <= request.term < records.MIN_OVERRIDE_TERM_STEP
+        is_committed = request.is_committed and index <= store.commit_index and precedes_override
         if store.get_term(later_index) != request.term and not is_committed:
             if later_index < store.last_index and store.is_gap(later_index + 1):
                 return self._classify_damage(later_index + 1), b""  # It may have that term.
