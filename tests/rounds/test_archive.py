@@ -64,3 +64,17 @@ def test_newer_record_format_is_refused():
     entry = msgspec.msgpack.encode({"type": "UnknownRecord", "format_version": 99})
     with pytest.raises(RecordError, match="format 99 needs a newer fedauc"):
         decode_record(entry)
+
+
+def test_workers_get_the_roster_of_a_checkpoint_that_is_restored_after_their_start(monkeypatch):
+    system = System()
+    system.start_job(rounds=3)
+    system.send_updates()
+    with monkeypatch.context() as patch:
+        patch.setattr(system, "run_until_idle", lambda: None)
+        system.restart(copy.deepcopy(system.coordinator.state))
+    system.coordinator.set_revoked_serials(frozenset())
+    for member in system.members:
+        member.connect()
+    system.send_updates()
+    assert [member.receipts[-1].status for member in system.members] == ["accepted"] * 6

@@ -249,6 +249,7 @@ class Coordinator:
         ):
             for name in checkpoint.__struct_fields__:
                 setattr(self.state, name, getattr(checkpoint, name))
+            self._workers.invalidate_roster()
         self._checkpoint = None
 
     def _change_term(self, term: int) -> None:

@@ -111,7 +111,7 @@ class WorkerDirectory:
 
     def observe_record(self, record: DecodedRecord | None, is_serving: bool) -> None:
         if isinstance(record, MembersEnrolled | CertificatesRevoked):
-            self._invalidate_roster()
+            self.invalidate_roster()
         elif is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._unpublished = self._unpublished or []
             if isinstance(record, VersionCommitted):
@@ -120,7 +120,7 @@ class WorkerDirectory:
     def set_revoked_serials(self, serials: frozenset[int]) -> None:
         if serials is not self._known_serials:
             self._known_serials = serials
-            self._invalidate_roster()
+            self.invalidate_roster()
         self._send_roster()
 
     def send_roster_and_job(self) -> None:
@@ -171,7 +171,7 @@ class WorkerDirectory:
             for index in indexes:
                 workers[index].promoted = promoted
 
-    def _invalidate_roster(self) -> None:
+    def invalidate_roster(self) -> None:
         self.uncommitted_serials = self._known_serials - self._state.revoked_serials
         for worker in self._workers.values():
             worker.has_roster = False
