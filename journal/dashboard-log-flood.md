@@ -12,3 +12,6 @@
 fix. The tester's script passes.
 
 **Cost.** None.
+
+**An independent model tester's check of this fix.** `GET http://xn--/` still wrote a traceback, through the event
+loop's handler. That loop now drops such errors (`test_malformed_host_stays_out_of_the_log`).

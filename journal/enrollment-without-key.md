@@ -23,3 +23,7 @@ seeded command sequences. 14 of its 15 cases fail without the fix. The tester's 
 
 **Cost.** Enrolling 1,000 members took 7.5 s instead of 1.0 s (one run each, on a loaded machine). `simulate` pays that
 before its job.
+
+**An independent model tester's check of this fix.** It found two regressions. A copy of another member's directory kept
+that member's key, and an interrupted `--output` was refused as not empty. A key that the roster has for another name is
+now replaced, and an unfinished output directory is completed. Each has a test in the same file.

@@ -18,3 +18,8 @@ were inconsistent had no previous value.
 scripts pass.
 
 **Cost.** While the files are unusable, each handshake reads them again. Not measured.
+
+**An independent model tester's check of this fix.** An encrypted `key.pem` raised `TypeError` and stopped a running
+replica. It now counts as unreadable, with a test in the same file. Still open: a worker that starts while the files are
+unusable has no previous credentials, so it serves a certificate that is not yet valid, or exits. The fork request would
+have to carry the certificate in use. tests/known_issues/test_certificates.py shows it.

@@ -17,3 +17,7 @@ both cases.
 
 **Cost.** Fewer than half of the members can now cause a handover, but only members that could stop the job by staying
 silent.
+
+**An independent model tester's check of this fix.** A member that had declined the job still counted towards the
+quorum, so the leader kept its role. The leader now leaves those out
+(`test_member_that_has_declined_does_not_complete_the_leaders_quorum`). Followers do not know the declines.

@@ -64,7 +64,7 @@ def test_members_that_fall_silent_everywhere_cause_no_handover():
 
 def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
     system = System([(900, 200)] + [(50, 200)] * 9)
-    quorum = ExpectedQuorum(system.coordinator.state, system.coordinator.archive)
+    quorum = ExpectedQuorum(system.coordinator)
     assert not quorum.is_quorum(pack_bits(ROSTER.values()))
     system.start_job()
     absent_sets = st.sets(st.sampled_from(list(ROSTER)), max_size=5)
@@ -80,3 +80,13 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
     check_absences()
     system.send_updates()
     check_absences()
+
+
+def test_member_that_has_declined_does_not_complete_the_leaders_quorum():
+    system = System([(50, 200)] * 10)
+    system.start_job()
+    is_quorum, members = ExpectedQuorum(system.coordinator).is_quorum, ["abcdefg", ROSTER]
+    assert run_intervals(create_replicas(is_quorum), members) == [False, False]
+    system.members[0].session.decline_job(1, "column 'label' is missing")
+    system.run_until_idle()
+    assert run_intervals(create_replicas(is_quorum), members) == [True, False]

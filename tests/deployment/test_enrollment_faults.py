@@ -1,6 +1,7 @@
 """A key is durable before anything refers to it, and a certificate lies only beside its key."""
 
 import os
+import shutil
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -123,3 +124,29 @@ def test_no_command_sequence_puts_a_certificate_beside_another_key(deployment, t
                 enroll_identity(deployment, name, role, output=output)
         for path in tmp_path.rglob("key.pem"):
             assert not path.with_name("certificate.pem").exists() or is_key_certified(path.parent)
+
+
+def test_copy_of_another_members_directory_gets_a_new_key(deployment):
+    enroll_identity(deployment, "bank")
+    copy = shutil.copytree(deployment / "members/bank", deployment / "members/other")
+    enroll_identity(deployment, "other")
+    assert is_key_certified(copy) and not is_key_certified(copy, deployment / "members/bank")
+
+
+@pytest.mark.parametrize("file_name", ["roster.json", "certificate.pem", "member.toml"])
+def test_only_an_unfinished_output_directory_is_used_again(deployment, monkeypatch, file_name):
+    replace_path, output_directory = Path.replace, deployment.parent / "new"
+
+    def replace_or_interrupt(path, target):
+        if target.name == file_name:
+            raise KeyboardInterrupt
+        return replace_path(path, target)
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Path, "replace", replace_or_interrupt)
+        enroll_identity(deployment, "bank", output=output_directory)
+    with suppress(ProvisioningError):
+        enroll_identity(deployment, "bank", output=output_directory)
+    assert (output_directory / "member.toml").exists() and is_key_certified(output_directory)
+    with pytest.raises(ProvisioningError, match="not empty"):
+        enroll_identity(deployment, "bank", output=output_directory)

@@ -1,11 +1,17 @@
 import base64
 import errno
 import time
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from cryptography.hazmat.primitives.serialization import (
+    BestAvailableEncryption,
+    Encoding,
+    PrivateFormat,
+)
 
 from fedauc.pki.authority import (
     Authority,
@@ -105,3 +111,14 @@ def test_renewal_is_used_only_once_it_is_valid(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr("fedauc.pki.certificates.time", Mock(time=lambda: time.time() + 3700))
     assert credentials.identity != identity
     assert credentials.get_dashboard_context() is not context
+
+
+def test_encrypted_key_leaves_the_previous_credentials_in_use(tmp_path):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "replica", "0")
+    identities = [credentials.identity]
+    encryption = BestAvailableEncryption(b"password")
+    data = generate_key().private_bytes(Encoding.PEM, PrivateFormat.PKCS8, encryption)
+    (tmp_path / "key.pem").write_bytes(data)
+    with suppress(TypeError):
+        identities.append(credentials.identity)
+    assert identities == 2 * identities[:1]

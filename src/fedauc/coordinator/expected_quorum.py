@@ -4,14 +4,14 @@ import numpy as np
 
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job
-from fedauc.rounds.archive import Archive
+from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.quorum import Quorum
-from fedauc.rounds.state import ReplicatedState
 
 
 class ExpectedQuorum:
-    def __init__(self, state: ReplicatedState, archive: Archive) -> None:
-        self._state, self._archive = state, archive
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._state, self._archive = coordinator.state, coordinator.archive
         self._cached: tuple[int, Quorum] | None = None  # With the applied index.
 
     def is_quorum(self, member_bits: int) -> bool:
@@ -27,6 +27,10 @@ class ExpectedQuorum:
         member_count = len(quorum.is_member)
         data = member_bits.to_bytes(max(member_bits.bit_length(), member_count) // 8 + 1, "little")
         is_set = np.unpackbits(np.frombuffer(data, np.uint8), count=member_count, bitorder="little")
+        if declines := self._coordinator.get_job_status(
+            job
+        ).declined_members:  # Only on the leader.
+            is_set[[item.name in declines for item in self._state.roster[:member_count]]] = 0
         return quorum.find_shortfall(is_set.astype(np.bool_)) is None
 
     def _create_quorum(self, job: Job) -> Quorum:

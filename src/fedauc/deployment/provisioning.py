@@ -12,7 +12,8 @@
 """
 
 import secrets
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 
@@ -128,16 +129,19 @@ def enroll_applicants(
             for item in roster.certificates
             if item.identity.serial in revoked_serials
         }
+        key_owners = defaultdict(set)
+        for item in roster.certificates:
+            key_owners[item.public_key].add((item.identity.role, item.identity.name))
         for applicant in applicants:
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
-            if applicant.output_directory is not None:
-                _check_empty(applicant.output_directory)
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
-            public_key, changes = _select_key(applicant, key_path, previous, revoked_keys)
+            public_key, changes = _select_key(
+                applicant, key_path, previous, revoked_keys, key_owners
+            )
             key_changes.update(changes)
             host, files = None, {}
             if isinstance(config, ReplicaConfig):
@@ -190,6 +194,7 @@ def _select_key(
     key_path: Path,
     previous: IssuedCertificate | None,
     revoked_keys: set[bytes],
+    key_owners: Mapping[bytes, set[tuple[Role, str]]],
 ) -> tuple[PublicKey, dict[Path, bytes | None]]:
     """Return the key to certify, and any change of `key_path`: its content, or None to delete."""
     public_key = applicant.public_key
@@ -198,7 +203,17 @@ def _select_key(
     if public_key is None and previous is not None and previous.public_key not in revoked_keys:
         public_key = decode_public_key(previous.public_key)
     stored_key = _read_public_key(key_path)
-    if stored_key is not None and encode_public_key(stored_key) not in revoked_keys:
+    encoded_key = b"" if stored_key is None else encode_public_key(stored_key)
+    is_own = (applicant.role, applicant.name) in key_owners.get(encoded_key, ())
+    is_usable = encoded_key not in revoked_keys and (is_own or encoded_key not in key_owners)
+    if (directory := applicant.output_directory) is not None:
+        # An interrupted command leaves only the key, or an enrolled key without its configuration.
+        is_unfinished = list(directory.glob("*")) == [key_path] or (
+            is_own and not (directory / f"{applicant.role}.toml").exists()
+        )
+        if not (is_usable and is_unfinished):
+            _check_empty(directory)
+    if stored_key is not None and is_usable:
         if public_key not in (None, stored_key):
             raise ProvisioningError(
                 f"{key_path} is not revoked, but {applicant.role} {applicant.name!r} has a newer "

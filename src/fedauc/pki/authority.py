@@ -13,7 +13,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Self, cast
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -103,7 +103,11 @@ def encode_key(key: PrivateKey) -> bytes:
 
 
 def decode_key(data: bytes) -> PrivateKey:
-    return cast(PrivateKey, serialization.load_pem_private_key(data, password=None))
+    """Raises `ValueError`, also for an encrypted key."""
+    try:
+        return cast(PrivateKey, serialization.load_pem_private_key(data, password=None))
+    except (TypeError, UnsupportedAlgorithm) as error:
+        raise ValueError(str(error)) from error
 
 
 def encode_public_key(public_key: PublicKey) -> bytes:

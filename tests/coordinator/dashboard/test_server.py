@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import gc
 import ssl
 from contextlib import closing
 from http.client import HTTPSConnection
@@ -182,3 +183,16 @@ async def test_malformed_request_stays_out_of_the_log(tmp_path, caplog):
     close_after_test(writer).write(b"GET / HTTP/1.1\r\ninvalid \x01 header\r\n\r\n")
     assert b" 400 " in await reader.readline()
     assert "invalid" not in caplog.text
+
+
+@run_in_loop
+async def test_malformed_host_stays_out_of_the_log(tmp_path, caplog):
+    dashboards = Dashboards(tmp_path)
+    context = create_context(dashboards)
+    _, writer = await asyncio.open_connection("127.0.0.1", dashboards.port, ssl=context)
+    writer.write(b"GET http://xn--/ HTTP/1.1\r\nHost: x\r\n\r\n")
+    await send_request(dashboards, "/healthz")
+    writer.close()
+    await wait_until_async(lambda: not len(dashboards.servers[1]._listener))
+    gc.collect()
+    assert "never retrieved" not in caplog.text

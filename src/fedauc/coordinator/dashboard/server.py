@@ -76,6 +76,7 @@ class Dashboard:
         self._task.cancel()
 
     async def _serve_requests(self) -> None:
+        asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
         self._server = web.Server(
             self._handle_request,
             logger=logger,
@@ -175,3 +176,9 @@ class Dashboard:
 
 def _create_json_response(value: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+    """aiohttp logs a handler's errors itself, but leaves that of a malformed URL to the loop."""
+    if not isinstance(context.get("exception"), ValueError):
+        loop.default_exception_handler(context)
