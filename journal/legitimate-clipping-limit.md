@@ -14,6 +14,8 @@
 | `synth`, 1,000 fraud and 4,000 legitimate rows | 0-19 | .9178; .9146 | .149; .150 |
 
 Fits of up to 8,000 steps to the last table's legitimate sums recovered 0 rows before and after, and 23 without hiding.
+With 4,000 fraud and 16,000 legitimate rows, and [the noise for real rows](noise-for-real-rows.md), fits of 15,000 steps to the 1,021 sums of 30 seeds
+recovered 0 of the 1,000 hardest legitimate rows (lowest error 0.35), and 4 fraud rows (0.19). They had no control, and do not infer secret batches.
 
 - **Failed attempts.** Removing the other class's factor gave a recall of .13, and .31 with the higher limit.
 - **Test.** `test_limit_and_noise_of_legitimate_rows_follow_the_class_ratio`.

@@ -27,6 +27,12 @@ The first version kept the regularization of the held rows, and the large holder
 
 Small sums have 5% more deviation, and up to 41% more in a first round. The plan between replicas has three more fields. Speed was not measured.
 
+**The month data pays more.** Screening often clips its honest large members, which closes about two rounds per job, and the remembered drops raise the
+deviation by about a fifth. Cold starts on day 38 have a next-day AUC of .9316 and a new pattern's recall of .32 (18 seeds; standard error .03), against
+.9327 and .38 before (15 jobs). With neither the check nor the reserve, it is .36 (9 seeds). The worst of all runs had .9148 and .05, where the pattern's holder
+was clipped for twelve rounds; the lowest recall before was .21. The long fit to 4,000 fraud rows recovers 4 instead of 9.
+
+- **Failed attempt.** Remembering drops only after four of them doubled the closed rounds, for .9315 and .34 (18 seeds).
 - **Not built.** Noise that the leader and the helper each add would save the closed rounds, but no checker could recompute the aggregate.
 - The script for the copies expected scores in every version. A copy that skips closed sums, and allows at most 4 of 20, passes; one stayed closed.
 - **Tests.** `tests/training/test_opened_sums.py` compares the noise with the batches that members really used. The history checker's

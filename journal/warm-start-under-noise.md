@@ -17,6 +17,10 @@ The test's three jobs, in process. Slack is the warm start's AUC minus the targe
 | 2 and 3 | 0 of 9 | .9224; .9314; .9173 | +.0010 |
 | **All** | 0 of 7 | .9220; .9309; .9173 | +.0114 |
 
+The real test then passed 27 of 27 runs at each stride, on a loaded machine. On the month data (seeds 301-303), one warm start's recall of the new
+pattern was .26 before and .27 after, and its AUC .9310 and .9293. Ten warm starts on day 38's files changed the AUC by +.0041 (worst -.0020).
+These runs include [the noise for real rows](noise-for-real-rows.md).
+
 - **Failed attempts.** Without the other class's factor the test passes, but sums of all rows lose .007 AUC. Clipping before the hard negatives' weights changed nothing.
 - **Tests.** That test, unchanged; `test_only_an_early_gain_makes_a_warm_start_descend`; `tests/training/test_sampled_sums.py`.
 - **Cost.** A warm start whose large gain comes late continues with damped steps.
