@@ -5,12 +5,11 @@ import subprocess
 import sys
 import tarfile
 import tomllib
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 import numpy as np
-import pytest
 import tomli_w
 
 from fedauc.api import Cluster, JobError, load_model, predict_table, save_model
@@ -33,8 +32,8 @@ def read_expected(root):
 
 
 @contextmanager
-def run_fixture(root, is_job_resumable=False):
-    """Yield a client, once the job that was running has failed or, if resumable, is cancelled."""
+def run_fixture(root, cancels_job=False):
+    """Yield a client, once the job that was running has ended."""
     directory = root / "deployment"
     with ExitStack() as stack:
         port_names = "member_port", "control_port", "dashboard_port"
@@ -48,11 +47,11 @@ def run_fixture(root, is_job_resumable=False):
             command = [sys.executable, "-m", "fedauc", "coordinator", replica_directory]
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
-        if is_job_resumable:
+        if cancels_job:
             client.cancel_job(JOB_IDS[-1])
         member_files = {path.stem: path for path in (root / "data/members").iterdir()}
         stack.enter_context(run_members(directory, member_files))
-        with pytest.raises(JobError):
+        with suppress(JobError):  # Each release's tests check this job's outcome.
             client.wait_for_job(JOB_IDS[-1])
         yield client
 

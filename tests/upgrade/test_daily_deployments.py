@@ -124,3 +124,9 @@ def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(c
     wait_until(
         lambda: all(load_model(path).weights == weights for path in list_member_models(root))
     )
+
+
+def test_job_that_was_running_under_0_3_0_finishes(tmp_path):
+    with support.run_fixture(support.extract_fixture("0.3.0", tmp_path)) as client:
+        job = client.get_job_status(3).job
+    assert (job.state, job.last_version, job.promotion.is_promoted) == ("finished", 66, True)
