@@ -1,6 +1,6 @@
 # A rollback or three trials ended the wait for an absent holder
 
-**Found by** an independent tester of the daily workflow. The last two rows were that tester's leads.
+**Found by** an independent model tester of the daily workflow. That tester only suspected the last two rows.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Warm starts skipped checks of the held-out table
 
-**Found by** an independent tester of the daily workflow.
+**Found by** an independent model tester of the daily workflow.
 
 **Symptom.** A warm start was promoted on a table with a wholly empty column. A warm start of a PyTorch module was promoted
 on a table whose `amount` was in cents. A cold start refused both.

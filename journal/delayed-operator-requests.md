@@ -1,6 +1,6 @@
 # A delayed copy of a request had a second outcome
 
-**Found by** independent testers of client histories and of operator procedures.
+**Found by** independent model testers of client histories and of operator procedures.
 
 **Symptom.** `job submit` exited with "job 1 is running". After that job was cancelled, the network delivered an earlier
 copy of the request, and its job ran and was promoted. A `promote` that had timed out replaced a later, confirmed one.
@@ -15,4 +15,4 @@ A revocation is monotonic, so it needs no condition. After a timeout, the error 
 
 **Test.** `tests/coordinator/test_delayed_requests.py` delivers every earlier request again after each of 30 random ones.
 
-**Cost.** One more linearizable read per change; not measured. A client of 0.3.0 sends no index, and is not protected.
+**Cost.** One more linearizable read per change; not measured. A client of 0.3.0 sends no index, but is refused for its protocol version.

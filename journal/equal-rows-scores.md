@@ -1,6 +1,6 @@
 # Equal rows got different scores
 
-An independent tester of the daily workflow found that, on a table with many equal rows, the recorded AUC differed by up
+An independent model tester of the daily workflow found that, on a table with many equal rows, the recorded AUC differed by up
 to 0.031 from that of `predict`'s scores. Two of eight good models were not promoted, and a threshold exceeded its rate.
 
 **Cause.** The rounding of a float32 matrix product depends on the matrix size and on a row's index. Fraud and legitimate

@@ -1,6 +1,6 @@
 # A large held-out table caused endless elections
 
-**Found by** an independent tester of the limits.
+**Found by** an independent model tester of the limits.
 
 **Symptom.** With a promoted model and 16.7 million report rows, a job's last round never committed. The term rose from 1
 to 14 in two minutes.

@@ -1,6 +1,6 @@
 # `status` failed, and job reports stated what the log does not show
 
-**Found by** independent testers of the log and of the daily workflow.
+**Found by** independent model testers of the log and of the daily workflow.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Promotions that kept the AUC but lost the alerts
 
-**Found by** an independent tester of the daily workflow (the first row), and by `benchmarks.quality.promotion_faults`.
+**Found by** an independent model tester of the daily workflow (the first row), and by `benchmarks.quality.promotion_faults`.
 
 | Symptom | Cause | Fix: no promotion if |
 |---|---|---|

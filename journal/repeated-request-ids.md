@@ -1,6 +1,6 @@
 # A repeated request ID, or a concurrent promotion, failed a submission
 
-**Found by** an independent tester of the daily workflow, an upgrade trial and a fault campaign.
+**Found by** an independent model tester of the daily workflow, an upgrade trial and a fault campaign.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -11,7 +11,7 @@ history was elected, and the live majority stopped.
 histories share a term only by a rare chance, also with reset clocks. If all replicas restart with two histories, they
 wait, and `status` names the other history.
 
-A second tester found that a repair accepted the other history's committed header. After `recover`, a peer now supplies
+A second model tester found that a repair accepted the other history's committed header. After `recover`, a peer now supplies
 one only if it has an entry of the requested term (`test_header_is_not_repaired_from_a_discarded_history`).
 
 **Tests.** `test_returning_replica_with_a_higher_term_does_not_depose_the_live_history` and the next one in

@@ -1,6 +1,6 @@
 # A report without a class took trained rows
 
-An independent tester of the daily workflow used `split_column = "day"` on a sliding window. When all three days hashed to
+An independent model tester of the daily workflow used `split_column = "day"` on a sliding window. When all three days hashed to
 the reference, the whole table became the report, with the two days that had trained the parent.
 
 **Cause.** The fallback for a report without both classes reset every row, including those marked as trained.

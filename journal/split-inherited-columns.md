@@ -1,6 +1,6 @@
 # Columns that were no features kept splitting the table
 
-An independent tester of the clients found two ways in which every daily job failed, even after a cold start and `promote`.
+An independent model tester of the clients found two ways in which every daily job failed, even after a cold start and `promote`.
 
 | Column | Cause | Fix |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Sketches confused new rows with trained ones
 
 ## How it showed
-Independent testers of the daily workflow, of scoring and of the cluster's history found five faults of one mechanism.
+Independent model testers of the daily workflow, of scoring and of the cluster's history found five faults of one mechanism.
 
 | Table | Effect | Cause |
 |---|---|---|

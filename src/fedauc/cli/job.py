@@ -52,7 +52,8 @@ def submit_job(
     request_id: Annotated[
         str | None,
         typer.Option(
-            help="Submitting the same ID again starts no second job, unless the first failed."
+            help="Submitting the same ID again starts no second job, unless the first failed or "
+            "was cancelled."
         ),
     ] = None,
     is_json_output: JsonOutput = False,

@@ -11,7 +11,9 @@ from fedauc.pki.identity import Role
 
 def revoke_identity(
     directory: Annotated[Path, typer.Argument(help="The directory that `fedauc init` created.")],
-    name: Annotated[str, typer.Argument(help="A name, or a replica's id.")],
+    name: Annotated[
+        str, typer.Argument(help="A name, a replica's id, or REPLICA_ID.LABEL for a worker host.")
+    ],
     role: Role = "member",
 ) -> None:
     """Revoke every certificate issued to NAME and close its connections. Safe to repeat."""
