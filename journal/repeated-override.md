@@ -14,4 +14,4 @@ documented steps, and a boot ID or a deadline would miss a quick rollback.
 
 **Tests.** `test_rollback_does_not_repeat_an_override`; `tests/known_issues/test_undetectable_rollbacks.py`.
 
-**Cost.** An empty replica that has never heard its peers needs `recover` a second time if their term is ahead of its clock.
+**Cost.** None measured. The first form [made a restore wait](restore-ignored-override.md).

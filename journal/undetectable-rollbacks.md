@@ -9,7 +9,8 @@ Each has an expected failure in `tests/known_issues/test_undetectable_rollbacks.
 The same files arise within the fault budget if A, B and E committed *n*, B was rolled back, and A's entry and slot were
 damaged. E then has the only copy, and discarding *n* would change a committed version. No record on A's disk helps,
 because any record can be damaged too. So waiting is the only safe choice. `status` now names E and `recover`
-(`test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for`), and the fault budget lists the case.
+(`test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for`), and the case remains a known issue,
+because the fault budget promises that four suffice.
 
 ## Two of three lose their newest segment and its index
 

@@ -5,7 +5,6 @@ from copy import deepcopy
 import pytest
 
 from fedauc.replication import records
-from testing.deterministic.override_schedule import stop_and_override
 from tests.replication.support import ScriptedCluster
 from tests.replication.test_override import roll_back_to_override
 from tests.replication.test_repair import (
@@ -53,17 +52,3 @@ def test_replica_that_resumes_from_a_memory_snapshot_elects_no_stale_log():
     cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
     cluster.scheduler.run_for(5)
     assert cluster.find_leader() is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a repeated override")
-def test_empty_replica_needs_one_override_if_the_term_is_ahead_of_its_clock():
-    cluster = ScriptedCluster(3)
-    stop_and_override(cluster, 0, clock_offset_seconds=86_400)
-    cluster.start_replica(0)
-    cluster.scheduler.run_for(5)
-    cluster.stop_replica(2)
-    cluster.replace_disk(1, {})
-    for replica_id in (0, 1):
-        cluster.override_recovery(replica_id)
-    cluster.scheduler.run_for(10)
-    assert cluster.find_leader()

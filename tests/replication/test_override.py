@@ -152,6 +152,28 @@ def test_rollback_does_not_repeat_an_override():
     assert roll_back_to_override(is_third_replica_informed=True) is None
 
 
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("seed", range(4))
+def test_restore_needs_one_override_if_the_term_is_ahead_of_the_clock(replica_count, seed):
+    cluster = ScriptedCluster(replica_count, seed)
+    stop_and_override(cluster, 0, clock_offset_seconds=86_400)
+    cluster.start_replica(0)
+    cluster.scheduler.run_for(8)
+    index = cluster.commit_entry(b"data")
+    cluster.wait_for_convergence()
+    for replica_id in range(replica_count):
+        cluster.stop_replica(replica_id)
+    for replica_id in range(1, replica_count):
+        cluster.replace_disk(replica_id, {})
+    majority = replica_count // 2 + 1
+    for replica_id in cluster.scheduler.random.sample(range(majority), majority):
+        cluster.override_recovery(replica_id)
+        cluster.scheduler.run_for(seed)
+    cluster.scheduler.run_for(10)
+    assert cluster.find_leader()
+    assert cluster.find_leader().node.read_entry(index) == b"data"
+
+
 def test_rolled_back_override_does_not_commit_for_a_deposed_leader():
     cluster = ScriptedCluster(3)
     snapshots = []

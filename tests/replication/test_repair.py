@@ -3,7 +3,7 @@ import pytest
 from fedauc.replication import records
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import RepairResponse
-from tests.replication.support import DROP, ScriptedCluster
+from tests.replication.support import DROP, ScriptedCluster, read_available_entries
 
 
 def create_cluster_with_history():
@@ -190,3 +190,19 @@ def test_other_traffic_does_not_hide_a_lost_request():
         cluster.intercept = None
         cluster.processes[2].node.handle_partial_message(0)
     assert cluster.get_status(2).role == "follower"
+
+
+@pytest.mark.parametrize("entry_bytes", [100, 100_000])
+def test_single_replica_keeps_running_with_a_damaged_entry(entry_bytes):
+    cluster = ScriptedCluster(1)
+    index = cluster.commit_entry(b"damaged".ljust(entry_bytes))
+    cluster.commit_entry(b"intact")
+    cluster.flip_bit_in(0, b"damaged")
+    cluster.stop_replica(0)
+    cluster.start_replica(0)
+    cluster.scheduler.run_for(1)
+    node = cluster.processes[0].node
+    assert index not in read_available_entries(node.store)
+    cluster.scheduler.run_for(10)
+    assert f"damaged data of entry {index}" in cluster.get_status(0).detail
+    assert node.read_entry(cluster.commit_entry(b"next")) == b"next"

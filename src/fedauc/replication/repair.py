@@ -118,7 +118,8 @@ class Repair:
         request = next(item for item in self._answers if item.part == "data")
         self._probe = msgspec.structs.replace(request, part="header")
         self._probe_time = state.now + state.election_timeout_seconds
-        state.send(self._asked_ids[0], self._probe)
+        for peer_id in self._asked_ids:
+            state.send(peer_id, self._probe)
 
     def _has_answered(self, peer_id: int) -> bool:
         return all(peer_id in self._answers[item] for item in filter(self._is_open, self._answers))

@@ -44,6 +44,7 @@ class ReplicaState:
         self.diverged_peer_ids: set[int] = set()  # Their newer logs lack entries committed here.
         # From a start after `fedauc recover` until this replica leads or has caught up.
         self.is_override_pending = False
+        self._start_log_term = store.get_last_position()[0]
         self.host_impairment = ""
         self._complete_time = 0.0  # When the log was last complete.
         self.current_write_seconds = 0.0
@@ -129,4 +130,5 @@ class ReplicaState:
             body,
             bool(self.impairment) or not self.store.is_complete,
             self.write_seconds,
+            self._start_log_term if self.is_override_pending else 0,
         )
