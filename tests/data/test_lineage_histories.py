@@ -308,3 +308,22 @@ def test_segment_without_fraud_rows_is_recognized(tmp_path):
     segment = table.filter(~table["label"].to_numpy())[:200]
     evaluation = evaluate_model(create_basis_model(first.spec), segment)
     assert evaluation.excluded_row_count == len(list_ids(segment) - list_report_rows(table, first))
+
+
+def create_recurring_fraud_cards(seed):
+    """Return two tables with one row per card. Half of the compromised cards are in both."""
+    generator, labels = np.random.default_rng(seed), np.arange(1500) < 400
+    tables = [create_table(2 * seed), create_table(2 * seed + 1)]
+    for name in NUMBER_COLUMNS[:9]:
+        values = np.r_[tables[0][name][:200], tables[1][name][200:]]
+        tables[1] = replace_column(tables[1], name, values)
+    tables = [replace_column(table, "hour", generator.integers(0, 24, 1500)) for table in tables]
+    return [replace_column(table, "label", labels) for table in tables]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_discrete_columns_tell_recurring_fraud_cards_from_changed_rows(tmp_path, seed):
+    old, new = create_recurring_fraud_cards(seed)
+    assert not read_table(
+        tmp_path, new, promoted_spec=read_table(tmp_path, old).spec
+    ).baseline_error

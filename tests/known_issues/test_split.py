@@ -9,7 +9,11 @@ from fedauc.client.evaluation import evaluate_model
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
-from tests.data.test_lineage_histories import combine_classes, scale_columns
+from tests.data.test_lineage_histories import (
+    combine_classes,
+    create_recurring_fraud_cards,
+    scale_columns,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few keys match the changed rows")
@@ -81,3 +85,11 @@ def test_majority_of_exactly_recurring_payments_is_evaluated_whole_without_an_id
     table = combine_classes(create_table(1), old)
     table = replace_column(table, "transaction_id", len(old) + np.arange(len(table)))
     assert evaluate_model(create_basis_model(spec), table).excluded_row_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like recurring cards")
+def test_change_of_discrete_columns_is_detected_in_half_of_the_fraud_rows(tmp_path):
+    old, new = create_recurring_fraud_cards(0)
+    table = pa.concat_tables([old[:200], new[200:].select(old.column_names)])
+    spec, changed = read_table(tmp_path, old).spec, scale_columns(table, ["hour", "x0", "x1"])
+    assert read_table(tmp_path, changed, promoted_spec=spec).baseline_error

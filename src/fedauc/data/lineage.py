@@ -45,8 +45,8 @@ from fedauc.data.split import (
 
 MIN_MATCH_COUNT = 4  # Of whole rows. Fewer may be chance.
 MIN_KEY_MATCH_COUNT = 8  # Fewer may be corrections of single rows.
-# Up to these shares of the legitimate rows may be recurring payments, if no fraud row matches.
-MAX_RECURRING_ROW_SHARE, MAX_RECURRING_KEY_SHARE = 0.5, 0.75
+# Up to this share of the legitimate rows may be recurring payments, if no fraud row matches.
+MAX_RECURRING_ROW_SHARE = 0.5
 MIN_FRAUD_MATCH_RATIO = 0.25  # Of the fraud rows' match rate to the legitimate rows'.
 _FILTER_SIZE = 1 << 22
 
@@ -258,9 +258,8 @@ class RowTracer:
                 if _is_significant(is_match, rate, MIN_MATCH_COUNT):
                     match = _KeyMatch(
                         row_key,
-                        not key.is_partial
-                        or row_key.split_column in self._id_columns
-                        or bool(not sketch.is_fraud and is_match.mean() > MAX_RECURRING_KEY_SHARE),
+                        bool(is_match.mean() > key.max_recurring_share)
+                        or row_key.split_column in self._id_columns,
                         _is_significant(is_match, rate, MIN_KEY_MATCH_COUNT),
                         bool(np.isin(absent, hashes[~is_trained[key_rows.rows]]).any()),
                     )

@@ -32,6 +32,8 @@ from fedauc.data.split import (
 
 SAMPLE_ROW_COUNT = 1 << 14  # Per class.
 MAX_GROUP_COUNT = 8  # Of each kind of key.
+MAX_LEVEL_COUNT = 32  # A numeric column with more values is continuous.
+MAX_RECURRING_KEY_SHARE = 0.75
 MAX_RECURRENCE = 1e-3  # The expected count of a sketched row in a new table of the same size.
 # Copies of rows raise a table's collision rate, but must not hide more of an overlap than this.
 MAX_ROW_COLLISION_RATE = 0.05
@@ -67,16 +69,20 @@ def create_class_sketches(
         if isinstance(feature, NumericFeature)
     }
     is_numeric = np.array([normalize_column_name(c) in numeric for c in rule.columns] + [False])
-    masks = list(_iterate_keys(legitimate.cells, is_numeric, legitimate.scale))
     pair_rates = np.array([_compute_equal_pair_rate(hashes) for hashes in legitimate.cells])
-    fraud_masks = [
-        (mask, is_partial or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask]))
-        for mask, is_partial in masks
-    ]
+    fraud_keys, legitimate_keys = [], []
+    for mask, is_minimal in _iterate_keys(legitimate.cells, is_numeric, legitimate.scale):
+        may_be_card = is_minimal or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask])
+        fraud_keys.append((mask, float(may_be_card)))
+        legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
     cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)
-    fraud_masks += [(mask, False) for mask in _list_identifying_keys(cells, is_numeric)]
-    sketches = _add_keys(fraud, fraud_masks), _add_keys(legitimate, [(m, True) for m, _ in masks])
+    # Text and discrete numbers tell a card's transactions apart, and are rarely recomputed.
+    is_discrete = ~is_numeric | (np.array(list(map(count_distinct, cells))) <= MAX_LEVEL_COUNT)
+    for mask in _list_identifying_keys(cells, is_numeric):
+        fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
+        legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
+    sketches = _add_keys(fraud, fraud_keys), _add_keys(legitimate, legitimate_keys)
     return tuple(sketch for sketch in sketches if sketch.digests)
 
 
@@ -104,10 +110,10 @@ def _sample_class(
     return _ClassSample(sketch, _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT), selected)
 
 
-def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, bool]]) -> ClassSketch:
-    """`masks` has the columns of each key, with `KeySketch.is_partial`."""
+def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, float]]) -> ClassSketch:
+    """`masks` has the columns of each key, with `KeySketch.max_recurring_share`."""
     keys = {}
-    for mask, is_partial in masks:
+    for mask, share in sorted(masks, key=lambda item: -item[1]):  # The lowest share counts.
         digests = sample.cells[mask].sum(axis=0) % DIGEST_MODULUS
         # One more collision than observed keeps the rate above 0 for a larger table.
         collision_rate = sample.scale * (estimate_collision_rate(digests) + 1 / len(digests))
@@ -115,7 +121,7 @@ def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, bool]]) -> ClassSket
             digests *= count_occurrences(digests) == 1
             stored = encode_digests(digests[sample.selected[:KEY_DIGEST_COUNT]])
             column_mask = np.packbits(mask).tobytes()
-            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, is_partial)
+            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, share)
     return replace(sample.sketch, keys=tuple(keys.values()))
 
 

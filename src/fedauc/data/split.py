@@ -50,7 +50,8 @@ class KeySketch(msgspec.Struct, frozen=True, array_like=True):
     column_mask: bytes  # One bit for each of the rule's `columns`, and one for its `split_column`.
     digests: bytes  # Of the first rows of `ClassSketch.digests`; 0 if another row had that key.
     collision_rate: float  # The share of `digests` that a new table of the same size would match.
-    is_partial: bool  # Then a recurring card or payment may match it in a new table.
+    # Recurring cards or payments may match this share of `digests`, but not in both classes.
+    max_recurring_share: float
 
     def get_row_key(self, rule: SplitRule) -> RowKey:
         mask = np.unpackbits(np.frombuffer(self.column_mask, np.uint8)).tolist()
