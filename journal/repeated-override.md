@@ -6,7 +6,7 @@ replica skipped recovery again, and elected a stale peer.
 **Cause.** The override is stored on the disk that it vouches for.
 
 **Fix.** The override is void once a peer's log shows an election after it in which this process did not vote.
-A second tester found that it still followed a paused, deposed leader, so such a leader's entries now void it too.
+A second model tester found that it still followed a paused, deposed leader, so such a leader's entries now void it too.
 
 **Still open** if no reachable peer has an entry from after `recover`. Every reachable disk and message then equals
 that of the first, intended start, so only state outside the disk could tell them apart. A start option would break the
