@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import shutil
 from contextlib import suppress
 
@@ -109,6 +110,37 @@ def test_idle_leader_restores_its_deleted_log_directory(tmp_path):
             leader = await wait_until_async(cluster.find_leader)
             shutil.rmtree(cluster.directories[leader.get_status().leader_id])
             await wait_for_intact_logs(cluster.directories)
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("call_index", range(8))
+def test_log_directory_vanishes_while_it_is_reopened(tmp_path, monkeypatch, call_index):
+    """`rm -r` deletes the files first, and the directory before the system call `call_index`."""
+    directory, paths = tmp_path / "0", []
+
+    def intercept_call(function):
+        def call_function(path, *arguments, **options):
+            if str(path).startswith(str(directory)) and (paths or function.__name__ == "mkdir"):
+                paths.append(path)
+                if len(paths) == call_index + 1:
+                    directory.rename(tmp_path / "deleted")
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    async def run_test():
+        async with run_cluster(tmp_path, 3) as cluster:
+            index = await cluster.commit_entry(b"data")
+            for name in ("mkdir", "stat", "open"):
+                monkeypatch.setattr(os, name, intercept_call(getattr(os, name)))
+            delete_files(directory, "*")
+            await wait_until_async(lambda: len(paths) > call_index)
+            task, service = cluster.tasks[0], cluster.services[0]
+            await wait_until_async(lambda: task.done() or any(directory.glob("*.segment")))
+            assert not task.done()
+            await cluster.wait_for_commit(index)
+            assert service.read_entry(index) == b"data"
 
     asyncio.run(run_test())
 
