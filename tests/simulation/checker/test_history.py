@@ -1,4 +1,5 @@
 import copy
+import itertools
 import math
 
 import msgspec
@@ -21,6 +22,8 @@ from fedauc.simulation.checker.events import (
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.checker.masked_sum import FULL_SCALE_ROWS, TYPICAL_NORM, unmask_payload
 from fedauc.simulation.checker.violations import MAX_MESSAGES_PER_RULE
+from fedauc.training.interface import Validation
+from fedauc.training.participation import Participation
 from tests.simulation.checker.support import ROW_COUNTS, record_history
 
 replace = msgspec.structs.replace
@@ -276,6 +279,30 @@ def test_masking_rule_is_not_obeyed(history, multipliers, levels, has_wrapped, e
     snapshot = replace(record.snapshot, multipliers=bytes(multipliers))
     history.replace_record(record, masking=masking, snapshot=snapshot)
     assert any(expected in violation for violation in history.list_violations())
+
+
+@pytest.mark.parametrize("cause", [None, "multiplier", "no reference"])
+def test_remainder_may_be_left_out_only_for_a_suspect(monkeypatch, cause):
+    """Member 3 has the only small fraud batch. It is a suspect from version 2."""
+    round_indexes = itertools.count()
+    monkeypatch.setattr(
+        Participation,
+        "find_suspects",
+        lambda _, indexes: (indexes == 3) & bool(next(round_indexes)),
+    )
+    history = record_history([*ROW_COUNTS[:5], (40, 100)])
+    assert history.find_record(version=4).masking.levels[6] == 0
+    validation = Validation(
+        auc=0.9, selected_version=0, is_step_rejected=False, reference_positive_count=100
+    )
+    if cause != "no reference":
+        for version in range(1, 5):
+            history.replace_snapshot(history.find_record(version=version), validation=validation)
+    if cause == "multiplier":
+        multipliers = bytes([16, 16, 16, 1, 16, 16])
+        history.replace_snapshot(history.find_record(version=1), multipliers=multipliers)
+    violation = "coefficients: version 2 lowers a weight without a cause"
+    assert (violation in history.list_violations()) == (cause is None)
 
 
 def test_sum_may_stay_closed_only_if_it_lacks_noise():

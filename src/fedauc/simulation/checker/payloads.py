@@ -23,6 +23,7 @@ from fedauc.simulation.checker.sum_noise import (
     decode_row_deviations,
     limit_short_batches,
 )
+from fedauc.simulation.checker.suspects import SuspectTracker
 from fedauc.simulation.checker.violations import Rule, Violations
 
 POOL_HEADER = struct.Struct("<II")
@@ -50,6 +51,7 @@ class PayloadChecker:
         self._spec = spec
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._violations = violations
+        self._suspects = SuspectTracker()
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
 
     def check_version(
@@ -103,13 +105,20 @@ class PayloadChecker:
         multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
         if (levels > np.minimum(multipliers, FULL_LEVEL)[:, None]).any():
             self._add_violation("coefficients", record, "has a level above screening's multiplier")
+        row_counts = np.minimum(batch_sizes, np.ceil(class_weights)) * (base_weights > 0)
+        is_optional = self._suspects.find_optional_terms(
+            record, row_counts, self._spec.min_sum_rows
+        )
+        is_screened = (multipliers != FULL_LEVEL).any()
+        # Without screening, a level of 0 for a suspect's remainder must not renew the suspicion.
+        is_planned = (base_weights > 0) & (~is_optional | (levels > 0) | is_screened)
+        self._suspects.record_version(record, multipliers, levels, is_planned)
         declared_row_counts = np.array([update.row_counts for update in record.updates])
         for index, row_deviation in enumerate(decode_row_deviations(self._broadcast)):
             full, actual = FULL_LEVEL * base_weights[:, index], (levels * base_weights)[:, index]
             rows = class_weights[:, index], batch_sizes[:, index], self._spec.min_sum_rows
             if actual.any() and not masked_sum.is_spread(actual, *rows):
                 self._add_violation("coefficients", record, f"isolates rows of class {index}")
-            is_unscreened = (multipliers == FULL_LEVEL).all() and masked_sum.is_spread(full, *rows)
             noise = ClassNoise(
                 self._spec.sum_noise,
                 row_deviation,
@@ -121,8 +130,12 @@ class PayloadChecker:
             if (ratio := noise.compute_noise_ratio(actual * scales)) < 1 - NOISE_TOLERANCE:
                 detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
                 self._add_violation("sum-noise", record, detail)
-            lacks_noise = noise.compute_noise_ratio(full * scales) < 1 + NOISE_TOLERANCE
-            if is_unscreened and (actual != full).any() and (actual.any() or not lacks_noise):
+            has_cause = is_screened
+            for planned in (full, full * ~is_optional[:, index]):
+                lacks_noise = noise.compute_noise_ratio(planned * scales) < 1 + NOISE_TOLERANCE
+                has_cause |= (actual == planned).all() or (lacks_noise and not actual.any())
+                has_cause |= not masked_sum.is_spread(planned, *rows)
+            if not has_cause:
                 self._add_violation("coefficients", record, "lowers a weight without a cause")
         return levels * base_weights
 

@@ -38,6 +38,7 @@ class Snapshot(msgspec.Struct):
     findings: list[Finding]
     is_final: bool
     multipliers: bytes = b""
+    validation: dict[str, object] | None = None
 
 
 class JobSpec(msgspec.Struct):
