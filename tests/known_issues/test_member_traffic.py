@@ -1,10 +1,13 @@
 import time
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 
+from fedauc.coordinator.worker import MEMBER_LIMITS
 from fedauc.transport import endpoints
-from fedauc.transport.link import create_link_memory, open_link
+from fedauc.transport.link import Link, LinkState, create_link_memory, open_link
+from fedauc.transport.link_rate import MEMBER_BURST_BYTES
 from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from tests.support import wait_until_async
@@ -33,3 +36,36 @@ def test_false_credit_reports_do_not_double_the_first_collection():
     for reports in FALSE_REPORTS.values():
         traffic = RoundTraffic(replace(settings, hostile_count=15, false_reports=reports))
         assert traffic.run_round()[-1] < 2 * honest_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TLS handshakes need no credit")
+@run_in_loop
+async def test_handshakes_wait_for_the_capacity_of_the_link(tmp_path):
+    """The link's clock is stopped, so it admits only its first burst."""
+    network, link = Network(tmp_path), Link(LinkState(), True, 1, lambda: 1.0, lambda *_: None)
+    network.server = close_after_test(
+        await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
+    )
+    with suppress(endpoints.TransportError):
+        for index in range(50):
+            connection = await network.connect(network.issue_credentials("member", f"bank{index}"))
+            connection.abort("the handshake is complete")
+    min_handshake_bytes = 1000
+    assert len(network.served.connections) * min_handshake_bytes <= 2 * MEMBER_BURST_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only each connection has a limit")
+@run_in_loop
+async def test_unfinished_messages_of_all_members_share_a_memory_limit(tmp_path):
+    network, member_count = Network(tmp_path), 20
+    await network.serve(MEMBER_LIMITS)
+    message = bytes(MEMBER_LIMITS.max_message_bytes)
+    for index in range(member_count):
+        client = await network.connect(network.issue_credentials("member", f"bank{index}"))
+        client._write_slice(None, message, 0, len(message) - 1)
+        served = network.served.connections[-1]
+        await wait_until_async(
+            lambda served=served: not served.is_open or len(served._fragments) == len(message) - 1
+        )
+    held_bytes = sum(len(connection._fragments) for connection in network.served.connections)
+    assert held_bytes <= member_count * len(message) / 2
