@@ -207,3 +207,72 @@ def test_label_counts_are_a_baseline_only_for_an_equivalent_mapping(tmp_path, po
     table = pq.ParquetFile(bank.paths[0]).read()
     pq.write_table(replace_column(table, "label", table["label"].to_numpy() % 2), bank.paths[0])
     assert bank.run_job().get("label_rate", False) == expected
+
+
+@pytest.mark.parametrize("group", ["positive", "negative", "skip"])
+def test_added_label_value_keeps_the_baselines_of_replaced_files(tmp_path, group):
+    bank, groups = (
+        WindowBank(tmp_path, day_count=1),
+        {"positive": ("true",), "negative": ("false",)},
+    )
+    bank.run_job()
+    groups[group] = (*groups.get(group, ()), "added")
+    bank.spec = replace(bank.spec, labels=LabelValues(**groups))
+    assert bank.run_day(fraud_count=0) == {"label_rate": True}
+
+
+@pytest.mark.parametrize("factor", [1 / 10, 8])
+@pytest.mark.parametrize("mistake_factor", [1 / 1000, 1000])
+@pytest.mark.parametrize("is_table_wrong", [False, True])
+def test_repair_ends_a_fault_beside_a_steady_shift(
+    tmp_path, factor, mistake_factor, is_table_wrong
+):
+    valid = remove_values("amount", 0, factor)
+    bank = WindowBank(tmp_path, day_count=1, change=valid)
+    if is_table_wrong:
+        bank.fit_spec(remove_values("amount", 0, mistake_factor))
+        assert bank.run_job()["scale:amount"]
+        bank.fit_spec()
+    else:
+        bank.run_job()
+        assert bank.run_day(remove_values("amount", 0, factor * mistake_factor))["scale:amount"]
+        pq.write_table(bank.draw_table(valid), bank.paths[0])
+    bank.restart()
+    assert not any(bank.run_job().values()) and bank.row_count == ROW_COUNT
+
+
+def create_bank_with_one_strong_column(directory, day_count):
+    """Return the bank, and the change that leaves a strong signal in `risk` alone."""
+    bank = WindowBank(directory, day_count=0)
+
+    def change(columns):
+        names = "amount", "age_days", "velocity"
+        shuffled = {name: bank.generator.permutation(columns[name]) for name in names}
+        return shuffled | {"risk": columns["risk"] + columns["label"]}
+
+    bank.fit_spec(change)
+    for _ in range(day_count):
+        bank.add_day(change)
+    assert bank.run_job() == {}
+    return bank, change
+
+
+@pytest.mark.parametrize(("value", "optional"), [(np.nan, ()), (np.nan, ("risk",)), (-999, ())])
+def test_lost_column_is_no_label_fault(tmp_path, value, optional):
+    bank, change = create_bank_with_one_strong_column(tmp_path, 3)
+    bank.fit_spec(change, optional=optional)
+    findings = bank.run_day(lambda columns: change(columns) | {"risk": np.full(ROW_COUNT, value)})
+    assert "label_signal" not in findings
+    bank.fit_spec(change, ignore=("risk",))
+    assert not any(bank.run_job().values()) and bank.row_count == 3 * ROW_COUNT
+
+
+@pytest.mark.parametrize("day_count", [1, 4])
+def test_job_that_ignores_the_strong_column_accepts_no_offset_labels(tmp_path, day_count):
+    bank, change = create_bank_with_one_strong_column(tmp_path, day_count)
+    bank.fit_spec(change, ignore=("risk",))
+    assert bank.run_day(lambda columns: change(columns) | offset_labels(columns)) == {}
+    bank.fit_spec(change)
+    for _ in range(2):
+        assert bank.run_job().get("label_signal")
+        assert bank.row_count == (day_count - 1) * ROW_COUNT

@@ -146,6 +146,17 @@ def test_records_are_whole_and_complete_after_short_writes(tmp_path, seed):
     assert [event["base_version"] for event in read_events(tmp_path)] == list(range(31))
 
 
+def test_unwritable_record_file_delays_only_its_own_job(tmp_path):
+    record, blocked_path = SentRecord(tmp_path), tmp_path / "records" / "job-000001.jsonl"
+    blocked_path.mkdir(parents=True)
+    for job_id in 1, 2, 3:
+        record.add_decline(job_id, "reason")
+    assert len(list(blocked_path.parent.iterdir())) == 3
+    blocked_path.rmdir()
+    record.flush_lines()
+    assert [path.read_text().count("\n") for path in blocked_path.parent.iterdir()] == [1, 1, 1]
+
+
 def test_update_is_recorded_before_it_is_sent(member):
     recorded_events = []
     member.send_message = lambda *_: recorded_events.extend(read_events(member.config.directory))

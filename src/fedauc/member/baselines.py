@@ -10,9 +10,16 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from fedauc.data.partitions import ColumnRequest, Partition
-from fedauc.data.spec import normalize_column_name
-from fedauc.member.data_history import MAX_JOB_COUNT, DataHistory, JobRecord, ProfileRecord
-from fedauc.member.partition_profiles import CheckState, FindingKey, PartitionProfile
+from fedauc.data.spec import LabelValues, normalize_column_name
+from fedauc.data.spellings import compute_key
+from fedauc.member.data_history import (
+    MAX_JOB_COUNT,
+    DataHistory,
+    FaultRecord,
+    JobRecord,
+    ProfileRecord,
+)
+from fedauc.member.partition_profiles import CheckState, FindingKey, PartitionProfile, ShiftSizes
 
 
 class Baselines:
@@ -39,12 +46,13 @@ class Baselines:
         self._any_label_columns = self._collect_checked_columns(history.jobs)
         self._fault_keys: dict[str, set[FindingKey]] = defaultdict(set)
         checksums = {(os.fsencode(p.path), sum(p.row_counts)): p.checksum for p in partitions}
+        self.fault_sizes: dict[tuple[str, FindingKey], list[ShiftSizes]] = defaultdict(list)
         for fault in history.faults:
             if fault.column and (checksum := checksums.get((fault.path, sum(fault.row_counts)))):
-                self._fault_keys[checksum].add((fault.kind, fault.column))
+                self._add_fault(checksum, fault)
             row_counts = self._row_counts.get(fault.checksum)
             if fault.column or (fault.label, fault.row_counts) == (self.label, row_counts):
-                self._fault_keys[fault.checksum].add((fault.kind, fault.column))
+                self._add_fault(fault.checksum, fault)
 
         records = [job.profile for job in self.recent_jobs if job.profile]
         self.historical = [record.decode_profile(self.column_keys) for record in records]
@@ -83,15 +91,29 @@ class Baselines:
                 for _, record in self._list_absent_records(job):
                     yield record.decode_profile(self.column_keys, keys).remove_labels()
 
+    def _add_fault(self, checksum: str, fault: FaultRecord) -> None:
+        key = fault.kind, fault.column
+        self._fault_keys[checksum].add(key)
+        self.fault_sizes[checksum, key].append(fault.shift_sizes)
+
     def _has_same_labels(self, job: JobRecord) -> bool:
-        """Other `label_values` are equivalent if the job's remaining files have the same counts."""
+        """Other `label_values` are equivalent if the job's remaining files have the same counts.
+
+        If none remains, they are equivalent unless a value has moved to another class.
+        """
         if job.label != self.label:
             return False
-        return job.label_values in (None, self.label_values) or {True} == {
+        if job.label_values is None or job.label_values == self.label_values:
+            return True
+        matches = [
             record.row_counts == self._row_counts[record.checksum]
             for record in job.partitions
             if record.checksum in self._row_counts
-        }
+        ]
+        if matches:
+            return all(matches)
+        old, new = _map_label_groups(job.label_values), _map_label_groups(self.label_values)
+        return all(old[key] == new[key] for key in old.keys() & new.keys())
 
     def _get_read_keys(self, job: JobRecord) -> frozenset[str]:
         return self.read_keys if job.column_keys is None else job.column_keys
@@ -117,3 +139,8 @@ class Baselines:
 
     def _list_absent_records(self, job: JobRecord) -> list[tuple[str, ProfileRecord]]:
         return [item for item in job.other_profiles.items() if item[0] not in self._row_counts]
+
+
+def _map_label_groups(values: LabelValues) -> dict[str, int]:
+    groups = enumerate(values.list_groups())
+    return {compute_key(value): index for index, group in groups for value in group}

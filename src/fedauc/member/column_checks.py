@@ -3,7 +3,7 @@
 A difference from the held-out table is a finding. It is a fault, which leaves the partition out,
 only if it is gross and no baseline shares it. So a bank that is unusual but steady takes part, as
 does one whose change the held-out table shares. A fault lasts while the partition's difference is
-gross, also if its file is renamed or rewritten. See journal/data-checks.md.
+gross and has not halved, also if its file is renamed or rewritten. See journal/data-checks.md.
 """
 
 import math
@@ -41,6 +41,7 @@ from fedauc.member.partition_profiles import (
     PartitionFinding,
     PartitionProfile,
     PartitionWindow,
+    ShiftSizes,
 )
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
@@ -50,6 +51,7 @@ MIN_FAULT_DISTANCE = 0.75  # Halving the values of a narrow column gives about 0
 # values, which may be the day, needs several baselines for that.
 MIN_STABLE_BASELINE_COUNT = 3
 MIN_STABLE_ROW_COUNT = 50  # With fewer, MIN_DISTANCE is not significant, so a shift may be missed.
+MIN_REMAINING_FAULT_SHARE = 0.5  # Of a stored fault's size. A smaller shift is classified again.
 MAX_COMPARED_COUNT = 32  # Baselines per shift. Bounds the time for a source of many files.
 _EXACT_ROW_COUNT = 1 << 40  # Makes every difference significant.
 # For each kind of shift, a field that is NaN if a profile cannot show the shift.
@@ -101,6 +103,11 @@ class HoldoutComparison:
         known.update(zip(added, shifts, strict=True))
         return [known[profile] for profile in profiles]
 
+    def measure_shift_sizes(self, profile: PartitionProfile, key: FindingKey) -> ShiftSizes:
+        shifts = (self.list_shifts([profile], index)[0].get(key) for index in range(2))
+        positive, negative = (shift.direction * shift.size if shift else 0.0 for shift in shifts)
+        return positive, negative
+
 
 def check_columns(
     window: PartitionWindow, comparison: HoldoutComparison
@@ -151,6 +158,7 @@ class _ClassCheck:
     ) -> None:
         self._comparison, self._class_index = comparison, class_index
         self._holdout_magnitudes = window.holdout_magnitudes
+        self._fault_sizes = window.fault_sizes
         passed = [item for item in window.changed if item.get_passed_columns(class_index)]
         self._baselines = [
             item
@@ -199,7 +207,7 @@ class _ClassCheck:
         kind, column = key
         values = self._get_values(profile, column)
         is_gross = shift.is_gross if self._class_index else _is_fault(kind, [shift], 0, values)
-        if is_gross and key in profile.state.faults:
+        if is_gross and self._has_stored_fault(profile, key, shift):
             return _Severity.FAULT
         if column in profile.get_passed_columns(self._class_index):
             return _Severity.STEADY
@@ -233,6 +241,14 @@ class _ClassCheck:
         changes = [shift, sorted(changes)[len(changes) // 2]]
         is_fault = not is_volatile and _is_fault(kind, changes, self._class_index, values)
         return _Severity.FAULT if is_fault else _Severity.NEW
+
+    def _has_stored_fault(self, profile: PartitionProfile, key: FindingKey, shift: Shift) -> bool:
+        return any(
+            shift.direction * shift.size / size >= MIN_REMAINING_FAULT_SHARE
+            for partition in profile.partitions
+            for sizes in self._fault_sizes.get((partition.checksum, key), ())
+            if (size := sizes[self._class_index])
+        )
 
     def _list_baselines(self, column: str) -> list[PartitionProfile]:
         """A profile from the history has statistics only of the columns on which it passed."""

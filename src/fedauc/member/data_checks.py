@@ -77,7 +77,7 @@ def check_partitions(
     window = _create_window(entries, baselines, spec)
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
-    for message, profiles in _run_checks(window, baselines, spec, comparison):
+    for message, profiles in _run_checks(window, baselines, spec, comparison, consent):
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
             message = replace(message, is_fault=False, is_steady=True)
@@ -86,9 +86,15 @@ def check_partitions(
             key = message.kind, message.column
             faults += [
                 FaultRecord(
-                    item.checksum, baselines.label, item.row_counts, *key, os.fsencode(item.path)
+                    item.checksum,
+                    baselines.label,
+                    item.row_counts,
+                    *key,
+                    os.fsencode(item.path),
+                    comparison.measure_shift_sizes(profile, key),
                 )
-                for item in partitions
+                for profile in profiles
+                for item in profile.partitions
             ]
         findings.append(_name_partitions(message, partitions, len(entries)))
     file_end = profile_file_end(window, spec) if earlier_jobs and not faulty else None
@@ -170,6 +176,7 @@ def _create_window(
         list(baselines.replaced),
         list(baselines.list_column_baselines()),
         [job.holdout_magnitudes for job in baselines.recent_jobs],
+        baselines.fault_sizes,
     )
 
 
@@ -179,17 +186,17 @@ def _merge_faults(
     """A fault ends when a job with its label and its column uses the partition."""
     used_keys = {(item.checksum, baselines.label, item.row_counts) for item in used}
     used_paths = {os.fsencode(partition.path) for partition in used}
-    faults: dict[FaultRecord, None] = {}
+    faults: dict[FaultRecord, FaultRecord] = {}  # With the newest `shift_sizes` of each.
     for fault in baselines.faults + added:
         if not fault.column or fault.column in baselines.read_keys:
             if (fault.checksum, fault.label, fault.row_counts) in used_keys:
                 continue
             if fault.label == baselines.label and fault.path in used_paths:
                 fault = replace(fault, path=b"")
-        faults[fault] = None
+        faults[replace(fault, shift_sizes=(0, 0))] = fault
     checksums = {partition.checksum for partition in (*used, *faulty)}
-    absent = [fault for fault in faults if fault.checksum not in checksums]
-    present = [fault for fault in faults if fault.checksum in checksums]
+    absent = [fault for fault in faults.values() if fault.checksum not in checksums]
+    present = [fault for fault in faults.values() if fault.checksum in checksums]
     return absent[-MAX_ABSENT_FAULT_COUNT:] + present
 
 
@@ -237,12 +244,20 @@ def _run_checks(
     baselines: Baselines,
     spec: FeatureSpec,
     comparison: HoldoutComparison,
+    consent: Consent,
 ) -> Iterator[PartitionFinding]:
     counts = {path: record.row_counts for path, record in baselines.previous_records.items()}
     earlier_jobs = baselines.recent_jobs
+    column_findings = list(check_columns(window, comparison))
+    column_faults = {
+        (profile, message.column)
+        for message, profiles in column_findings
+        if message.is_fault and not consent.allows_finding(message.kind, message.column)
+        for profile in profiles
+    }
     yield from label_checks.check_label_spellings(window, spec)
     yield from label_checks.check_label_rates(window, counts)
-    yield from label_checks.check_label_signal(window, counts)
+    yield from label_checks.check_label_signal(window, counts, comparison.columns, column_faults)
     yield from label_checks.check_volume(
         window, earlier_jobs[-1].row_count if earlier_jobs else None
     )
@@ -250,7 +265,7 @@ def _run_checks(
     if copy_count := len(partitions) - len({partition.checksum for partition in partitions}):
         text = f"partitions that are copies of others, and repeat their rows: {copy_count}"
         yield PartitionFinding(DataFinding(kind="volume", text=text))
-    yield from check_columns(window, comparison)
+    yield from column_findings
 
 
 def _check_emptied_partitions(

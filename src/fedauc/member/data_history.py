@@ -26,7 +26,7 @@ from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import LabelValues
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
-from fedauc.member.partition_profiles import PartitionProfile
+from fedauc.member.partition_profiles import PartitionProfile, ShiftSizes
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +55,7 @@ class FaultRecord(msgspec.Struct, frozen=True, array_like=True):
     kind: str
     column: str
     path: bytes = b""  # A column's fault also applies to a rewrite with the same row count.
+    shift_sizes: ShiftSizes = (0, 0)
 
 
 class ProfileRecord(msgspec.Struct, frozen=True):

@@ -1,13 +1,15 @@
 """Checks the labels and the row counts of the changed partitions. See journal/data-checks.md."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import dropwhile, takewhile
+from itertools import compress, dropwhile, takewhile
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedauc.data.column_statistics import MIN_ROW_COUNT, Values
+from fedauc.data.column_statistics import MIN_ROW_COUNT, MIN_SHARE_INCREASE, MISSING, Values
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
@@ -111,11 +113,21 @@ def check_label_rates(
 
 
 def check_label_signal(
-    window: PartitionWindow, known_paths: Collection[str]
+    window: PartitionWindow,
+    known_paths: Collection[str],
+    columns: list[str],
+    column_faults: Collection[tuple[PartitionProfile, str]],
 ) -> Iterator[PartitionFinding]:
     """Finds labels that belong to other rows: the fraud rows then are like the legitimate ones."""
     known, candidates = _split_known_faults(window, "label_signal")
-    losses = _measure_signal_losses(candidates, window.baselines, known_paths)
+    known += [item for item in window.accepted if ("label_signal", "") in item.state.faults]
+    usable = [item for item in window.baselines if item not in known]
+    losses: dict[PartitionProfile, float] = {}
+    for tested, baselines in (candidates, usable), *_list_partly_checked_groups(usable, columns):
+        masks = {
+            item: _select_intact_columns(item, baselines, columns, column_faults) for item in tested
+        }
+        losses |= _measure_signal_losses(masks, baselines, known_paths)
     # Unrepaired partitions are further evidence against a new one that gives a warning.
     limit = SIGNAL_WARNING_STANDARD_ERRORS if known else FAULT_STANDARD_ERRORS
     faulty = known + [profile for profile, loss in losses.items() if loss >= limit]
@@ -142,22 +154,63 @@ def _split_known_faults(
     return known, others if window.baselines else []
 
 
+def _list_partly_checked_groups(
+    baselines: list[PartitionProfile], columns: list[str]
+) -> Iterator[tuple[list[PartitionProfile], list[PartitionProfile]]]:
+    """Yield partitions whose jobs ignored the same columns, and the baselines that have those."""
+
+    def list_unchecked_columns(profile: PartitionProfile) -> frozenset[str]:
+        if profile.partitions:
+            return frozenset(columns) - profile.state.label_columns
+        return frozenset(compress(columns, np.isnan(_get_missing_shares(profile))))
+
+    unchecked = {profile: list_unchecked_columns(profile) for profile in baselines}
+    groups: dict[frozenset[str], list[PartitionProfile]] = defaultdict(list)
+    for profile, keys in unchecked.items():
+        if keys and profile.partitions:
+            groups[keys].append(profile)
+    for keys, profiles in groups.items():
+        yield profiles, [item for item in baselines if keys.isdisjoint(unchecked[item])]
+
+
+def _select_intact_columns(
+    profile: PartitionProfile,
+    baselines: list[PartitionProfile],
+    columns: list[str],
+    column_faults: Collection[tuple[PartitionProfile, str]],
+) -> NDArray[np.bool_]:
+    """A column that is faulty or has lost values loses its signal although the labels are valid."""
+    limits = _get_missing_shares(profile) - MIN_SHARE_INCREASE
+    fuller_counts = sum(_get_missing_shares(item) <= limits for item in baselines)
+    is_valid = np.array([(profile, column) not in column_faults for column in columns], np.bool_)
+    return is_valid & (2 * fuller_counts <= len(baselines))
+
+
+def _get_missing_shares(profile: PartitionProfile) -> Values:
+    return profile.classes[profile.main_class].values[:, MISSING]
+
+
 def _measure_signal_losses(
-    profiles: list[PartitionProfile],
+    column_masks: Mapping[PartitionProfile, NDArray[np.bool_]],
     baselines: list[PartitionProfile],
     known_paths: Collection[str],
 ) -> dict[PartitionProfile, float]:
-    """Return each profile's loss in standard errors: its own, or the joint one of `profiles`."""
+    """Return each profile's loss in standard errors: its own, or the joint one of all.
+
+    `column_masks` selects the columns in which each profile should have the baselines' signal.
+    """
     weights = np.array(list(map(_compute_pair_count, baselines)))
-    candidates = [profile for profile in profiles if _compute_pair_count(profile)]
+    candidates = [profile for profile in column_masks if _compute_pair_count(profile)]
     if not (candidates and weights.any()):
         return {}
     differences = [profile.class_differences for profile in baselines]
-    signal = np.average(differences, axis=0, weights=weights).ravel()
-    joint_loss = _measure_signal_loss(candidates, signal, weights.sum()).standard_errors
+    signal = np.average(differences, axis=0, weights=weights)
+    signals = [(signal * column_masks[profile][:, None]).ravel() for profile in candidates]
+    joint_signal = np.average(signals, axis=0, weights=list(map(_compute_pair_count, candidates)))
+    joint_loss = _measure_signal_loss(candidates, joint_signal, weights.sum()).standard_errors
     losses = {}
-    for profile in candidates:
-        loss, log_odds = _measure_signal_loss([profile], signal, weights.sum())
+    for profile, own_signal in zip(candidates, signals, strict=True):
+        loss, log_odds = _measure_signal_loss([profile], own_signal, weights.sum())
         # Late labels rewrite a partition daily, and each further test may give a false warning.
         is_repeated = profile.partitions[0].path in known_paths and loss < FAULT_STANDARD_ERRORS
         # If the joint test fails, the prior probability of valid labels is one in `candidates`.

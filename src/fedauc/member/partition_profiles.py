@@ -20,6 +20,8 @@ from fedauc.protocol.data_report import DataFinding
 UNKNOWN_SHARE_STEP = 1 / 8
 
 FindingKey = tuple[str, str]  # The kind and the column.
+# By class: the size of a shift from the held-out table times its direction, or 0 without a shift.
+ShiftSizes = tuple[float, float]
 
 
 class CheckState(NamedTuple):
@@ -70,6 +72,8 @@ class PartitionWindow(NamedTuple):
     # For the column checks only: of jobs with another label, or before jobs with fewer columns.
     column_baselines: Sequence[PartitionProfile] = ()
     holdout_magnitudes: Sequence[Mapping[str, float]] = ()  # Of each recent job.
+    # Of the stored column faults, by the partition's checksum and the fault's key.
+    fault_sizes: Mapping[tuple[str, FindingKey], Sequence[ShiftSizes]] = {}
 
     @property
     def present(self) -> list[PartitionProfile]:

@@ -27,11 +27,11 @@ class SentRecord:
     def __init__(self, member_directory: Path) -> None:
         self._directory = member_directory / RECORD_DIRECTORY
         self._job_id = 0
-        self._pending_lines: deque[tuple[int, bytes]] = deque(maxlen=MAX_PENDING_LINE_COUNT)
+        self._pending_lines: dict[int, deque[bytes]] = {}  # By job ID.
         self._update_id = (0, 0)
         self._update_digests: set[str] = set()  # Of the payloads sent under `_update_id`.
         self._last_fields: dict[str, dict[str, object]] = {}  # By event.
-        self._has_warned = False
+        self._warned_job_ids: set[int] = set()
 
     def add_report(
         self, assignment: Assignment, report: DataReport, columns: list[str], checksum: str
@@ -72,16 +72,21 @@ class SentRecord:
 
     def flush_lines(self) -> None:
         """Write the pending lines, as far as possible."""
+        for job_id in list(self._pending_lines):
+            self._flush_job_lines(job_id)
+
+    def _flush_job_lines(self, job_id: int) -> None:
+        lines = self._pending_lines[job_id]
         try:
-            while self._pending_lines:
-                self._write_line(*self._pending_lines[0])
-                self._pending_lines.popleft()
-            self._has_warned = False
+            while lines:
+                self._write_line(job_id, lines[0])
+                lines.popleft()
+            del self._pending_lines[job_id]
+            self._warned_job_ids.discard(job_id)
         except OSError as error:
-            if not self._has_warned:
-                job_id = self._pending_lines[0][0]
+            if job_id not in self._warned_job_ids:
                 logger.warning("cannot record what job %d sends: %s", job_id, describe_error(error))
-            self._has_warned = True
+            self._warned_job_ids.add(job_id)
 
     def _append_event(self, job_id: int, event: str, **fields: object) -> None:
         """A repetition is not recorded."""
@@ -90,7 +95,10 @@ class SentRecord:
         if self._last_fields.get(event) != fields:
             self._last_fields[event] = fields
             header = {"format_version": FORMAT_VERSION, "time": datetime.now(UTC), "event": event}
-            self._pending_lines.append((job_id, msgspec.json.encode(header | fields) + b"\n"))
+            line = msgspec.json.encode(header | fields) + b"\n"
+            self._pending_lines.setdefault(job_id, deque()).append(line)
+            if sum(map(len, self._pending_lines.values())) > MAX_PENDING_LINE_COUNT:
+                next(iter(self._pending_lines.values())).popleft()
             self.flush_lines()
 
     def _write_line(self, job_id: int, line: bytes) -> None:
