@@ -1,7 +1,12 @@
 import shutil
+import tempfile
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from fedauc.api import Cluster
+from fedauc.cli.revoke import revoke_identity
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import (
     Applicant,
@@ -10,7 +15,9 @@ from fedauc.deployment.provisioning import (
     enroll_members,
 )
 from fedauc.deployment.roster import RosterError, mark_revoked
-from tests.coordinator.live_cluster import run_cluster
+from fedauc.errors import FedaucError
+from fedauc.pki.revocation_list import RevocationList
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +57,35 @@ def test_submission_completes_an_unconfirmed_revocation(cluster):
     assert "unconfirmed" in publish_roster(cluster)
     mark_revoked(cluster.directory / "operator", "member", "unconfirmed")
     assert "unconfirmed" not in publish_roster(cluster)
+
+
+@pytest.mark.parametrize("operator", ["operator", "operators/second"])
+def test_replacement_replica_gets_a_revocation_of_the_api(cluster, tmp_path, operator):
+    enroll_applicants(cluster.directory, [Applicant("operator", "second")])
+    serial = 1000 + len(operator)
+    with Cluster(cluster.directory / operator, TIMEOUT_SECONDS) as client:
+        client.revoke([serial])
+
+    def is_in_replacement():
+        output_directory = Path(tempfile.mkdtemp(dir=tmp_path))
+        applicant = Applicant("replica", "0", output_directory=output_directory)
+        enroll_applicants(cluster.directory, [applicant])
+        return serial in RevocationList(output_directory).serials
+
+    if operator != "operator":  # The authority learns it from a majority's statuses.
+        for _ in range(5):
+            cluster.run_command("job", "list")
+            if is_in_replacement():
+                break
+    assert is_in_replacement()
+
+
+def test_revocation_of_the_only_replica_asks_for_a_new_key(tmp_path, monkeypatch):
+    create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
+    monkeypatch.setattr(Cluster, "revoke", Mock(side_effect=FedaucError("no leader answered")))
+    with pytest.raises(FedaucError) as failure:
+        revoke_identity(tmp_path, "0", "replica")
+    assert "new key" in str(failure.value) and "repeat" not in str(failure.value)
 
 
 def test_operator_can_revoke_itself_repeatedly(cluster):

@@ -5,12 +5,13 @@ from datetime import timedelta
 
 import pytest
 
+from fedauc.api import Cluster
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.deployment.config import ReplicaAddress, load_operator_config
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki.authority import Authority, decode_key, encode_certificate
 from fedauc.pki.certificates import Credentials, read_certificate
-from tests.coordinator.live_cluster import run_cluster
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.coordinator.test_certificate_changes import create_replica
 from tests.support import wait_until
 
@@ -76,3 +77,16 @@ def test_new_worker_uses_the_certificate_of_its_replica(tmp_path, monkeypatch):
                 return ssl.get_server_certificate((config.listen_host, config.member_port))
 
         assert wait_until(get_served_certificate) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="enroll reads only the authority's revocations"
+)
+def test_restore_keeps_another_operators_last_revocation(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        enroll_applicants(cluster.directory, [Applicant("operator", "alice")])
+        with Cluster(cluster.directory / "operators" / "alice", TIMEOUT_SECONDS) as client:
+            client.revoke([1000])
+    applicant = Applicant("replica", "0", output_directory=tmp_path / "restored")
+    enroll_applicants(cluster.directory, [applicant])
+    assert 1000 in Credentials(tmp_path / "restored").revocations.serials

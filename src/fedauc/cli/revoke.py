@@ -8,6 +8,10 @@ import typer
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
 
+ONLY_REPLICA_ADVICE = (
+    "the only replica serves nobody until it has a new key from `fedauc enroll --role replica`"
+)
+
 
 def revoke_identity(
     directory: Annotated[Path, typer.Argument(help="The directory that `fedauc init` created.")],
@@ -23,6 +27,7 @@ def revoke_identity(
     from fedauc.transport.endpoints import CredentialsRejectedError
 
     config = load_operator_config(directory / "operator")
+    is_only_replica = role == "replica" and len(config.replicas) == 1
     # The client reads the roster before its change, so that it still informs a revoked replica.
     with Cluster(config.directory) as cluster:
         serials = mark_revoked(config.directory, role, name)
@@ -36,7 +41,8 @@ def revoke_identity(
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
             # An operator who repeats its own revocation is confirmed by the refusal.
             if not (is_refused and serials[-1] == config.credentials.identity.serial):
-                raise FedaucError(
-                    f"the revocation is not confirmed; repeat the command: {error}"
-                ) from error
+                advice = ONLY_REPLICA_ADVICE if is_only_replica else "repeat the command"
+                raise FedaucError(f"the revocation is not confirmed; {advice}: {error}") from error
     print(f"revoked {role} {name}: {len(serials)} certificate(s)")
+    if is_only_replica:
+        print(ONLY_REPLICA_ADVICE)

@@ -1,7 +1,7 @@
 """A replica's connections to the other replicas. Delivery is best effort.
 
 Both sides dial, and send on the newest connection, so a restarted peer is reached at once. A
-peer's heartbeat connection only receives. Only the log uses the default path, so that no other
+peer's heartbeat connection only receives. Only the log uses `LOG_PATH`, so that no other
 topic waits behind the entries of a follower that catches up.
 """
 
@@ -13,14 +13,19 @@ from collections.abc import Callable
 from functools import partial
 
 from fedauc.coordinator.heartbeats import HEARTBEAT_PATH
+from fedauc.coordinator.peer_protocol import (
+    PATH_PREFIX,
+    accept_after_confirmation,
+    confirm_protocol,
+)
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport.endpoints import Accept, Connection, Limits, maintain_connection
+from fedauc.transport.endpoints import Accept, Connection, Limits, RefusedError, maintain_connection
 from fedauc.transport.link import Link
 
 logger = logging.getLogger(__name__)
 
-LOG_PATH, MESSAGE_PATH = "/", "/messages"
+LOG_PATH, MESSAGE_PATH = f"{PATH_PREFIX}/log", f"{PATH_PREFIX}/messages"
 
 
 class Topic(enum.IntEnum):
@@ -29,6 +34,8 @@ class Topic(enum.IntEnum):
     ROLES = 2
     STATUS = 3
     REVOCATIONS = 4
+    REVOCATION_QUERY = 5
+    REVOCATION_REPLY = 6
 
 
 class Peers:
@@ -45,7 +52,7 @@ class Peers:
         self._logged_errors: dict[int, str] = {}
 
     async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
-        """Dial every peer until cancelled. `accept` authorizes, then calls `add_connection`."""
+        """Dial every peer until cancelled. `accept` authorizes, then adds the connection."""
         config = self._config
         await asyncio.gather(
             *(
@@ -55,7 +62,7 @@ class Peers:
                     config.credentials,
                     limits,
                     peer_id,
-                    accept,
+                    partial(accept_after_confirmation, accept),
                     on_error=partial(self._log_error, peer_id),
                     link=link,
                     path=path,
@@ -64,6 +71,15 @@ class Peers:
                 for path in (LOG_PATH, MESSAGE_PATH)
             )
         )
+
+    def accept_connection(self, peer_id: int, connection: Connection) -> None:
+        """Add `connection`, or raise `RefusedError` if the peer has another protocol."""
+        try:
+            confirm_protocol(connection)
+        except RefusedError as error:
+            self._log_error(peer_id, str(error))
+            raise
+        self.add_connection(peer_id, connection)
 
     def add_connection(self, peer_id: int, connection: Connection) -> None:
         connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds

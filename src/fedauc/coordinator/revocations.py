@@ -1,33 +1,68 @@
 """Exchanges revocation lists between replicas, which needs neither a leader nor a complete log."""
 
+import asyncio
+import secrets
+
+from fedauc.client.connection import UnavailableError
 from fedauc.coordinator.peers import Peers, Topic
+from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import RevocationList, decode_serials, encode_serials
+from fedauc.timeouts import TIMEOUTS
+
+_NONCE_BYTES = 16  # A query and its replies are a nonce, followed by the sender's list.
 
 
 class RevocationExchange:
     def __init__(self, revocations: RevocationList, peers: Peers) -> None:
         self._revocations, self._peers = revocations, peers
-        self._reporting_peer_ids: set[int] = set()
+        self._replies: dict[bytes, asyncio.Queue[int]] = {}  # Peer IDs, by the query's nonce.
         revocations.listeners.add(self._broadcast_list)
         peers.on_connect = self._send_list
         peers.handlers[Topic.REVOCATIONS] = self._merge_list
+        peers.handlers[Topic.REVOCATION_QUERY] = self._answer_query
+        peers.handlers[Topic.REVOCATION_REPLY] = self._handle_reply
 
-    async def add_operator_serials(self, serials: list[int]) -> None:
-        """Return once `serials` are durable.
-
-        They are ignored until this replica has a majority's lists, which may revoke the operator.
-        """
-        if 2 * len(self._reporting_peer_ids) >= len(self._peers.peer_ids):
+    async def add_operator_serials(self, serials: list[int], operator_serial: int) -> None:
+        """Merge lists with a majority, which may revoke `operator_serial`; then store `serials`."""
+        await self._exchange_with_majority()
+        if operator_serial in self._revocations.serials:
+            raise FedaucError("this operator certificate is revoked")
+        if serials:
             self._revocations.add_serials(serials)
             await self._revocations.flush_file()
+
+    async def _exchange_with_majority(self) -> None:
+        nonce, peer_ids = secrets.token_bytes(_NONCE_BYTES), self._peers.peer_ids
+        self._replies[nonce] = asyncio.Queue()
+        try:
+            for peer_id in peer_ids:
+                self._send_list(peer_id, Topic.REVOCATION_QUERY, nonce)
+            replying_ids: set[int] = set()
+            async with asyncio.timeout(TIMEOUTS.short_silence_seconds):
+                while 2 * len(replying_ids) < len(peer_ids):
+                    replying_ids.add(await self._replies[nonce].get())
+        except TimeoutError:
+            raise UnavailableError("no majority of the replicas sent a revocation list") from None
+        finally:
+            del self._replies[nonce]
+
+    def _answer_query(self, peer_id: int, data: bytes) -> None:
+        self._merge_list(peer_id, data[_NONCE_BYTES:])
+        self._send_list(peer_id, Topic.REVOCATION_REPLY, data[:_NONCE_BYTES])
+
+    def _handle_reply(self, peer_id: int, data: bytes) -> None:
+        self._merge_list(peer_id, data[_NONCE_BYTES:])
+        if queue := self._replies.get(data[:_NONCE_BYTES]):
+            queue.put_nowait(peer_id)
 
     def _broadcast_list(self) -> None:
         for peer_id in self._peers.peer_ids:
             self._send_list(peer_id)
 
-    def _send_list(self, peer_id: int) -> None:
-        self._peers.send(peer_id, encode_serials(self._revocations.serials), Topic.REVOCATIONS)
+    def _send_list(
+        self, peer_id: int, topic: Topic = Topic.REVOCATIONS, nonce: bytes = b""
+    ) -> None:
+        self._peers.send(peer_id, nonce + encode_serials(self._revocations.serials), topic)
 
     def _merge_list(self, peer_id: int, data: bytes) -> None:
         self._revocations.add_serials(decode_serials(data))
-        self._reporting_peer_ids.add(peer_id)

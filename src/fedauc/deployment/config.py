@@ -136,6 +136,8 @@ class OperatorConfig(ClientConfig, kw_only=True):
     def credentials(self) -> Credentials:
         credentials = Credentials(self.directory)
         credentials.revocations.add_serials(load_roster(self.directory).list_revoked_serials())
+        # `enroll` copies the stored list to the replicas of a restored cluster.
+        credentials.revocations.listeners.add(credentials.revocations.merge_into_file)
         return credentials
 
     def read_roster(self) -> list[Enrollment]:

@@ -53,6 +53,14 @@ class RevocationList:
             write_private_file(self._path, encode_serials(serials), is_durable=True)
             self._stored_serials = serials
 
+    def merge_into_file(self) -> None:
+        """Write a file that other processes also write. A failure is only logged."""
+        self.add_serials(RevocationList(self._path.parent).serials)
+        try:
+            self.write_file()
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self._path, error)
+
     async def flush_file(self) -> None:
         """Return once the current serials are durable. A failed write is repeated."""
         async with self._write_lock:
