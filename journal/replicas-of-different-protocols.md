@@ -6,6 +6,7 @@
 
 **Fix.** A peer connection's path has the version, and the server refuses another one. That alone would leave one
 direction open, because 0.3.0 accepts any path. So a dialer sends nothing before the server's confirmation.
+A first attempt took any message as the confirmation, and a replica of 0.3.0 still stalled the job.
 
 **Test.** `tests/coordinator/test_peer_protocol.py`.
 

@@ -22,17 +22,18 @@ async def test_replica_exchanges_no_message_with_another_protocol(tmp_path):
     config, peer = (load_replica_config(tmp_path / "replicas" / name) for name in "01")
     config.worker_count = 1
     save_config(config)
-    paths, messages, refusals = set(), [], []
+    connections, messages, refusals = {}, [], []
 
     def accept_any_path(connection):
-        paths.add(connection.path)
+        connections.setdefault(connection.path, connection)
         connection.on_message = messages.append
+        connection.send(b"\x40")  # Not a confirmation.
 
     arguments = peer.credentials, CONTROL_LIMITS
     close_after_test(await serve(HOST, addresses[1].control_port, *arguments, accept_any_path))
     command = [sys.executable, "-m", "fedauc", "coordinator", config.directory]
     stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-    await wait_until_async(lambda: len(paths) == 3)
+    await wait_until_async(lambda: len(connections) == 3)
     for path in OTHER_PATHS:
         try:
             connection = await connect(
@@ -43,5 +44,8 @@ async def test_replica_exchanges_no_message_with_another_protocol(tmp_path):
             refusals.append(str(error))
     assert sum(f"uses protocol {PROTOCOL_VERSION};" in text for text in refusals) == len(
         OTHER_PATHS
+    )
+    await wait_until_async(
+        lambda: messages or not any(item.is_open for item in connections.values())
     )
     assert messages == []
