@@ -12,7 +12,7 @@ from fedauc.replication.filesystem import LocalFileSystem, StorageError
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.offline import open_log_read_only
 from fedauc.replication.override import override_recovery
-from fedauc.replication.records import RECORD_PREFIX_BYTES
+from fedauc.replication.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES
 from tests.replication.test_service import run_cluster
 from tests.support import wait_until_async
 
@@ -196,7 +196,10 @@ def test_read_error_stops_the_replica_and_not_its_caller(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("suffixes", [(".segment",), (".segment", ".index"), ("",)])
-def test_transient_read_error_during_recover_deletes_no_entry(tmp_path, monkeypatch, suffixes):
+@pytest.mark.parametrize("missing_slot_count", [0, 1, 30])
+def test_transient_read_error_during_recover_deletes_no_entry(
+    tmp_path, monkeypatch, suffixes, missing_slot_count
+):
     read_range = LocalFileSystem._read_range
 
     def fail_to_read(filesystem, name, offset, length):
@@ -209,6 +212,8 @@ def test_transient_read_error_during_recover_deletes_no_entry(tmp_path, monkeypa
             await commit_versions(cluster)
 
     asyncio.run(write_log())
+    (index_path,) = (tmp_path / "0").glob("*.index")  # No commit waits for its sync.
+    os.truncate(index_path, index_path.stat().st_size - missing_slot_count * INDEX_SLOT_BYTES)
     with monkeypatch.context() as patch, suppress(StorageError):
         patch.setattr(LocalFileSystem, "_read_range", fail_to_read)
         override_recovery(tmp_path / "0", "test", 0, 1)

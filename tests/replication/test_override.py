@@ -88,6 +88,27 @@ def test_loss_of_own_committed_entries_needs_their_last_index(suffixes):
     assert cluster.commit_entry(b"replacement") == 10
 
 
+@pytest.mark.parametrize("lost_entry_count", [1, 5, 20])
+def test_stale_log_does_not_win_after_busy_replicas_lose_their_files(lost_entry_count):
+    cluster = ScriptedCluster(3)
+    *wiped_ids, stale_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(2)  # Only an idle replica stores its commit index.
+    cluster.stop_replica(stale_id)
+    for _ in range(lost_entry_count):
+        index = cluster.commit_entry(b"confirmed")
+    cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
+    cluster.propose_entry(b"unconfirmed")
+    for replica_id in wiped_ids:
+        for name in cluster.disks[replica_id].list_files():
+            cluster.disks[replica_id].lose_file(name)
+    cluster.start_replica(stale_id)
+    cluster.scheduler.run_for(3)
+    cluster.override_recovery(stale_id)
+    assert cluster.override_recovery(wiped_ids[0]).required_index == index
+    cluster.scheduler.run_for(10)
+    assert cluster.find_leader() is None
+
+
 def create_diverged_cluster():
     """Replica 2 is stopped, and has a discarded history with a higher term than the live one."""
     cluster = ScriptedCluster(3)

@@ -60,6 +60,16 @@ def create_committed_disk():
     return disk, read_entries(store)
 
 
+def read_durable_entry(store, index):
+    """Only a torn header before a later term may keep an intact entry from being served."""
+    first_index, record = store.locate_record(index)
+    if not record.is_gap:
+        return store.read_part(index, "data")
+    assert store.get_stored_header(store.durable_index + 1) is None
+    assert store.get_stored_header(index).term < store.get_last_position()[0]
+    return records.read_data(store.filesystem, first_index, record.stored_record)
+
+
 def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
     for step_count in itertools.count():
         for seed in range(6):
@@ -79,9 +89,12 @@ def test_power_loss_at_every_step_leaves_a_prefix_of_the_old_or_the_new_log():
                 is_complete, disk.steps_until_failure = True, None
             disk.lose_power(Random(seed))
             reopened = open_store(disk)
+            entries = [
+                read_durable_entry(reopened, index + 1) for index in range(reopened.durable_index)
+            ]
             reopened.truncate_log(reopened.durable_index + 1)  # As the node discards a torn tail.
             reopened.restore_candidates()
-            entries = read_entries(reopened)
+            assert read_entries(reopened) == entries
             assert not reopened.metadata.has_lost_data
             assert len(entries) >= (8 if is_complete else 2)
             assert entries in (old_entries[: len(entries)], new_entries[: len(entries)])

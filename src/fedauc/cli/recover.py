@@ -26,6 +26,17 @@ def recover_replica(
             "lacks. This command and `fedauc status` name the index.",
         ),
     ] = 0,
+    first_discard_index: Annotated[
+        int,
+        typer.Option(
+            "--discard-from",
+            metavar="INDEX",
+            min=0,
+            show_default=False,
+            help="With --discard-through: confirm that no copy survives of the unreadable entry "
+            "INDEX, and discard the intact entries after it too. This command names the index.",
+        ),
+    ] = 0,
 ) -> None:
     """Declare a replica's disk intact when too few peers are left to confirm it. Can lose data.
 
@@ -42,16 +53,23 @@ def recover_replica(
     print(RISK)
     if not yes:
         typer.confirm(f"Skip the recovery of replica {config.replica_id}?", abort=True)
-    last_index, discarded_indexes, required_index = override_recovery(
+    last_index, discarded_indexes, required_index, unreadable_index = override_recovery(
         config.log_directory,
         config.cluster_id,
         config.replica_id,
         len(config.replicas),
         discard_index,
+        first_discard_index,
     )
     if discarded_indexes:
         print(f"Discarded log entries {discarded_indexes[0]} to {discarded_indexes[-1]}.")
     print(f"Replica {config.replica_id} will start once with its {last_index} log entries trusted.")
+    if unreadable_index:
+        print(
+            f"Its entry {unreadable_index} is unreadable, and it will wait for a peer's copy. If "
+            "none survives, confirm the loss of that entry and all later ones with "
+            f"--discard-from {unreadable_index} --discard-through {required_index or last_index}."
+        )
     if required_index:
         print(
             f"It knows of a newer log that ends at entry {required_index}, and will wait for a "

@@ -24,33 +24,54 @@ class OverrideResult(NamedTuple):
     last_index: int
     discarded_indexes: range
     required_index: int  # The end of a newer log that a peer must supply, or 0.
+    unreadable_index: int  # The first entry up to `last_index` that a peer must supply, or 0.
 
 
 def override_recovery(
-    directory: Path, cluster_id: str, replica_id: int, replica_count: int, discard_index: int = 0
+    directory: Path,
+    cluster_id: str,
+    replica_id: int,
+    replica_count: int,
+    discard_index: int = 0,
+    first_discard_index: int = 0,
 ) -> OverrideResult:
     initial = records.create_metadata(cluster_id, replica_id, replica_count)
     with lock_directory(directory) as filesystem:
         store = LogStore(filesystem, initial, StoreLimits())
-        return write_override(store, time.time(), Random(), discard_index)
+        return write_override(store, time.time(), Random(), discard_index, first_discard_index)
 
 
 def write_override(
-    store: LogStore, wall_time: float, random: Random, discard_index: int = 0
+    store: LogStore,
+    wall_time: float,
+    random: Random,
+    discard_index: int = 0,
+    first_discard_index: int = 0,
 ) -> OverrideResult:
     """Make a stopped replica trust its disk at its next start.
 
     `discard_index` confirms the loss of entries that may be committed, by naming the last of them.
+    Intact entries are discarded only after the unreadable entry that `first_discard_index` names.
     """
     metadata, stored_index = store.metadata, store.last_index
     last_index = stored_index
+    if first_discard_index:
+        if not discard_index:
+            raise StorageError("--discard-from requires --discard-through")
+        if first_discard_index > stored_index or _is_readable(store, first_discard_index):
+            raise StorageError(
+                f"--discard-from is {first_discard_index}, which is not an unreadable log entry"
+            )
+        last_index = first_discard_index
     while last_index and not _is_readable(store, last_index):
         last_index -= 1
     required_index = 0
     if metadata.required_position > store.get_last_position():
         required_index = metadata.required_position[1]
     has_synced_loss = last_index < max(store.durable_index, store.commit_index)
-    expected_index = required_index or (stored_index if has_synced_loss else 0)
+    expected_index = required_index or (
+        stored_index if has_synced_loss or first_discard_index else 0
+    )
     if discard_index and expected_index not in (0, discard_index):
         raise StorageError(
             f"--discard-through is {discard_index}, but the entries that this replica lacks "
@@ -64,6 +85,9 @@ def write_override(
             "or unreadable. Start this replica, so that a peer can repair them. If no copy "
             f"survives, confirm their loss with --discard-through {expected_index}"
         )
+    unreadable_index = next(
+        (index for index in range(1, last_index) if not _is_readable(store, index)), 0
+    )
     store.truncate_log(last_index + 1)
     for operation in store.take_batch():
         operation()
@@ -75,7 +99,7 @@ def write_override(
     discarded_indexes = range(
         last_index + 1, max(stored_index, expected_index and discard_index) + 1
     )
-    return OverrideResult(last_index, discarded_indexes, required_index)
+    return OverrideResult(last_index, discarded_indexes, required_index, unreadable_index)
 
 
 def _is_readable(store: LogStore, index: int) -> bool:

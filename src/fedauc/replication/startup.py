@@ -16,7 +16,7 @@ import msgspec
 
 from fedauc.replication import chain, records, segments
 from fedauc.replication.filesystem import FileSystem, StorageError
-from fedauc.replication.records import Metadata, Record
+from fedauc.replication.records import Metadata, Position, Record
 
 
 class LogExtent(NamedTuple):
@@ -113,17 +113,21 @@ def is_torn(filesystem: FileSystem, first_index: int, record: Record, durable_in
 
 
 def restore_log(
-    filesystem: FileSystem, metadata: Metadata, durable_index: int
+    filesystem: FileSystem, metadata: Metadata, durable_position: Position
 ) -> tuple[LogExtent, list[int]]:
     """Update `metadata` and the files. Return the extent and the entries found to be damaged.
 
+    `durable_position` is an entry that is known to have been synced, or (0, 0).
     The extent's `tail` also holds each earlier segment in which a gap was found.
     """
+    durable_term, durable_index = durable_position
     extent = find_extent(filesystem, metadata, durable_index)
     _require_readable_end(filesystem, extent)
     active_index = extent.first_indexes[-1]
     active_records = extent.tail[active_index]
     last_term = active_records[-1].header.term if active_records else 0
+    # Formats 1 and 2 did not record an unfinished repair.
+    metadata.needs_verification |= metadata.format_version < 3 and extent.last_index > 0
     metadata.format_version = records.FORMAT_VERSION
     metadata.term = max(metadata.term, last_term)
     if not extent.has_stored_commit:
@@ -131,7 +135,7 @@ def restore_log(
         metadata.required_position = max(metadata.required_position, position)
         metadata.commit_index = metadata.commit_term = 0
     if extent.durable_index > extent.last_index or not extent.has_stored_commit:
-        position = last_term, extent.durable_index
+        position = max(last_term, durable_term), extent.durable_index
         metadata.required_position = max(metadata.required_position, position)
         metadata.has_lost_data = True
     metadata.needs_verification |= metadata.has_lost_data and extent.last_index > 0
@@ -167,21 +171,21 @@ def restore_log(
 
 
 def _require_readable_end(filesystem: FileSystem, extent: LogExtent) -> None:
-    """A read error may be transient, so it must not decide which bytes are deleted."""
+    """A read error may be transient, so it must not decide which bytes are deleted.
+
+    An intact index does not prove the end either: after a power loss, it can lack synced entries.
+    """
     active_index = extent.first_indexes[-1]
     for first_index in segments.list_first_indexes(filesystem):
         name = records.get_segment_name(first_index)
         if first_index < active_index or not filesystem.has_read_error(name):
             continue
         kept_bytes = records.get_end_offset(extent.tail.get(first_index, []))
-        has_index = records.read_index(filesystem, first_index) and not filesystem.has_read_error(
-            records.get_index_name(first_index)
-        )
-        if (filesystem.get_size(name) or 0) > kept_bytes and not has_index:
+        if (filesystem.get_size(name) or 0) > kept_bytes:
             raise StorageError(
-                f"{name} has an I/O error after entry {extent.last_index}, and its index is "
-                "unreadable too; nothing was changed. If the error persists and the other "
-                "replicas are ready, move this log directory away"
+                f"{name} has an I/O error, and may hold entries after {extent.last_index}; nothing "
+                "was changed. If the error persists, move this log directory away if the other "
+                "replicas are ready, or else replace the file with a copy of its readable sectors"
             )
 
 

@@ -47,12 +47,12 @@ class LogStore:
         """`previous` is the store that raised `MissingFileError`. It knows what was durable."""
         self.filesystem = filesystem
         self.metadata: Metadata = load_metadata(filesystem, initial)
+        durable_position = 0, 0
         if previous:
             self.metadata = previous.metadata
             self.metadata.needs_verification = True
-        extent, damaged_indexes = restore_log(
-            filesystem, self.metadata, previous.durable_index if previous else 0
-        )
+            durable_position = previous.get_term(previous.durable_index), previous.durable_index
+        extent, damaged_indexes = restore_log(filesystem, self.metadata, durable_position)
         self._first_indexes = extent.first_indexes
         self._active_records = extent.tail[extent.first_indexes[-1]]
         self.last_index = extent.last_index
