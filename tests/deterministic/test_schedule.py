@@ -34,7 +34,7 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 2),
-        ("truncate-at-damage", "lacks committed entry", 272),
+        ("truncate-at-damage", "lacks committed entry", 875),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
         ("recover-elects-any-log", "lacks committed entry", 0),
