@@ -1,5 +1,8 @@
 """A PyTorch module gives the scores that it was trained for, or an error."""
 
+import math
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -68,6 +71,7 @@ def test_layer_may_be_named_lookup(tmp_path, install_network):
     [
         lambda units: units.clamp(max=1) if (units > 1).any() else units,
         lambda units: units.reshape(len(units), -1),
+        lambda units: units * torch.tensor([units.detach().max(), 1, 1, 1]),
         lambda units: units * torch.tensor((units > 0).tolist()),
     ],
 )
@@ -167,3 +171,82 @@ def test_warm_start_hides_and_lists_values_without_moving_them(tmp_path):
         weights = transfer_weights(model.model_settings, model.feature_spec, spec, model.weights)
         model = replace(model, feature_spec=spec, weights=weights)
         np.testing.assert_array_equal(predict_table(model, table, [MODULE]), expected)
+
+
+def test_export_accepts_python_arithmetic_on_a_constant_size(tmp_path, install_network):
+    install_network(activation=lambda units: units / math.sqrt(units.size(-1)))
+    with suppress(FedaucError):
+        assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
+    assert (tmp_path / "model.onnx").exists()
+
+
+@pytest.mark.parametrize(
+    "activation",
+    [
+        lambda units: units.reshape(int(units.size(0)), -1),
+        lambda units: torch.cat([units[i : i + 512] for i in range(0, units.size(0), 512)]),
+    ],
+)
+def test_export_refuses_python_arithmetic_on_the_row_count(tmp_path, install_network, activation):
+    install_network(activation=activation)
+    with pytest.raises(FedaucError, match="ONNX"):
+        export_onnx(create_basis_model(SPEC, module=MODULE), tmp_path / "model.onnx", [MODULE])
+
+
+class ScaledNetwork(Network):
+    def __init__(self, input_width, apply_scale, draw_permutation=torch.randperm):
+        order = torch.as_tensor(draw_permutation(4))
+        super().__init__(input_width, activation=lambda x: apply_scale(x[:, order], self.scale))
+        self.scale = nn.Parameter(torch.full((16, 1, 4), 2.0))
+
+
+@pytest.mark.parametrize(
+    "apply_scale",
+    [
+        lambda units, scale: torch.distributions.Normal(0, scale).log_prob(units).mean(0),
+        lambda units, scale: torch.distributions.Normal(0, scale - 1).log_prob(units).mean(0),
+        lambda units, scale: (units / scale.sqrt()).mean(0),
+    ],
+)
+def test_module_with_a_positive_parameter_is_accepted_and_checked(install_network, apply_scale):
+    errors = []
+    for draw in torch.randperm, np.random.default_rng(0).permutation:
+        install_network(ScaledNetwork, apply_scale=apply_scale, draw_permutation=draw)
+        try:
+            create_spec_model(ModelSettings(module=MODULE), SPEC)
+            errors.append("")
+        except FedaucError as error:
+            errors.append(str(error))
+    assert not errors[0] and "different scores for equal weights" in errors[1]
+
+
+def test_public_warm_start_keeps_the_weight_of_a_digest_that_two_texts_match(tmp_path):
+    names = list_shops(300)
+    path = write_parquet(tmp_path / "first.parquet", create_shop_table(names))
+    model = create_basis_model(read_holdout(path, "label", FeatureSettings()).spec, module=MODULE)
+    (matcher,) = (f.get_matcher() for f in model.feature_spec.features if f.column == "merchant")
+    new_names = [name for i in range(2000) if matcher.find_index(name := f"Store {i}") >= 0]
+    assert new_names
+    table = create_shop_table([*names, *new_names * 30])
+    path, settings = (
+        write_parquet(tmp_path / "second.parquet", table),
+        FeatureSettings(public=("merchant",)),
+    )
+    spec = read_holdout(path, "label", settings, model.feature_spec).spec
+    actual = predict_table(replace(model, feature_spec=spec), table, [MODULE])
+    np.testing.assert_array_equal(actual, predict_table(model, table, [MODULE]))
+
+
+def assign_slice(units):
+    units[:, :2] *= 3
+
+
+@pytest.mark.parametrize(
+    "modify_units",
+    [assign_slice, lambda x: x.view(-1, 2, 2).relu_(), lambda x: x[:, :2].mul_(3)],
+)
+def test_in_place_operation_is_exported_right_or_refused(tmp_path, install_network, modify_units):
+    install_network(activation=lambda units: (modify_units(units), units)[1])
+    with suppress(FedaucError):
+        assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
+    assert (tmp_path / "model.onnx").exists() or modify_units is not assign_slice

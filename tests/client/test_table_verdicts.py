@@ -103,6 +103,7 @@ def test_corrupted_table_has_one_verdict(models, tmp_path, corruption, seed):
         ("attempts", [2.0], False),
         ("channel", [""], True),
         ("channel", ["app", "kiosk"], False),
+        ("channel", [f"campaign {index}" for index in range(30)], False),
         ("channel", [f"id-{index}" for index in range(5000)], True),
     ],
 )

@@ -141,3 +141,12 @@ def test_header_with_numeric_or_recurring_names_is_found(tmp_path, label, values
 def test_header_of_a_file_without_rows_is_found_below_titles(tmp_path, titles):
     (tmp_path / "rows.csv").write_text(f"{titles}amount,channel,label\n")
     assert find_header_row(tmp_path / "rows.csv", "label") == 1 + titles.count("\n")
+
+
+@pytest.mark.parametrize(
+    ("first_row", "code", "header_row"),
+    [("amount,M4", "M1", 1), ("amount,30", "7", 1), ("unknown,XX0012345", "XX0054321", None)],
+)
+def test_word_above_decimals_outweighs_a_short_code(tmp_path, first_row, code, header_row):
+    (tmp_path / "rows.csv").write_text(f"{first_row},fraud\n" + f"1.50,{code},no\n" * 20)
+    assert find_header_row(tmp_path / "rows.csv", "fraud") == header_row

@@ -327,3 +327,19 @@ def test_discrete_columns_tell_recurring_fraud_cards_from_changed_rows(tmp_path,
     assert not read_table(
         tmp_path, new, promoted_spec=read_table(tmp_path, old).spec
     ).baseline_error
+
+
+def create_repeated_transactions(seed, has_legitimate_rows):
+    """Return two tables. The second repeats an eighth of the first's rows, with new IDs."""
+    old, new = create_table(2 * seed), create_table(2 * seed + 1)
+    repeated = old.filter(old["label"].to_numpy() | has_legitimate_rows)[::8]
+    repeated = replace_column(repeated, ID_COLUMN, new[ID_COLUMN][: len(repeated)].to_numpy())
+    return old, pa.concat_tables([new[len(repeated) :], repeated.select(new.column_names)])
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("has_legitimate_rows", [False, True])
+def test_fraud_rows_that_recur_with_a_new_id_are_new_rows(tmp_path, seed, has_legitimate_rows):
+    old, new = create_repeated_transactions(seed, has_legitimate_rows)
+    spec = read_table(tmp_path, old, split_column=ID_COLUMN).spec
+    assert not read_table(tmp_path, new, promoted_spec=spec).baseline_error

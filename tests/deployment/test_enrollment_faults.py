@@ -8,12 +8,13 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.init import init_deployment
 from fedauc.deployment.provisioning import ProvisioningError, enroll_members
 from fedauc.deployment.roster import load_roster, mark_revoked
-from fedauc.pki.authority import decode_key
+from fedauc.pki.authority import decode_key, encode_key
 from fedauc.pki.certificates import read_certificate
 
 
@@ -148,5 +149,14 @@ def test_only_an_unfinished_output_directory_is_used_again(deployment, monkeypat
     with suppress(ProvisioningError):
         enroll_identity(deployment, "bank", output=output_directory)
     assert (output_directory / "member.toml").exists() and is_key_certified(output_directory)
+    with pytest.raises(ProvisioningError, match="not empty"):
+        enroll_identity(deployment, "bank", output=output_directory)
+
+
+@pytest.mark.parametrize(("curve", "mode"), [(ec.SECP256R1(), 0o644), (ec.SECP384R1(), 0o600)])
+def test_output_directory_with_an_unrelated_key_is_refused(deployment, curve, mode):
+    (output_directory := deployment.parent / "new").mkdir()
+    (path := output_directory / "key.pem").write_bytes(encode_key(ec.generate_private_key(curve)))
+    path.chmod(mode)
     with pytest.raises(ProvisioningError, match="not empty"):
         enroll_identity(deployment, "bank", output=output_directory)

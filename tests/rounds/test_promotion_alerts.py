@@ -5,12 +5,15 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
+from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.operator_messages import Baseline, SubmitJob
+from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
+from fedauc.rounds import promotion as promotion_module
 from fedauc.rounds.records import ChunkStored, compute_digest
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
+from fedauc.training.optional_columns import depends_on_optional_columns
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_promotion import ROW_COUNTS, finish_with_promotion
 from tests.rounds.test_promotion_order import promote_version
@@ -77,3 +80,32 @@ def test_optional_column_that_hardly_changes_the_alerts_meets_no_objection(syste
 def test_first_job_is_promoted_but_names_the_optional_column():
     promotion = run_job(System(ROW_COUNTS), optional_columns=("b",))
     assert promotion.is_promoted and "without the optional 'b'" in promotion.reason
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(system, is_accepted):
+    if is_accepted:
+        run_job(system, optional_columns=("b",))
+        promote_version(system, system.coordinator.state.version, "accept")
+    features = FEATURES * np.float32([1, 0.05])
+    assert not run_job(system, features=features, optional_columns=("b",)).column_faults
+    promote_version(system, system.coordinator.state.version, "lower AUC")
+    assert run_job(system, optional_columns=("b",)).is_promoted == is_accepted
+
+
+def test_optional_column_of_a_model_that_0_3_promoted_is_accepted(system, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(promotion_module, "depends_on_optional_columns", lambda *_: False)
+        assert run_job(system, optional_columns=("b",)).is_promoted
+    jobs = system.coordinator.state.jobs
+    jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    assert run_job(system, optional_columns=("b",)).is_promoted
+
+
+def test_optional_columns_whose_effects_cancel_are_needed():
+    knots, generator = (-5.0, 5.0), np.random.default_rng(0)
+    features = tuple(NumericFeature(name, knots, knots) for name in "abc")
+    spec = FeatureSpec(features, optional_columns=("b", "c"))
+    rows = generator.standard_normal((len(LABELS), 2), np.float32)[:, [0, 1, 1]]
+    weights, chunks = np.float32([1, 2, -2, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
+    assert depends_on_optional_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)

@@ -9,8 +9,9 @@ import math
 import pkgutil
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -36,6 +37,7 @@ _PROBE_ROW_COUNT = 16
 _PROBE_TOLERANCE = 1e-4  # A buffer's last digits depend on the processor.
 _WIDE_DTYPES = {torch.float32: torch.float64, torch.complex64: torch.complex128}
 _ROUNDING_TOLERANCE = 1e-3  # Between the float32 and the float64 score of a row.
+_MODULE_ERRORS = RuntimeError, TypeError, AttributeError, LookupError, ValueError, AssertionError
 _lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
 
 
@@ -109,11 +111,14 @@ class TorchModel(Model):
                     matrix[:] = np.arange(input_width)
                 break
         try:
-            self.compute_scores(self.initialize_weights(0), np.zeros((2, input_width), np.float32))
-            scores = self._compute_probe_scores()
+            initial_probe = self.initialize_weights(0), np.zeros((2, input_width), np.float32)
+            self.compute_scores(*initial_probe)
+            fixed_probe = self._select_probe()
+            probe = fixed_probe or initial_probe
+            scores = self._compute_probe_scores(*probe)
             self.module = self._create_module(seed=0)
-            repeated_scores = self._compute_probe_scores()
-        except (RuntimeError, TypeError, AttributeError, LookupError, ValueError) as error:
+            repeated_scores = self._compute_probe_scores(*probe)
+        except _MODULE_ERRORS as error:
             raise ModelError(
                 f"the module from {factory_name} must map float32 [row_count, {input_width}] "
                 f"to one score per row: {error}"
@@ -129,7 +134,9 @@ class TorchModel(Model):
                 f"{factory_name} is another revision than the model's: its code or its buffers "
                 "give different scores for equal weights"
             )
-        self.signature = ModuleSignature(tuple(self.parameter_shapes.items()), scores)
+        # The initial weights may differ between processes, so their scores are not stored.
+        stored_scores = scores if fixed_probe else ()
+        self.signature = ModuleSignature(tuple(self.parameter_shapes.items()), stored_scores)
         self._linear_layers = [m for m in self.module.modules() if isinstance(m, torch.nn.Linear)]
 
     @_use_one_thread()
@@ -162,16 +169,28 @@ class TorchModel(Model):
 
         return _ModuleJacobian(compute_output, weights, self.matrix_shapes)
 
-    def _compute_probe_scores(self) -> tuple[float, ...]:
-        """Stored models depend on these weights and rows. `RandomState` has a frozen stream."""
+    def _select_probe(self) -> tuple[FloatArray, FloatArray] | None:
+        """Return the first fixed weights and rows that are in the module's domain.
+
+        Stored models depend on these values. `RandomState` has a frozen stream.
+        """
         generator = np.random.RandomState(0)
         rows = generator.normal(size=(_PROBE_ROW_COUNT, self._input_width)).astype(np.float32)
         parts = [
             generator.normal(size=shape) / math.sqrt(math.prod(shape[1:]))
             for shape in self.parameter_shapes.values()
         ]
-        scores = compute_precise_scores(self, np.concatenate(parts, axis=None), rows)
-        return tuple(np.nan_to_num(scores).tolist())
+        weights = np.concatenate(parts, axis=None)
+        # A scale or a probability needs values from 0 to 1.
+        choices: list[Any] = [(values, np.tanh(np.abs(values))) for values in (weights, rows)]
+        for probe in product(*choices):
+            with suppress(*_MODULE_ERRORS):
+                if np.isfinite(compute_precise_scores(self, *probe)).all():
+                    return probe[0], probe[1]
+        return None
+
+    def _compute_probe_scores(self, weights: FloatArray, rows: FloatArray) -> tuple[float, ...]:
+        return tuple(np.nan_to_num(compute_precise_scores(self, weights, rows)).tolist())
 
     def _score_precisely(self, vector: torch.Tensor, rows: FloatArray) -> torch.Tensor:
         """Use a float64 score only if it confirms the float32 score, which training optimizes.

@@ -27,8 +27,9 @@ from fedauc.data.column_statistics import (
     TableStatistics,
     find_shifts,
 )
+from fedauc.data.inference import MIN_CATEGORY_ROWS, Column, count_inherited_categories
 from fedauc.data.profiling import profile_table
-from fedauc.data.row_hashes import hash_cells
+from fedauc.data.row_hashes import hash_cells, map_column_names
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature, normalize_column_name
 from fedauc.errors import FedaucError
@@ -62,7 +63,8 @@ def list_column_findings(
             kind=kind,
             column=key,
             text=f"column {key!r:.200}: {shift.description} that of version {model.version}",
-            is_fault=shift.is_gross and (kind != "unknown_values" or has_many_values),
+            is_fault=shift.is_gross
+            and (kind != "unknown_values" or (has_many_values and _has_rare_values(holdout, key))),
             direction=shift.direction,
         )
     reasons = {
@@ -80,6 +82,13 @@ def list_column_findings(
             is_fault |= key in findings and findings[key].is_fault
             findings[key] = DataFinding(kind="unusable", column=key, text=text, is_fault=is_fault)
     return list(findings.values())
+
+
+def _has_rare_values(holdout: Holdout, column_key: str) -> bool:
+    """Return whether most rows have a value that is too rare for a weight, as identifiers do."""
+    name = map_column_names(holdout.batches[0])[column_key]
+    counts = count_inherited_categories(Column(holdout.batches, name), is_declared=True)
+    return 2 * sum(count for count in counts.values() if count < MIN_CATEGORY_ROWS) > counts.total()
 
 
 def _profile_columns(

@@ -74,8 +74,10 @@ class CategoricalColumn:
 
     def update_hidden_values(self, parent: CategoricalFeature) -> CategoricalFeature:
         """Hide or list the values of `parent` as a fit would, without moving any of them."""
+        # A digest that several texts match stays, because any of them may own its weight.
+        successors = {key: values for key, values in self._successors.items() if len(values) < 2}
         values = [
-            next(iter(self._successors.get(value, [value])), f"{UNUSED_VALUE_PREFIX}{index}")
+            next(iter(successors.get(value, [value])), f"{UNUSED_VALUE_PREFIX}{index}")
             for index, value in enumerate(parent.categories + parent.lookup_values)
         ]
         updated = tuple(

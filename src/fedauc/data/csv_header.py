@@ -17,6 +17,8 @@ from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELL
 _WIDTH_SAMPLE_ROW_COUNT = 9  # The last rows, because titles may outnumber a small table's rows.
 _NUMBER = re.compile(r"\W*\d[\W\d]*(e[-+]?\d+)?")  # Also a date, or an amount with a symbol.
 _DIGITS = re.compile(r"\d+")
+_DECIMAL = re.compile(r"-?\d+[.,]\d+")
+_THREE_DIGITS = re.compile(r"(\d\D*){3}")
 _YEAR = re.compile(r"(19|20)\d\d")
 _BOOLEAN_SPELLINGS = {*TRUE_SPELLINGS, *FALSE_SPELLINGS}
 _LABEL_NAMES = {"label", "class", "is_fraud", "isfraud"}  # Unlike `fraud`, they are never a label.
@@ -37,6 +39,7 @@ class _RowEvidence(NamedTuple):
     repeated_cells: set[str]  # Those that occur again in their columns.
     value_count: int  # Of cells, except years, that differ only in digits from a cell below them.
     label_names: set[str]
+    has_decimal_names: bool  # A word is above decimals, and no cell has decimals or 3 digits.
 
 
 def select_header(
@@ -90,6 +93,8 @@ def _rank_candidates(
         may_be_header = not has_data or (is_below_titles and not evidence.number_count)
         if (cell_count := sum(map(bool, row))) > max_cell_count and may_be_header:
             names = names | (_compute_keys(evidence.label_names) & expected_keys)
+            if evidence.has_decimal_names:
+                names |= _compute_keys(set(row)) & expected_keys
         has_expected_name = bool(_compute_keys(names) & expected_keys)
         is_data = not has_expected_name and _is_data_row(evidence, expected_keys)
         if (
@@ -117,7 +122,7 @@ def _collect_evidence(rows: Sequence[Sequence[str]]) -> list[_RowEvidence]:
     later_cells: defaultdict[tuple[int, int], set[str]] = defaultdict(set)
     number_surpluses: defaultdict[tuple[int, int], int] = defaultdict(int)  # Numbers minus words.
     later_patterns: defaultdict[tuple[int, int], set[str]] = defaultdict(set)
-    evidence = []
+    evidence, decimal_columns = [], set[tuple[int, int]]()
     for row in reversed(rows):
         names, numbers, repeated_cells, label_names, value_count = set(), [], set(), set(), 0
         for index, cell in enumerate(row):
@@ -137,7 +142,16 @@ def _collect_evidence(rows: Sequence[Sequence[str]]) -> list[_RowEvidence]:
                 later_patterns[column].add(pattern)
             later_cells[column].add(cell)
             number_surpluses[column] += 1 if is_number else -1
-        evidence.append(_RowEvidence(names, len(numbers), repeated_cells, value_count, label_names))
+        decimals = {(len(row), index) for index, cell in enumerate(row) if _DECIMAL.fullmatch(cell)}
+        has_decimal_names = not (decimals or any(map(_THREE_DIGITS.search, row))) and any(
+            cell in names and (len(row), index) in decimal_columns for index, cell in enumerate(row)
+        )
+        decimal_columns |= decimals
+        evidence.append(
+            _RowEvidence(
+                names, len(numbers), repeated_cells, value_count, label_names, has_decimal_names
+            )
+        )
     # pandas names the columns of an array 0, 1, 2 and so on, in the file's first row.
     if rows and len(numbers) > 2 and numbers == list(map(str, range(len(numbers)))):
         evidence[-1] = evidence[-1]._replace(number_count=0, value_count=0)

@@ -23,6 +23,8 @@ from fedauc.data.row_hashes import (
     separate_equal_rows,
 )
 from fedauc.data.sketches import (
+    MAX_RECURRING_FRAUD_SHARE,
+    MAX_RECURRING_KEY_SHARE,
     MAX_ROW_COLLISION_RATE,
     MIN_DISTINCT_SHARE,
     Mask,
@@ -255,10 +257,18 @@ class RowTracer:
                 absent = decode_digests(key.digests)
                 absent = absent[(absent != 0) & ~is_present[: len(absent)]]
                 is_match, rate = np.isin(absent, hashes), scale * key.collision_rate
-                if _is_significant(is_match, rate, MIN_MATCH_COUNT):
+                max_share = key.max_recurring_share
+                if rule.split_column in self._id_columns and not row_key.split_column:
+                    max_share = max(max_share, MAX_RECURRING_KEY_SHARE)  # The IDs are new.
+                min_share = min(max_share, MAX_RECURRING_FRAUD_SHARE)
+                if _is_significant(is_match, rate, MIN_MATCH_COUNT) and (
+                    not sketch.is_fraud
+                    or is_match.mean() > min_share
+                    or row_key.split_column in self._id_columns
+                ):
                     match = _KeyMatch(
                         row_key,
-                        bool(is_match.mean() > key.max_recurring_share)
+                        bool(is_match.mean() > max_share)
                         or row_key.split_column in self._id_columns,
                         _is_significant(is_match, rate, MIN_KEY_MATCH_COUNT),
                         bool(np.isin(absent, hashes[~is_trained[key_rows.rows]]).any()),

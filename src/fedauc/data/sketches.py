@@ -34,6 +34,7 @@ SAMPLE_ROW_COUNT = 1 << 14  # Per class.
 MAX_GROUP_COUNT = 8  # Of each kind of key.
 MAX_LEVEL_COUNT = 32  # A numeric column with more values is continuous.
 MAX_RECURRING_KEY_SHARE = 0.75
+MAX_RECURRING_FRAUD_SHARE = 0.2  # Stolen cards may repeat a withdrawal on the next day.
 MAX_RECURRENCE = 1e-3  # The expected count of a sketched row in a new table of the same size.
 # Copies of rows raise a table's collision rate, but must not hide more of an overlap than this.
 MAX_ROW_COLLISION_RATE = 0.05
@@ -73,7 +74,7 @@ def create_class_sketches(
     fraud_keys, legitimate_keys = [], []
     for mask, is_minimal in _iterate_keys(legitimate.cells, is_numeric, legitimate.scale):
         may_be_card = is_minimal or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask])
-        fraud_keys.append((mask, float(may_be_card)))
+        fraud_keys.append((mask, 1.0 if may_be_card else MAX_RECURRING_FRAUD_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
     cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)

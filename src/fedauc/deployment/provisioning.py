@@ -208,7 +208,8 @@ def _select_key(
     is_usable = encoded_key not in revoked_keys and (is_own or encoded_key not in key_owners)
     if (directory := applicant.output_directory) is not None:
         # An interrupted command leaves only the key, or an enrolled key without its configuration.
-        is_unfinished = list(directory.glob("*")) == [key_path] or (
+        is_lone_key = list(directory.glob("*")) == [key_path]
+        is_unfinished = (is_lone_key and not key_path.lstat().st_mode & 0o077) or (
             is_own and not (directory / f"{applicant.role}.toml").exists()
         )
         if not (is_usable and is_unfinished):
@@ -228,11 +229,16 @@ def _select_key(
 
 def _read_public_key(key_path: Path) -> PublicKey | None:
     try:
-        return decode_key(key_path.read_bytes()).public_key()
+        public_key = decode_key(key_path.read_bytes()).public_key()
     except FileNotFoundError:
         return None
     except ValueError as error:
         raise ProvisioningError(f"{key_path} is not a private key; restore or delete it") from error
+    if not (isinstance(public_key, PublicKey) and public_key.curve.name == "secp256r1"):
+        raise ProvisioningError(
+            f"{key_path.parent} is not empty: {key_path.name} is not a P-256 key of fedauc"
+        )
+    return public_key
 
 
 def _record_certificate(

@@ -38,6 +38,8 @@ class Promotion(msgspec.Struct, frozen=True):
     is_unchanged: bool = False  # Not promoted, because it gives the promoted version's scores.
     column_faults: list[tuple[str, str, int]] = []  # Of the table: kind, column, direction.
     absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
+    # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
+    unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def outcome(self) -> Literal["promoted", "unchanged", "not promoted"]:

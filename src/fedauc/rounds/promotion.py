@@ -87,7 +87,8 @@ def decide_promotion(
     if sample and depends_on_optional_columns(job.model_settings, spec, weights, sample):
         keys = [(OPTIONAL_COLUMN, column, 0) for column in spec.optional_columns]
         return msgspec.structs.replace(promotion, column_faults=keys)
-    return promotion
+    columns = list(spec.optional_columns)
+    return msgspec.structs.replace(promotion, unneeded_columns=columns or msgspec.UNSET)
 
 
 def _compare_models(
@@ -183,7 +184,10 @@ def prepare_review(
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
-    copy = ArchiveCopy(archive, [job.start_index, *state.report_indexes], versions)
+    indexes = [job.start_index, *state.report_indexes]
+    if state.promoted_version and record.promotion and _has_optional_columns(record.promotion):
+        indexes.append(archive.find_job(state.promoted_version).start_index)
+    copy = ArchiveCopy(archive, indexes, versions)
     return lambda: review_promotion(record, copy.state, copy, proposals)
 
 
@@ -204,7 +208,12 @@ def review_promotion(
     # Only a promoted model can show that members' values beyond the table's range are harmless.
     is_first = not state.promoted_version
     faults = [item for item in findings if item.is_fault or (is_first and item.kind == "scale")]
-    accepted_keys = _list_accepted_faults(state, archive)
+    accepted_columns = _list_accepted_columns(promotion, state, archive)
+    accepted_keys = [
+        *_list_accepted_faults(state, archive),
+        *((OPTIONAL_COLUMN, column, 0) for column in accepted_columns),
+    ]
+    unneeded_columns = [c for c in promotion.unneeded_columns or () if c not in accepted_columns]
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
     dependence = list(_describe_dependence([k for k in optional_keys if k not in accepted_keys]))
     absent_shares = _find_absent_holders(record, job, state, archive)
@@ -231,6 +240,7 @@ def review_promotion(
         reason="; ".join([*objections, promotion.reason, *(dependence if is_first else [])]),
         column_faults=[get_finding_key(fault) for fault in faults if fault.column] + optional_keys,
         absent_members=list(absent_shares),
+        unneeded_columns=unneeded_columns or msgspec.UNSET,
     )
     return msgspec.structs.replace(record, promotion=promotion)
 
@@ -239,6 +249,23 @@ def _list_accepted_faults(state: ReplicatedState, archive: Archive) -> list[Find
     """An operator who promoted a job despite a column's fault has accepted it while it lasts."""
     earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
     return earlier.column_faults if earlier else []
+
+
+def _has_optional_columns(promotion: Promotion) -> bool:
+    is_dependent = any(key[0] == OPTIONAL_COLUMN for key in promotion.column_faults)
+    return is_dependent or bool(promotion.unneeded_columns)
+
+
+def _list_accepted_columns(
+    promotion: Promotion, state: ReplicatedState, archive: Archive
+) -> set[str]:
+    """Return the optional columns that the promoted model or a predecessor may have needed."""
+    if not (state.promoted_version and _has_optional_columns(promotion)):
+        return set()
+    earlier = archive.find_job(state.promoted_version)
+    spec = archive.read_description(earlier).feature_spec
+    unneeded_columns = (earlier.promotion and earlier.promotion.unneeded_columns) or []
+    return set(spec.optional_columns).intersection(spec.column_names).difference(unneeded_columns)
 
 
 def _describe_dependence(keys: list[FindingKey]) -> Iterator[str]:

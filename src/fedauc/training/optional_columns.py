@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
@@ -10,6 +11,7 @@ from fedauc.algorithms.thresholds import ALERT_RATE, MAX_ALERT_RATE_FACTOR
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.training.holdout_chunks import Part, decode_part
 
+MAX_SUBSET_COUNT = 16  # Bounds the scoring passes: further optional columns share a subset.
 MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
 
 
@@ -24,12 +26,18 @@ def depends_on_optional_columns(
     model, vector = create_spec_model(settings, spec), np.frombuffer(weights, np.float32)
     scores = compute_precise_scores(model, vector, rows)
     threshold = np.sort(scores)[-alert_count]
-    clear_optional_inputs(spec, rows)
-    low, high = sorted(
-        int((values >= threshold).sum())
-        for values in (scores, compute_precise_scores(model, vector, rows))
-    )
-    return high >= MAX_ALERT_RATE_FACTOR * low
+    columns = spec.optional_columns
+    # The effects of two columns can cancel, so each is also cleared without the others.
+    subsets = [columns[start::MAX_SUBSET_COUNT] for start in range(MAX_SUBSET_COUNT)]
+    for subset in filter(None, dict.fromkeys([columns, *subsets])):
+        clear_optional_inputs(replace(spec, optional_columns=subset), cleared := rows.copy())
+        low, high = sorted(
+            int((values >= threshold).sum())
+            for values in (scores, compute_precise_scores(model, vector, cleared))
+        )
+        if high >= MAX_ALERT_RATE_FACTOR * low:
+            return True
+    return False
 
 
 def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:

@@ -1,0 +1,10 @@
+# The check of optional columns missed one, and forgot their acceptance
+
+- **Found by:** an independent model tester.
+- **Symptom:** a model was promoted although a bank without one of two correlated optional columns had far more alerts.
+  A column near the limit needed repeated manual promotions, and one of 0.3.0 stopped promotions after the upgrade.
+- **Cause:** the columns were only cleared together. Only the promoted job's own objection counted as an acceptance.
+- **Fix:** each column is also cleared alone. A promotion records `unneeded_columns`; the promoted model's other
+  optional columns are accepted.
+- **Test:** `tests/rounds/test_promotion_alerts.py`.
+- **Cost:** an optional field in the record, and up to 16 more scoring passes per job (not measured).
