@@ -148,3 +148,10 @@ def test_group_scores_are_kept_as_a_multiset_unless_their_count_is_false():
     assert sorted(np.concatenate(terms[::2])) == sorted(codes[groups == 0].ravel())
     assert np.concatenate(terms[1::2]).tolist() == unmasked.tolist()
     assert all((np.diff(term) >= 0).all() for term in terms)
+
+
+@pytest.mark.parametrize(("holder_rows", "partner_rows"), [(100, 20), (10, 100), (10, 31)])
+def test_group_of_a_minor_term_does_not_lower_the_other_term(holder_rows, partner_rows):
+    plan = create_test_plan([(1000, holder_rows), (0, partner_rows), (100, 4000)])
+    levels = plan.get_term_levels(plan.compute_levels(np.array([1, 1 / 8, 1]), MIN_SUM_ROWS))
+    assert levels[0].tolist() == [FULL_LEVEL, FULL_LEVEL / 8]

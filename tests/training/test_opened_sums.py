@@ -2,14 +2,17 @@
 
 from contextlib import suppress
 from dataclasses import replace
+from itertools import islice
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import dequantize_scores
 from fedauc.data.rows import MemberRows
+from fedauc.masking.plan import SumPlan
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.interface import TrainingError
@@ -87,6 +90,45 @@ def test_member_that_misses_every_second_round_closes_one_sum(row_count, monkeyp
         opened.append(run_checked_round(job, range(6 - round_index % 2), monkeypatch).all())
         job.restore_trainer()
     assert opened == [True, False, *[True] * 6]
+
+
+@pytest.mark.parametrize("holder_row_count", [250, 550])
+def test_noise_follows_a_mostly_excluded_sum_only_while_it_repeats(holder_row_count, monkeypatch):
+    job = Job(create_consortium([(100, 100)] * 2 + [(holder_row_count, 100)]), UNSCREENED)
+    opened, deviations = [], []
+    compute_levels, multipliers = SumPlan.compute_levels, np.ones(3)
+    monkeypatch.setattr(
+        SumPlan, "compute_levels", lambda plan, *_: compute_levels(plan, multipliers, 32)
+    )
+    for holder_multiplier in [1, 0, 1, 0, 0, 0, 1]:
+        multipliers[2] = holder_multiplier
+        opened.append(run_checked_round(job, range(3), monkeypatch)[0])
+        noise = decode_broadcast(job.snapshots[job.version].broadcast).sum_noise
+        deviations.append(noise.compute_unit_deviations()[0])
+        job.restore_trainer()
+    assert (np.array(deviations) > 1.01 * deviations[0]).tolist() == [0, 0, 0, 0, 1, 1, 0]
+    assert opened == [1, 0, 1, 0, 0, 1, 1]
+
+
+def test_closed_sum_ages_the_evidence_of_the_noise_screen(monkeypatch):
+    job = Job(create_consortium([(100, 100)] * 4), TrainingSettings(model=MODEL))
+    job.run_round()
+    state = job.trainer._planner.screening._state
+    state.missed_ratio = 1.2
+    assert not run_checked_round(job, range(3), monkeypatch).any()
+    assert state.missed_ratio < 1
+
+
+@pytest.mark.parametrize(("row_count", "min_sum_rows"), [(3, 32), (30, 300)])
+def test_large_batch_gains_no_weight_if_the_other_members_lack_min_sum_rows(
+    row_count, min_sum_rows, monkeypatch
+):
+    ceilings = 2 * row_count, 200
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: ceilings)
+    consortium = create_consortium([(2000, 200)] + [(row_count, 200)] * 9)
+    settings = msgspec.structs.replace(UNSCREENED, min_sum_rows=min_sum_rows)
+    for result in islice(run_rounds(consortium, settings), 2):
+        assert result.trace.opened.aggregate.coefficients[0, 0] <= 0.201
 
 
 def test_member_cannot_close_a_sum_or_raise_the_noise_by_declaring_a_short_batch():
