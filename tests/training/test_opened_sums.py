@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.scores import dequantize_scores
+from fedauc.algorithms.scores import MAX_SCORE_CODE, dequantize_scores
 from fedauc.data.rows import MemberRows
 from fedauc.masking.plan import SumPlan
 from fedauc.screening.settings import ScreeningSettings
@@ -74,13 +74,17 @@ def test_opened_sums_have_enough_noise_with_any_sizes_copies_and_absences(seed, 
 
 def test_sum_stays_closed_if_screening_removes_its_noise(monkeypatch):
     consortium = create_consortium([(300, 300)] * 7 + [(900, 900)])
-    job, rows = Job(consortium, TrainingSettings()), consortium.members[7]
+    job = Job(consortium, TrainingSettings())
     assert all(run_checked_round(job, range(8), monkeypatch).all() for _ in range(6))
-    reversed_rows = MemberRows(rows.negative, rows.positive, rows.row_counts)
-    plan = job.engine.create_member_plan(job.plan, 7)
-    job.members[7] = create_local_trainer(plan, reversed_rows, noise_seed=0)
+    compute_update = job.members[7].compute_update
+
+    def compute_reversed_update(*arguments):
+        update = compute_update(*arguments)
+        return replace(update, gradients=-update.gradients)
+
+    job.members[7].compute_update = compute_reversed_update
     opened = [run_checked_round(job, range(8), monkeypatch).all() for _ in range(4)]
-    assert opened.count(False) == 1 and job.snapshots[job.version].multipliers[7] == 0
+    assert opened == [False, True, True, True] and job.snapshots[job.version].multipliers[7] == 0
 
 
 @pytest.mark.parametrize("row_count", [300, 4000])
@@ -143,6 +147,18 @@ def test_member_cannot_close_a_sum_or_raise_the_noise_by_declaring_a_short_batch
         for item in (honest, attacked)
     )
     assert (after < before * (20 / 19) ** 0.5).all()  # As if the member were absent.
+
+
+@pytest.mark.parametrize("is_hostile", [True, False])
+@pytest.mark.parametrize(("unit_rows", "sign"), [((200, 0), -1), ((0, 200), 1)])
+def test_extreme_scores_of_a_single_clipped_class_are_named(unit_rows, sign, is_hostile):
+    job, named = Job(create_consortium([unit_rows] + [(200, 200)] * 9), TrainingSettings()), set()
+    for _ in range(10):
+        updates = job.compute_updates()
+        for codes in updates[0].score_codes * is_hostile:
+            codes[:] = sign * MAX_SCORE_CODE
+        named.update(finding.member_index for finding in job.apply_updates(updates).findings)
+    assert named == ({0} if is_hostile else set())
 
 
 def test_copies_of_a_row_are_clipped_together(monkeypatch):
