@@ -19,4 +19,17 @@ recovered 0 of the 1,000 hardest legitimate rows (lowest error 0.35), and 4 frau
 
 - **Failed attempts.** Removing the other class's factor gave a recall of .13, and .31 with the higher limit.
 - **Test.** `test_limit_and_noise_of_legitimate_rows_follow_the_class_ratio`.
-- **Cost.** Up to .013 AUC on loans (standard error .005), where the low limit acted as regularization.
+- **Cost.** .020 AUC on covid (means .7569 and .7366, seeds 701-705), .011 to .013 on loans (standard error .005), and .004 on admissions.
+
+**The cause on covid** is not the noise. A fraud row with rare inputs has a large norm and is clipped more, and a legitimate row with the same
+inputs no longer is, so those inputs look legitimate. `tests/known_issues/test_row_clipping.py` shows that. The fix stays, because hotels lost three quarters of its recall.
+
+| Means of seeds 701-704 | covid's AUC | hotels' recall |
+|---|---|---|
+| This fix | .737 | .42 (median of five) |
+| The old limit | .753 | |
+| A limit of at most the largest coefficient; of at most its 99th percentile | .735; .739 | .38; .33 |
+| A legitimate row's factor from its own norm | .749 | .33 |
+| The same, but never above a typical row's | .745 | .39 |
+
+The last two were not adopted. They change every member's gradient, so the row-recovery fits would have to be adapted and repeated.
