@@ -10,6 +10,9 @@ knew only causes within one version. An audited `fedauc simulate` could fail in 
 whole remainder of under 32 rows that has one. The log does not record an implausible norm, so in a job without
 reference rows, every member that has had an update applied is a possible suspect.
 
-**Test.** `test_remainder_may_be_left_out_only_for_a_suspect` in tests/simulation/checker/test_history.py.
+A later change let the leader omit a suspect's minor term too, and made the limit of small batches depend on ceilings. Reading
+it showed that the checker lacked both rules, and it now has them.
+
+**Tests.** `test_remainder_may_be_left_out_only_for_a_suspect` and the two after it in tests/simulation/checker/test_history.py.
 
 **Cost.** None in the product.

@@ -305,6 +305,30 @@ def test_remainder_may_be_left_out_only_for_a_suspect(monkeypatch, cause):
     assert (violation in history.list_violations()) == (cause is None)
 
 
+@pytest.mark.parametrize(("fraud_row_count", "expected"), [(1, set()), (20, {"coefficients"})])
+def test_only_a_minor_term_may_be_left_out_alone(monkeypatch, fraud_row_count, expected):
+    round_indexes = itertools.count()
+    monkeypatch.setattr(
+        Participation,
+        "find_suspects",
+        lambda _, indexes: (indexes == 3) & bool(next(round_indexes)),
+    )
+    monkeypatch.setattr("fedauc.masking.plan.MAX_MINOR_SHARE_RATIO", 1)
+    row_counts = [(400, 100), (25, 200), (25, 300), (fraud_row_count, 200), (0, 400), (40, 100)]
+    history = record_history(row_counts, sum_noise=0.0)
+    assert history.find_record(version=4).masking.levels[6] == 0
+    assert history.find_violated_rules() == expected
+
+
+@pytest.mark.parametrize("min_sum_rows", [32, 64, 100])
+def test_limit_of_small_batches_does_not_follow_min_sum_rows(min_sum_rows):
+    row_counts = [(4000, 100), (40, 200), (5, 300), (20, 200), (0, 400), (3, 100)]
+    history = record_history(
+        row_counts, min_sum_rows=min_sum_rows, positive_batch_rows=min_sum_rows - 2, sum_noise=0.0
+    )
+    assert history.list_violations() == []
+
+
 def test_sum_may_stay_closed_only_if_it_lacks_noise():
     """Member 5 holds most fraud rows, and misses version 2."""
     history = record_history([*ROW_COUNTS[:5], (900, 100)], quorum_weight_fraction=0.2)

@@ -78,9 +78,12 @@ def unmask_payload(
 
 
 def compute_base_weights(
-    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64], min_sum_rows: int
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    min_sum_rows: int,
+    has_ceilings: NDArray[np.bool_],
 ) -> NDArray[np.float64]:
-    """All arrays have the shape [update_count, 2]."""
+    """`has_ceilings` is by class. The other arrays have the shape [update_count, 2]."""
     shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
     scales = batch_sizes.clip(1, FULL_SCALE_ROWS) / FULL_SCALE_ROWS
     weights = np.rint(TOTAL_BASE_WEIGHT * shares / scales)
@@ -88,7 +91,8 @@ def compute_base_weights(
     divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
     for index in np.flatnonzero(row_counts.any(axis=0)):
         row_weights = np.sort((weights / divisors)[:, index].repeat(row_counts[:, index]))
-        rank = max(min_sum_rows, min(1024, (len(row_weights) + 3) // 4))
+        min_rank = 1 if has_ceilings[index] else min(min_sum_rows, MIN_GROUP_ROWS)
+        rank = max(min_rank, min(1024, (len(row_weights) + 3) // 4))
         limits = np.floor(1.5 * row_weights[-rank:][0] * divisors[:, index])
         is_limited = (row_counts[:, index] < 512) & (weights[:, index] > limits)
         weights[is_limited, index] = limits[is_limited]

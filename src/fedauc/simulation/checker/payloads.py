@@ -47,7 +47,14 @@ class PayloadFiles:
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
-    def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
+    def __init__(
+        self,
+        spec: JobSpec,
+        snapshot: Snapshot,
+        ceiling_member_indexes: list[int],
+        violations: Violations,
+    ) -> None:
+        self._ceiling_member_indexes = ceiling_member_indexes
         self._spec = spec
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._violations = violations
@@ -63,6 +70,7 @@ class PayloadChecker:
         """`sent` has each update's two payloads and mask key. `class_weights` is by member."""
         encoded_length = len(record.snapshot.aggregate) // 8
         member_count = len(class_weights)
+        has_ceilings = class_weights[self._ceiling_member_indexes].sum(axis=0) > 0
         class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
             payloads = [
@@ -78,7 +86,7 @@ class PayloadChecker:
             class_weights = limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(record, class_weights, batch_sizes)
+            weights = self._check_levels(record, class_weights, batch_sizes, has_ceilings)
             self._check_aggregate(record, payloads, weights, batch_sizes)
             self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
@@ -94,11 +102,12 @@ class PayloadChecker:
         record: VersionCommitted,
         class_weights: NDArray[np.float64],
         batch_sizes: NDArray[np.int64],
+        has_ceilings: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         """Return the terms' integer weights."""
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
         base_weights = masked_sum.compute_base_weights(
-            class_weights, batch_sizes, self._spec.min_sum_rows
+            class_weights, batch_sizes, self._spec.min_sum_rows, has_ceilings
         )
         excluded = {f.member_index for f in record.snapshot.findings if f.action == "excluded"}
         multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8)
@@ -106,12 +115,12 @@ class PayloadChecker:
         if (levels > np.minimum(multipliers, FULL_LEVEL)[:, None]).any():
             self._add_violation("coefficients", record, "has a level above screening's multiplier")
         row_counts = np.minimum(batch_sizes, np.ceil(class_weights)) * (base_weights > 0)
-        is_optional = self._suspects.find_optional_terms(
-            record, row_counts, self._spec.min_sum_rows
+        is_omitted = self._suspects.find_omitted_terms(
+            record, levels, class_weights, row_counts, self._spec.min_sum_rows
         )
         is_screened = (multipliers != FULL_LEVEL).any()
-        # Without screening, a level of 0 for a suspect's remainder must not renew the suspicion.
-        is_planned = (base_weights > 0) & (~is_optional | (levels > 0) | is_screened)
+        # Without screening, a level of 0 for a suspect's small term must not renew the suspicion.
+        is_planned = (base_weights > 0) & (~is_omitted | is_screened)
         self._suspects.record_version(record, multipliers, levels, is_planned)
         declared_row_counts = np.array([update.row_counts for update in record.updates])
         for index, row_deviation in enumerate(decode_row_deviations(self._broadcast)):
@@ -131,7 +140,7 @@ class PayloadChecker:
                 detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
                 self._add_violation("sum-noise", record, detail)
             has_cause = is_screened
-            for planned in (full, full * ~is_optional[:, index]):
+            for planned in (full, full * ~is_omitted[:, index]):
                 lacks_noise = noise.compute_noise_ratio(planned * scales) < 1 + NOISE_TOLERANCE
                 has_cause |= (actual == planned).all() or (lacks_noise and not actual.any())
                 has_cause |= not masked_sum.is_spread(planned, *rows)

@@ -19,20 +19,30 @@ class SuspectTracker:
     def __init__(self) -> None:
         self._round_counts = Counter[int]()  # By member index: its remaining rounds as a suspect.
 
-    def find_optional_terms(
-        self, record: VersionCommitted, row_counts: NDArray[np.float64], min_sum_rows: int
+    def find_omitted_terms(
+        self,
+        record: VersionCommitted,
+        levels: NDArray[np.uint8],
+        class_weights: NDArray[np.float64],
+        row_counts: NDArray[np.float64],
+        min_sum_rows: int,
     ) -> NDArray[np.bool_]:
-        """Mark the terms of each remainder with a suspect. `row_counts` is [update_count, 2]."""
+        """Mark the terms of level 0 that a suspect explains. Arrays are [update_count, 2]."""
         is_suspect = np.array(
             [self._round_counts[item.member_index] > 0 for item in record.updates]
         )
         is_small = (row_counts > 0) & (row_counts < MIN_GROUP_ROWS)
-        return np.asarray(
-            is_small
+        shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
+        is_minor = is_small & is_suspect[:, None] & (levels == 0) & (16 * shares < shares[:, ::-1])
+        is_remaining = is_small & ~is_minor
+        is_remainder = (
+            is_remaining
             & is_small[is_suspect].any(axis=0)
-            & (row_counts.sum(axis=0, where=is_small) < MIN_GROUP_ROWS)
+            & ~levels.any(axis=0, where=is_remaining)
+            & (row_counts.sum(axis=0, where=is_remaining) < MIN_GROUP_ROWS)
             & (row_counts.sum(axis=0, where=~is_small) >= max(min_sum_rows, 1))
         )
+        return np.asarray(is_minor | is_remainder)
 
     def record_version(
         self,
