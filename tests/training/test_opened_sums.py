@@ -13,6 +13,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.scores import MAX_SCORE_CODE, dequantize_scores
 from fedauc.data.rows import MemberRows
 from fedauc.masking.plan import SumPlan
+from fedauc.screening.noise import PENALTY_FACTOR
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
 from fedauc.training.interface import TrainingError
@@ -121,6 +122,16 @@ def test_closed_sum_ages_the_evidence_of_the_noise_screen(monkeypatch):
     state.missed_ratio = 1.2
     assert not run_checked_round(job, range(3), monkeypatch).any()
     assert state.missed_ratio < 1
+
+
+def test_slight_excess_of_noise_leaves_honest_members_most_of_their_weight():
+    job = Job(create_consortium([(400, 1000)] * 2 + [(50, 1000)] * 4), TrainingSettings())
+    screening = job.trainer._planner.screening
+    for _ in range(6):
+        screening._state.missed_ratio, screening._state.noise_limit = 1.6, 1e-6
+        screening._penalties["noise"][:] = 0
+        job.run_round()
+        assert PENALTY_FACTOR ** screening._penalties["noise"][:2].max() > 0.8
 
 
 @pytest.mark.parametrize(("row_count", "min_sum_rows"), [(3, 32), (30, 300)])

@@ -17,6 +17,7 @@ from fedauc.screening.vectors import TINY
 PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 38
 PENALTY_GAIN = 16.0
+LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
 
 
 class NoiseScreen:
@@ -38,6 +39,11 @@ class NoiseScreen:
             offsets = contributions[:, RANDOM] @ null_space
             offsets *= (multipliers * counted_norms / norms)[:, None]
             evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
+            if reference.has_sum_noise:
+                # A large honest member's required noise is evidence too. While the excess is
+                # slight, one round must not remove a weight that takes 30 rounds to recover.
+                is_large = cohort.shares.max(axis=1) > LARGE_SHARE
+                evidence[is_large] = evidence[is_large].clip(max=severity**2 / 2)
             changes = np.rint(PENALTY_GAIN * severity * evidence - 1)
             penalties[:] = (penalties + changes * cohort.has_rows).clip(0, MAX_PENALTY)
         return np.asarray(PENALTY_FACTOR**penalties)
