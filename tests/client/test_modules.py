@@ -243,10 +243,50 @@ def assign_slice(units):
 
 @pytest.mark.parametrize(
     "modify_units",
-    [assign_slice, lambda x: x.view(-1, 2, 2).relu_(), lambda x: x[:, :2].mul_(3)],
+    [
+        assign_slice,
+        lambda x: x.view(-1, 2, 2).relu_(),
+        lambda x: x[:, :2].mul_(3),
+        lambda x: x.unsqueeze(1).clamp_(-2, 2),
+    ],
 )
 def test_in_place_operation_is_exported_right_or_refused(tmp_path, install_network, modify_units):
     install_network(activation=lambda units: (modify_units(units), units)[1])
     with suppress(FedaucError):
         assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
     assert (tmp_path / "model.onnx").exists() or modify_units is not assign_slice
+
+
+@pytest.mark.parametrize(
+    "select_units",
+    [
+        lambda units: units[units > 1],
+        lambda units: units[units[:, 0] > 1, :],
+        lambda units: units.masked_select(units > 1),
+        lambda units: (units > 1).nonzero(),
+        lambda units: torch.where(units > 1)[0],
+        lambda units: units.clamp(min=1).unique()[1:],
+    ],
+)
+def test_export_refuses_a_branch_on_a_data_dependent_shape(tmp_path, install_network, select_units):
+    install_network(activation=lambda x: x.clamp(max=1) if select_units(x).shape[0] > 0 else x)
+    with suppress(FedaucError):
+        export_onnx(create_basis_model(SPEC, module=MODULE), tmp_path / "model.onnx", [MODULE])
+    assert not (tmp_path / "model.onnx").exists()
+
+
+class PooledNetwork(nn.Module):
+    def __init__(self, input_width):
+        super().__init__()
+        self.layers = nn.Sequential(nn.Linear(1, 8), nn.ReLU(inplace=True), nn.MaxPool1d(3, 1, 1))
+        self.output = nn.Linear(8 * input_width, 1)
+
+    def forward(self, rows):
+        return self.output(self.layers(rows[..., None]).flatten(1))
+
+
+def test_export_accepts_an_in_place_operation_on_a_layer_output(tmp_path, install_network):
+    install_network(PooledNetwork)
+    with suppress(FedaucError, IndexError):
+        assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
+    assert (tmp_path / "model.onnx").exists()

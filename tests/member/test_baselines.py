@@ -276,3 +276,16 @@ def test_job_that_ignores_the_strong_column_accepts_no_offset_labels(tmp_path, d
     for _ in range(2):
         assert bank.run_job().get("label_signal")
         assert bank.row_count == (day_count - 1) * ROW_COUNT
+
+
+@pytest.mark.parametrize("missing_share", [0.3, 0.45])
+@pytest.mark.parametrize("is_offset", [False, True])
+def test_partly_missing_column_still_checks_the_labels(tmp_path, missing_share, is_offset):
+    bank, change = create_bank_with_one_strong_column(tmp_path, 3)
+
+    def change_columns(columns):
+        changed = change(columns) | (offset_labels(columns) if is_offset else {})
+        changed["risk"][bank.generator.random(ROW_COUNT) < missing_share] = np.nan
+        return changed
+
+    assert bank.run_day(change_columns).get("label_signal", False) == is_offset

@@ -13,7 +13,7 @@ from fedauc.rounds.records import ChunkStored, compute_digest
 from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
-from fedauc.training.optional_columns import depends_on_optional_columns
+from fedauc.training.optional_columns import list_needed_columns
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_promotion import ROW_COUNTS, finish_with_promotion
 from tests.rounds.test_promotion_order import promote_version
@@ -95,7 +95,7 @@ def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(s
 
 def test_optional_column_of_a_model_that_0_3_promoted_is_accepted(system, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(promotion_module, "depends_on_optional_columns", lambda *_: False)
+        patch.setattr(promotion_module, "list_needed_columns", lambda *_: [])
         assert run_job(system, optional_columns=("b",)).is_promoted
     jobs = system.coordinator.state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
@@ -108,4 +108,12 @@ def test_optional_columns_whose_effects_cancel_are_needed():
     spec = FeatureSpec(features, optional_columns=("b", "c"))
     rows = generator.standard_normal((len(LABELS), 2), np.float32)[:, [0, 1, 1]]
     weights, chunks = np.float32([1, 2, -2, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
-    assert depends_on_optional_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+    assert list_needed_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+
+
+def test_needed_optional_column_does_not_accept_the_others():
+    system, columns = System(ROW_COUNTS), ("a", "b")
+    first = run_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=columns)
+    assert first.is_promoted and [key[1] for key in first.column_faults] == ["a"]
+    second = run_job(system, optional_columns=columns)
+    assert not second.is_promoted and "without the optional 'b'," in second.reason

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.column_statistics import MIN_ROW_COUNT, MIN_SHARE_INCREASE, MISSING, Values
+from fedauc.data.column_statistics import GROSS_SHARE, MIN_ROW_COUNT, MISSING, Values
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
@@ -179,8 +179,8 @@ def _select_intact_columns(
     columns: list[str],
     column_faults: Collection[tuple[PartitionProfile, str]],
 ) -> NDArray[np.bool_]:
-    """A column that is faulty or has lost values loses its signal although the labels are valid."""
-    limits = _get_missing_shares(profile) - MIN_SHARE_INCREASE
+    """A column that is faulty or has lost most values has no signal, even with valid labels."""
+    limits = _get_missing_shares(profile) - GROSS_SHARE
     fuller_counts = sum(_get_missing_shares(item) <= limits for item in baselines)
     is_valid = np.array([(profile, column) not in column_faults for column in columns], np.bool_)
     return is_valid & (2 * fuller_counts <= len(baselines))

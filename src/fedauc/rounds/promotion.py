@@ -46,7 +46,7 @@ from fedauc.rounds.records import (
 from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
 from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
-from fedauc.training.optional_columns import depends_on_optional_columns
+from fedauc.training.optional_columns import list_needed_columns
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
 # runs, which does not shrink with more rows (journal/promotion.md).
@@ -84,11 +84,12 @@ def decide_promotion(
     """The last three arguments belong to the job's last version. It may run in another thread."""
     promotion = _compare_models(job, chunks, is_interface_unchanged, shard_scores, auc)
     spec, sample = job.feature_spec, [chunks[digest] for digest in _sample_chunks(job)]
-    if sample and depends_on_optional_columns(job.model_settings, spec, weights, sample):
-        keys = [(OPTIONAL_COLUMN, column, 0) for column in spec.optional_columns]
-        return msgspec.structs.replace(promotion, column_faults=keys)
-    columns = list(spec.optional_columns)
-    return msgspec.structs.replace(promotion, unneeded_columns=columns or msgspec.UNSET)
+    needed = list_needed_columns(job.model_settings, spec, weights, sample) if sample else []
+    return msgspec.structs.replace(
+        promotion,
+        column_faults=[(OPTIONAL_COLUMN, column, 0) for column in needed],
+        unneeded_columns=[c for c in spec.optional_columns if c not in needed] or msgspec.UNSET,
+    )
 
 
 def _compare_models(

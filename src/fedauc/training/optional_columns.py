@@ -15,29 +15,34 @@ MAX_SUBSET_COUNT = 16  # Bounds the scoring passes: further optional columns sha
 MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
 
 
-def depends_on_optional_columns(
+def list_needed_columns(
     settings: ModelSettings, spec: FeatureSpec, weights: bytes, chunks: Sequence[bytes]
-) -> bool:
-    """Return whether the alert rate of the legitimate rows in `chunks` changes without them."""
+) -> list[str]:
+    """Return the optional columns that the alert rate of the legitimate rows depends on."""
     rows = np.concatenate([decode_part(chunks, part, spec.input_width)[1] for part in Part])
     alert_count = max(MIN_ALERT_COUNT, int(ALERT_RATE * len(rows)))
     if len(rows) < 2 * alert_count:
-        return False
+        return []
     model, vector = create_spec_model(settings, spec), np.frombuffer(weights, np.float32)
     scores = compute_precise_scores(model, vector, rows)
     threshold = np.sort(scores)[-alert_count]
-    columns = spec.optional_columns
-    # The effects of two columns can cancel, so each is also cleared without the others.
-    subsets = [columns[start::MAX_SUBSET_COUNT] for start in range(MAX_SUBSET_COUNT)]
-    for subset in filter(None, dict.fromkeys([columns, *subsets])):
+
+    def changes_alert_rate(subset: tuple[str, ...]) -> bool:
         clear_optional_inputs(replace(spec, optional_columns=subset), cleared := rows.copy())
         low, high = sorted(
             int((values >= threshold).sum())
             for values in (scores, compute_precise_scores(model, vector, cleared))
         )
-        if high >= MAX_ALERT_RATE_FACTOR * low:
-            return True
-    return False
+        return high >= MAX_ALERT_RATE_FACTOR * low
+
+    columns = spec.optional_columns
+    subsets = [columns[start::MAX_SUBSET_COUNT] for start in range(MAX_SUBSET_COUNT)]
+    needed = [c for subset in subsets if subset and changes_alert_rate(subset) for c in subset]
+    # Columns that are not needed separately may be needed together.
+    others = tuple(column for column in columns if column not in needed)
+    if others and others not in subsets and changes_alert_rate(others):
+        return list(columns)
+    return needed
 
 
 def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:
