@@ -37,3 +37,12 @@ def test_holder_without_ceilings_has_at_most_a_fifth_of_a_sum(row_count, min_sum
     consortium = create_consortium([(500, 200)] + [(row_count, 200)] * 9)
     results = islice(run_rounds(consortium, TrainingSettings(min_sum_rows=min_sum_rows)), 2)
     assert 0 < max(item.trace.opened.aggregate.coefficients[0, 0] for item in results) <= 0.201
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="28 rows have 95% of the weight")
+def test_job_trains_if_the_only_member_with_ceilings_has_28_fraud_rows(monkeypatch):
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", {(28, 200): (28, 200)}.get)
+    consortium, results = create_consortium([(28, 200)] + [(300, 200)] * 5), []
+    with suppress(TrainingError):
+        results = list(run_rounds(consortium, TrainingSettings(rounds=2)))
+    assert len(results) == 2
