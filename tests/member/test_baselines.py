@@ -289,3 +289,22 @@ def test_partly_missing_column_still_checks_the_labels(tmp_path, missing_share, 
         return changed
 
     assert bank.run_day(change_columns).get("label_signal", False) == is_offset
+
+
+@pytest.mark.parametrize("missing_share", [0.45, 0.6])
+def test_lost_sparse_column_is_no_label_fault(tmp_path, missing_share):
+    bank = WindowBank(tmp_path, day_count=0)
+
+    def change_columns(columns):
+        names = "amount", "age_days", "velocity"
+        shuffled = {name: bank.generator.permutation(columns[name]) for name in names}
+        risk = columns["risk"] + 3 * columns["label"]
+        risk[bank.generator.random(len(risk)) < missing_share - 0.3 * columns["label"]] = np.nan
+        return shuffled | {"risk": risk}
+
+    bank.fit_spec(change_columns, optional=("risk",))
+    for _ in range(5):
+        bank.add_day(change_columns)
+    bank.run_job()
+    missing = {"risk": np.full(ROW_COUNT, np.nan)}
+    assert "label_signal" not in bank.run_day(lambda columns: change_columns(columns) | missing)

@@ -9,7 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.data.column_statistics import GROSS_SHARE, MIN_ROW_COUNT, MISSING, Values
+from fedauc.data.column_statistics import (
+    GROSS_SHARE,
+    MIN_ROW_COUNT,
+    MIN_SHARE_INCREASE,
+    MISSING,
+    Values,
+)
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
@@ -180,7 +186,9 @@ def _select_intact_columns(
     column_faults: Collection[tuple[PartitionProfile, str]],
 ) -> NDArray[np.bool_]:
     """A column that is faulty or has lost most values has no signal, even with valid labels."""
-    limits = _get_missing_shares(profile) - GROSS_SHARE
+    shares = _get_missing_shares(profile)
+    # The loss must be `MIN_SHARE_INCREASE` of the rows and `GROSS_SHARE` of a baseline's values.
+    limits = np.minimum(shares - MIN_SHARE_INCREASE, 1 - (1 - shares) / (1 - GROSS_SHARE))
     fuller_counts = sum(_get_missing_shares(item) <= limits for item in baselines)
     is_valid = np.array([(profile, column) not in column_faults for column in columns], np.bool_)
     return is_valid & (2 * fuller_counts <= len(baselines))
