@@ -20,6 +20,7 @@ recovered 0 of the 1,000 hardest legitimate rows (lowest error 0.35), and 4 frau
 - **Failed attempts.** Removing the other class's factor gave a recall of .13, and .31 with the higher limit.
 - **Test.** `test_limit_and_noise_of_legitimate_rows_follow_the_class_ratio`.
 - **Cost.** .020 AUC on covid (means .7569 and .7366, seeds 701-705), .011 to .013 on loans (standard error .005), and .004 on admissions.
+  With all fixes of this release, the median recall fell from .031 to .020 on admissions, and from .034 to .026 on crashes; that was not traced to one fix.
 
 **The cause on covid** is not the noise. A fraud row with rare inputs has a large norm and is clipped more, and a legitimate row with the same
 inputs no longer is, so those inputs look legitimate. `tests/known_issues/test_row_clipping.py` shows that. The fix stays, because hotels lost three quarters of its recall.

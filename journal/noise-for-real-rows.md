@@ -27,7 +27,7 @@ The first version kept the regularization of the held rows, and the large holder
 
 Small sums have 5% more deviation, and up to 41% more in a first round. The plan between replicas has three more fields. Speed was not measured.
 
-**The month data pays more.** Screening often clips its honest large members, which closes about two rounds per job, and the remembered drops raise the
+**The month data paid more,** until [the noise screen's fix](noise-screen-lowers-honest-holders.md). Screening often clips its honest large members, which closes about two rounds per job, and the remembered drops raise the
 deviation by about a fifth. Cold starts on day 38 have a next-day AUC of .9316 and a new pattern's recall of .32 (18 seeds; standard error .03), against
 .9327 and .38 before (15 jobs). With neither the check nor the reserve, it is .36 (9 seeds). The worst of all runs had .9148 and .05, where the pattern's holder
 was clipped for twelve rounds; the lowest recall before was .21. The long fit to 4,000 fraud rows recovers 4 instead of 9.
