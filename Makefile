@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# A seeded training run repeats only with the same BLAS kernel.
+BLAS_KERNEL := $(shell grep -qw avx2 /proc/cpuinfo && echo OPENBLAS_CORETYPE=Haswell)
 
 .PHONY: demo test
 
@@ -11,7 +13,7 @@ test: .venv/development.stamp
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(shell nproc) --maxprocesses 8 \
+	$(BLAS_KERNEL) OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(shell nproc) --maxprocesses 8 \
 		--dist loadfile --no-loadscope-reorder
 
 .venv/runtime.stamp: pyproject.toml
