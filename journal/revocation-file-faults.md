@@ -7,6 +7,6 @@ unreadable file kept a replica from starting. After one failed fsync, a revoked 
 
 **Fix.** A thread writes it, and retries until it is durable. An unreadable file is rebuilt from the peers and the log.
 
-**Test.** `tests/pki/test_revocation_list.py`.
+**Test.** `tests/pki/test_revocation_list.py`. Each of the three faults, put back into the code, fails one of its assertions.
 
 **Cost.** `revoke` waits up to 2 s for each replica's write.

@@ -1,6 +1,6 @@
 import asyncio
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from itertools import combinations
 from types import NoneType, SimpleNamespace
@@ -20,17 +20,22 @@ ADMIN_SERIAL, REVOKED_SERIAL, MEMBER_SERIAL = 1, 2, 3
 
 
 def test_replica_without_a_majority_adds_no_serial(tmp_path):
-    async def send_request(config):
+    async def is_answered(config):
         connection = ClusterConnection(config, TIMEOUT_SECONDS)
-        with suppress(FedaucError):
+        try:
             await connection.call_replica(2, api.RefuseSerials([MEMBER_SERIAL]), NoneType)
-        connection.close()
+        except FedaucError as error:
+            return "no majority of the replicas sent a revocation list" in str(error)
+        finally:
+            connection.close()
+        return True
 
     with run_cluster(tmp_path) as cluster, ExitStack() as stack:
         for process in cluster.processes[:2]:
             process.send_signal(signal.SIGSTOP)
             stack.callback(process.send_signal, signal.SIGCONT)
-        asyncio.run(send_request(load_operator_config(cluster.directory / "operator")))
+        config = load_operator_config(cluster.directory / "operator")
+        wait_until(lambda: asyncio.run(is_answered(config)))
 
         def get_status():
             status = cluster.client.get_replica_statuses()[2]
