@@ -17,10 +17,11 @@ steps also grew with the input:
 | A worker's decoding and scoring of its shard, which causes a handover after 3 s | Chunks | 16 chunks per message |
 | Applying entries; reading summaries and a report's entries | The log | Already in bounded steps |
 | Planning and opening a sum, encoding a version, writing the checkpoint, listing jobs | Members, parameters, jobs | Unchanged; not measured here |
-| Building a job's report: 2.2 s for 20,000 members with 32 findings each | Members | **Open** |
+| Building a job's report: 2.2 s for 20,000 members with 32 findings each | Members | In a thread, one at a time per job |
 
-The dashboard cancels a report after its read budget. In a thread, a large report would therefore never reach it.
+The dashboard cancels a request for a report after its read budget. The thread therefore continues, and its result answers the next
+request until the job changes. While a job of that size runs, the page can lack the table of members.
 
-**Tests.** `tests/rounds/test_event_loop_work.py`; `benchmarks/faults/large_holdout.py` runs real processes.
+**Tests.** `tests/rounds/test_event_loop_work.py` and `tests/coordinator/test_job_reports.py`; `benchmarks/faults/large_holdout.py` runs real processes.
 
-**Cost.** One more exchange with the workers per 16 chunks of a shard, and one more task per round; not measured.
+**Cost.** One more exchange with the workers per 16 chunks of a shard, and one more task per round. The reports of four jobs stay in memory. Not measured.

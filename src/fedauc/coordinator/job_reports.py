@@ -9,7 +9,7 @@ from fedauc.algorithms.factory import list_used_columns
 from fedauc.coordinator.job_margin import describe_margin
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
-from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
+from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobAborted, MembersReported, VersionRecord
@@ -30,6 +30,7 @@ class _JobReader:
         self.outcomes = MemberOutcomes(self.description, job.start_version)
         self.reference_fraud_row_count = 0
         self.used_columns: list[str] = []
+        self.report: asyncio.Future[JobReport] | None = None  # The newest `create_report`.
 
     def read_next_entry(self) -> None:
         record = self._archive.read_record(self.index + 1)
@@ -46,6 +47,27 @@ class _JobReader:
             if validation := record.snapshot.validation:
                 self.reference_fraud_row_count = validation.reference_positive_count
 
+    def create_report(self, job: Job) -> JobReport:
+        """Return the report without the cluster's promotions. The time grows with the members."""
+        description = self.description
+        margin = "No margin is stated, because the job has no version."
+        if job.last_version > job.start_version:
+            margin = describe_margin(description, self.reference_fraud_row_count)
+        outcomes = self.outcomes.list_outcomes(job.is_new_data_expected, set(job.revoked_members))
+        return JobReport(
+            job=job,
+            software_version=description.software_version,
+            settings=description.settings,
+            feature_columns=description.feature_spec.column_names,
+            used_columns=self.used_columns,
+            table_findings=description.table_findings + self.outcomes.list_table_findings(),
+            reference_fraud_row_count=self.reference_fraud_row_count,
+            margin=margin,
+            promoted_version=None,
+            manual_promotions=[],
+            members=_limit_data_findings(outcomes),
+        )
+
 
 class JobReports:
     def __init__(self, archive: Archive, state: ReplicatedState) -> None:
@@ -55,37 +77,36 @@ class JobReports:
     async def read_new_entries(self, job_id: int) -> _JobReader:
         """Called during a job, this leaves little to read when it ends."""
         reader = self._get_reader(self._archive, job_id)
-        while reader.index < self._archive.get_job(job_id).last_index:
-            reader.read_next_entry()
-            await asyncio.sleep(0)  # Reading old versions must not delay a round.
-        return reader
+        while True:
+            if reader.report and not reader.report.done():
+                await asyncio.wait([reader.report])  # A thread is using the reader.
+            elif reader.index < self._archive.get_job(job_id).last_index:
+                reader.read_next_entry()
+                await asyncio.sleep(0)  # Reading old versions must not delay a round.
+            else:
+                return reader
 
     async def get_report(self, job_id: int | None) -> JobReport:
-        """`job_id=None` selects the newest job. May raise `EntryUnavailableError`."""
+        """`job_id=None` selects the newest job. May raise `EntryUnavailableError`.
+
+        A thread creates the report. If this call is cancelled, the next one gets its result.
+        """
         job_id = self._archive.get_job(job_id).job_id
         reader = await self.read_new_entries(job_id)
         job, state = self._archive.get_job(job_id), self._state
-        description = reader.description
-        margin = "No margin is stated, because the job has no version."
-        if job.last_version > job.start_version:
-            margin = describe_margin(description, reader.reference_fraud_row_count)
-        outcomes = reader.outcomes.list_outcomes(job.is_new_data_expected, set(job.revoked_members))
-        return JobReport(
-            job=job,
-            software_version=description.software_version,
-            settings=description.settings,
-            feature_columns=description.feature_spec.column_names,
-            used_columns=reader.used_columns,
-            table_findings=description.table_findings + reader.outcomes.list_table_findings(),
-            reference_fraud_row_count=reader.reference_fraud_row_count,
-            margin=margin,
-            promoted_version=state.promoted_version or None,
-            manual_promotions=[
-                promotion
-                for promotion in state.manual_promotions
-                if job.start_version < promotion.version <= job.last_version
-            ],
-            members=_limit_data_findings(outcomes),
+        promoted_version = state.promoted_version or None
+        manual_promotions = [
+            promotion
+            for promotion in state.manual_promotions
+            if job.start_version < promotion.version <= job.last_version
+        ]
+        if not reader.report or reader.report.exception() or reader.report.result().job != job:
+            loop = asyncio.get_running_loop()
+            reader.report = loop.run_in_executor(None, reader.create_report, job)
+        return msgspec.structs.replace(
+            await asyncio.shield(reader.report),
+            promoted_version=promoted_version,
+            manual_promotions=manual_promotions,
         )
 
 
