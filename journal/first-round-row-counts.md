@@ -10,11 +10,11 @@ Independent model testers found all three. No cost was measured.
 
 In the last case the holder gets most of the class, although it has no ceiling: no sum in which it has a fifth is spread over 32 rows.
 A hostile member can use that: a declared batch of 4,096 rows gets 99% of the class, or 48% beside the honest holder. It would get as much if the
-nine had no fraud rows, and it gets 20% once they have 32 together. The fix stays, because without it an honest job fails.
+nine had no fraud rows, and it gets 20% once they have 32 together.
 
 A developer's review found that the first fix also applied with ceilings, and to any `min_sum_rows`, so that a large batch could exceed its ceilings.
 It now applies only to a class without ceilings, and to 32 rows (`test_large_batch_gains_no_weight_if_the_other_members_lack_min_sum_rows`).
 An independent model tester found its cost: as in 0.3.0, a job fails if the members with ceilings have under 32 rows of a class, however many the others hold.
 To finish, it would have to give members with a limit of 1% most of the class. The error now asks for ceilings.
-As in 0.3.0, the levels can still give a holder more than its share if the others have fewer than `min_sum_rows` rows; `tests/known_issues/test_small_members.py` shows both cases.
-Not tried: a batch limited to the member's weight, which would leave this consortium 34 of its 527 rows per round.
+
+That fix broke the weight limit, and [batch limits](oversized-batches.md) replaced it.

@@ -1,7 +1,6 @@
 """Members with very few rows."""
 
 from contextlib import suppress
-from itertools import islice
 
 import pytest
 
@@ -28,15 +27,6 @@ def test_job_without_ceilings_trains_on_one_large_holder_and_five_single_rows(mo
     with suppress(TrainingError):
         results = list(run_rounds(consortium, TrainingSettings(rounds=2)))
     assert len(results) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sum needs its rows' weight")
-@pytest.mark.parametrize(("row_count", "min_sum_rows"), [(3, 32), (30, 300)])
-def test_holder_without_ceilings_has_at_most_a_fifth_of_a_sum(row_count, min_sum_rows, monkeypatch):
-    monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: None)
-    consortium = create_consortium([(500, 200)] + [(row_count, 200)] * 9)
-    results = islice(run_rounds(consortium, TrainingSettings(min_sum_rows=min_sum_rows)), 2)
-    assert 0 < max(item.trace.opened.aggregate.coefficients[0, 0] for item in results) <= 0.201
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="28 rows have 95% of the weight")

@@ -230,5 +230,6 @@ def test_job_of_one_round_takes_its_step_under_any_ceilings(ceiling, expected_st
 
 def test_small_members_do_not_void_the_sum_of_a_limited_holder(monkeypatch):
     monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: None)
-    first = next(run_rounds(create_consortium([(500, 200)] + [(3, 200)] * 9), UNSCREENED))
-    assert first.trace.opened.aggregate.coefficients.all()
+    settings = msgspec.structs.replace(UNSCREENED, rounds=1)
+    *_, last = run_rounds(create_consortium([(500, 200)] + [(3, 200)] * 9), settings)
+    assert last.trace.opened.aggregate.coefficients.all()

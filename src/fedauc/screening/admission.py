@@ -37,16 +37,23 @@ def compute_class_weights(
 ) -> NDArray[np.float64]:
     """Return the effective row counts, with shape [member_count, 2] like both arguments."""
     weights: NDArray[np.float64] = np.fmin(row_counts, row_ceilings, dtype=np.float64)
-    for class_weights, unenrolled in zip(weights.T, np.isnan(row_ceilings).T, strict=True):
-        if not unenrolled.any():
-            continue
-        enrolled_total = class_weights[~unenrolled].sum()
-        if enrolled_total > 0:
-            limit = UNENROLLED_SHARE * enrolled_total
-        else:
-            limit = compute_share_limit(class_weights, UNVERIFIED_SHARE)
-        class_weights[unenrolled] = np.minimum(class_weights[unenrolled], limit)
+    if (is_unenrolled := np.isnan(row_ceilings)).any():
+        limits = compute_unenrolled_limits(row_counts, row_ceilings)
+        np.minimum(weights, limits, out=weights, where=is_unenrolled)
     return weights
+
+
+def compute_unenrolled_limits(
+    row_counts: NDArray[np.floating], row_ceilings: NDArray[np.floating]
+) -> list[float]:
+    """Return the highest weight, in each class, of a member without ceilings."""
+    enrolled_totals = np.nansum(np.minimum(row_counts, row_ceilings), axis=0)
+    return [
+        UNENROLLED_SHARE * total or compute_share_limit(counts, UNVERIFIED_SHARE)
+        for total, counts in zip(
+            enrolled_totals, np.fmin(row_counts, row_ceilings, dtype=np.float64).T, strict=True
+        )
+    ]
 
 
 def compute_share_limit(counts: NDArray[np.float64], min_share: float) -> float:

@@ -29,19 +29,25 @@ def compute_batch_sizes(
 class BatchSelector:
     """Selects from one class of one member's sample, which is in random order."""
 
-    def __init__(self, rows: FloatArray, min_distinct_count: int) -> None:
-        self._row_ids, self._min_distinct_count = _assign_row_ids(rows), min_distinct_count
+    def __init__(self, rows: FloatArray, min_class_rows: int) -> None:
+        self._row_ids, self._min_class_rows = _assign_row_ids(rows), min_class_rows
         self.distinct_count = int(np.count_nonzero(self._row_ids == np.arange(len(rows))))
 
     def select_indexes(
-        self, size: int, round_index: int, secret_generator: np.random.Generator | None
+        self,
+        size: int,
+        round_index: int,
+        secret_generator: np.random.Generator | None,
+        max_size: int = MAX_BATCH_ROWS,
     ) -> tuple[Indexes, int]:
         """Return a batch and its count of distinct rows. Double `size` until it has enough.
 
-        Without `secret_generator`, the batch is the round's window of the sample.
+        Without `secret_generator`, the batch is the round's window of the sample. It has more than
+        `max_size` distinct rows only to reach `min_class_rows`.
         """
         row_count, order = len(self._row_ids), None
-        size = max(size, self._min_distinct_count)
+        min_distinct_count = max(min(MIN_GROUP_ROWS, max_size), self._min_class_rows)
+        size = max(min(size, max_size), min_distinct_count)
         if secret_generator and min(size, MAX_BATCH_ROWS) < row_count:
             order = secret_generator.permutation(row_count)
         while True:
@@ -51,9 +57,13 @@ class BatchSelector:
             distinct_count = len(indexes)
             if self.distinct_count < row_count:
                 distinct_count = len(np.unique(self._row_ids[indexes]))
-            if distinct_count >= self._min_distinct_count or len(indexes) < size:
-                return indexes, distinct_count
+            if distinct_count >= min_distinct_count or len(indexes) < size:
+                break
             size *= 2
+        if distinct_count > (max_count := max(max_size, self._min_class_rows)):
+            _, first_positions = np.unique(self._row_ids[indexes], return_index=True)
+            return indexes[: np.sort(first_positions)[max_count]], max_count
+        return indexes, distinct_count
 
     def count_copies(self, indexes: Indexes) -> Indexes:
         """Return, for each of `indexes`, how many of them select an equal row."""

@@ -62,6 +62,7 @@ class MemberPlan(msgspec.Struct, frozen=True):
     row_limits: tuple[int, int]  # The most rows of each class that the job can use.
     continuous_inputs: tuple[int, ...] = ()
     lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
+    row_ceilings: tuple[int, int] | None = None
 
 
 class Validation(msgspec.Struct, frozen=True, kw_only=True):

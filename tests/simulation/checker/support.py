@@ -13,6 +13,7 @@ from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import RecordedSession, Recorder
 from fedauc.simulation.simulated_member import create_conflicting_update
 from tests.rounds.harness import System
+from tests.rounds.test_job_outcomes import set_ceilings
 
 ROW_COUNTS = [(400, 100), (40, 200), (50, 300), (20, 200), (0, 400), (30, 100)]
 
@@ -75,7 +76,7 @@ class History:
         self.replace_record(record, snapshot=msgspec.structs.replace(record.snapshot, **changes))
 
 
-def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, **settings):
+def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None, **settings):
     """Return four versions and a cancellation. Each event takes one second."""
     events, payloads = [], []
 
@@ -97,6 +98,8 @@ def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, **settings):
 
     recorder = Recorder(events.append, itertools.count().__next__, store_payload)
     system = System(row_counts)
+    if row_ceilings:
+        set_ceilings(system, row_ceilings)
     members = system.members
     for member in members:
         start_member(member)

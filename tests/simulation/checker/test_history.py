@@ -329,6 +329,16 @@ def test_limit_of_small_batches_does_not_follow_min_sum_rows(min_sum_rows):
     assert history.list_violations() == []
 
 
+@pytest.mark.parametrize("max_gain", [0.01, 1])
+def test_oversized_batch_must_not_gain_weight(monkeypatch, max_gain):
+    monkeypatch.setattr("fedauc.masking.plan.MAX_OVERSIZED_SHARE_GAIN", max_gain)
+    row_counts = [(400, 100)] * 4 + [(20, 100)] * 2
+    history = record_history(row_counts, row_ceilings=(40, 100), sum_noise=0.0)
+    violations = history.list_violations()
+    assert all("more of class 0 than its weight" in item for item in violations)
+    assert bool(violations) == (max_gain == 1)
+
+
 def test_sum_may_stay_closed_only_if_it_lacks_noise():
     """Member 5 holds most fraud rows, and misses version 2."""
     history = record_history([*ROW_COUNTS[:5], (900, 100)], quorum_weight_fraction=0.2)

@@ -101,14 +101,13 @@ class LogChecker:
     def _start_job(self, record: JobStarted) -> None:
         self._job_id = record.job_id
         row_ceilings = [member.row_ceilings for member in self._roster.values()]
-        ceiling_member_indexes = [index for index, item in enumerate(row_ceilings) if item]
         self._job = _Job(
             record.spec,
             self._index,
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
-            PayloadChecker(record.spec, record.snapshot, ceiling_member_indexes, self._violations),
+            PayloadChecker(record.spec, record.snapshot, self._violations),
         )
         self._update_membership()
         self._publish_model(record.snapshot)

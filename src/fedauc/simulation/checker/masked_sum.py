@@ -15,6 +15,7 @@ TYPICAL_NORM = 2**13
 TOTAL_BASE_WEIGHT = 2**11
 FULL_SCALE_ROWS = 256
 FULL_LEVEL = 16
+MAX_OVERSIZED_SHARE_GAIN = 0.01
 
 
 @dataclass(frozen=True)
@@ -78,12 +79,9 @@ def unmask_payload(
 
 
 def compute_base_weights(
-    class_weights: NDArray[np.float64],
-    batch_sizes: NDArray[np.int64],
-    min_sum_rows: int,
-    has_ceilings: NDArray[np.bool_],
+    class_weights: NDArray[np.float64], batch_sizes: NDArray[np.int64]
 ) -> NDArray[np.float64]:
-    """`has_ceilings` is by class. The other arrays have the shape [update_count, 2]."""
+    """All arrays have the shape [update_count, 2]."""
     shares = class_weights / np.maximum(class_weights.sum(axis=0), 1e-30)
     scales = batch_sizes.clip(1, FULL_SCALE_ROWS) / FULL_SCALE_ROWS
     weights = np.rint(TOTAL_BASE_WEIGHT * shares / scales)
@@ -91,12 +89,30 @@ def compute_base_weights(
     divisors = np.maximum(batch_sizes, FULL_SCALE_ROWS)
     for index in np.flatnonzero(row_counts.any(axis=0)):
         row_weights = np.sort((weights / divisors)[:, index].repeat(row_counts[:, index]))
-        min_rank = 1 if has_ceilings[index] else min(min_sum_rows, MIN_GROUP_ROWS)
-        rank = max(min_rank, min(1024, (len(row_weights) + 3) // 4))
-        limits = np.floor(1.5 * row_weights[-rank:][0] * divisors[:, index])
+        rank = min(1024, (len(row_weights) + 3) // 4)
+        limits = np.floor(1.5 * row_weights[-rank] * divisors[:, index])
         is_limited = (row_counts[:, index] < 512) & (weights[:, index] > limits)
         weights[is_limited, index] = limits[is_limited]
     return np.where((weights == 0) & (class_weights >= batch_sizes.clip(1)), 1, weights)
+
+
+def compute_oversized_gain(
+    weights: NDArray[np.float64],
+    is_planned: NDArray[np.bool_],
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    min_sum_rows: int,
+) -> float:
+    """Return the largest share of an unscreened class that an oversized batch gains, or 0."""
+    row_counts = np.minimum(batch_sizes, np.ceil(class_weights)).astype(np.int64)
+    rank = max(min_sum_rows, min(1024, (row_counts.sum() + 3) // 4))
+    class_weights = class_weights * is_planned
+    row_weights = np.sort((class_weights / batch_sizes.clip(1)).repeat(row_counts))
+    if not weights.any() or rank > len(row_weights) or 1.5 * row_weights[-rank] >= 1:
+        return 0.0
+    shares = weights * np.minimum(batch_sizes, FULL_SCALE_ROWS)
+    gains = shares / shares.sum() - class_weights / class_weights.sum()
+    return float(gains.max(where=batch_sizes > class_weights, initial=0))
 
 
 def is_spread(

@@ -15,7 +15,12 @@ from numpy.typing import NDArray
 
 from fedauc.simulation.checker import masked_sum
 from fedauc.simulation.checker.events import PayloadLocation
-from fedauc.simulation.checker.masked_sum import FULL_LEVEL, FULL_SCALE_ROWS, Payload
+from fedauc.simulation.checker.masked_sum import (
+    FULL_LEVEL,
+    FULL_SCALE_ROWS,
+    MAX_OVERSIZED_SHARE_GAIN,
+    Payload,
+)
 from fedauc.simulation.checker.records import JobSpec, Snapshot, VersionCommitted
 from fedauc.simulation.checker.sum_noise import (
     NOISE_TOLERANCE,
@@ -47,14 +52,7 @@ class PayloadFiles:
 class PayloadChecker:
     """Receives every version of one job, in order."""
 
-    def __init__(
-        self,
-        spec: JobSpec,
-        snapshot: Snapshot,
-        ceiling_member_indexes: list[int],
-        violations: Violations,
-    ) -> None:
-        self._ceiling_member_indexes = ceiling_member_indexes
+    def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
         self._spec = spec
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
         self._violations = violations
@@ -70,7 +68,6 @@ class PayloadChecker:
         """`sent` has each update's two payloads and mask key. `class_weights` is by member."""
         encoded_length = len(record.snapshot.aggregate) // 8
         member_count = len(class_weights)
-        has_ceilings = class_weights[self._ceiling_member_indexes].sum(axis=0) > 0
         class_weights = class_weights[[update.member_index for update in record.updates]]
         try:
             payloads = [
@@ -86,7 +83,7 @@ class PayloadChecker:
             class_weights = limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(record, class_weights, batch_sizes, has_ceilings)
+            weights = self._check_levels(record, class_weights, batch_sizes)
             self._check_aggregate(record, payloads, weights, batch_sizes)
             self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
@@ -102,13 +99,10 @@ class PayloadChecker:
         record: VersionCommitted,
         class_weights: NDArray[np.float64],
         batch_sizes: NDArray[np.int64],
-        has_ceilings: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         """Return the terms' integer weights."""
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
-        base_weights = masked_sum.compute_base_weights(
-            class_weights, batch_sizes, self._spec.min_sum_rows, has_ceilings
-        )
+        base_weights = masked_sum.compute_base_weights(class_weights, batch_sizes)
         excluded = {f.member_index for f in record.snapshot.findings if f.action == "excluded"}
         multipliers = np.frombuffer(record.snapshot.multipliers, np.uint8)
         multipliers = multipliers * [item.member_index not in excluded for item in record.updates]
@@ -139,10 +133,16 @@ class PayloadChecker:
             if (ratio := noise.compute_noise_ratio(actual * scales)) < 1 - NOISE_TOLERANCE:
                 detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
                 self._add_violation("sum-noise", record, detail)
+            gain = masked_sum.compute_oversized_gain(actual, is_planned[:, index], *rows)
+            if not is_screened and gain > MAX_OVERSIZED_SHARE_GAIN + COEFFICIENT_TOLERANCE:
+                detail = f"gives a member {gain:.3f} more of class {index} than its weight"
+                self._add_violation("coefficients", record, detail)
             has_cause = is_screened
             for planned in (full, full * ~is_omitted[:, index]):
-                lacks_noise = noise.compute_noise_ratio(planned * scales) < 1 + NOISE_TOLERANCE
-                has_cause |= (actual == planned).all() or (lacks_noise and not actual.any())
+                may_close = noise.compute_noise_ratio(planned * scales) < 1 + NOISE_TOLERANCE
+                gain = masked_sum.compute_oversized_gain(planned, planned > 0, *rows)
+                may_close |= gain > MAX_OVERSIZED_SHARE_GAIN - COEFFICIENT_TOLERANCE
+                has_cause |= (actual == planned).all() or (may_close and not actual.any())
                 has_cause |= not masked_sum.is_spread(planned, *rows)
             if not has_cause:
                 self._add_violation("coefficients", record, "lowers a weight without a cause")

@@ -1,0 +1,91 @@
+"""A sum gives no member more than its weight's share, although it must be spread over many rows."""
+
+from itertools import islice
+
+import numpy as np
+import pytest
+
+from fedauc.masking.plan import MAX_OVERSIZED_SHARE_GAIN, create_plan
+from fedauc.masking.quantization import compute_batch_scales
+from fedauc.screening.admission import compute_class_weights
+from fedauc.training.batches import BatchSelector
+from fedauc.training.interface import TrainingError
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.training.support import Job, create_consortium
+
+
+@pytest.fixture
+def without_ceilings(monkeypatch):
+    monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: None)
+
+
+def compute_fraud_shares(row_counts, weights, multipliers, min_sum_rows):
+    sizes, indexes = np.c_[row_counts, 0 * row_counts], np.arange(len(row_counts))
+    arguments = np.c_[weights, 0 * weights], indexes < 0, True, np.random.default_rng(0)
+    plan = create_plan(indexes, indexes, sizes, *arguments, min_sum_rows)
+    integers = plan.compute_weights(plan.compute_levels(multipliers, min_sum_rows))
+    shares = (integers * compute_batch_scales(sizes))[:, 0]
+    return shares / (shares.sum() or 1)
+
+
+@pytest.mark.parametrize(
+    ("fraud_counts", "min_sum_rows"),
+    [([500] + [3] * 9, 32), ([500] + [30] * 9, 300), ([500] * 4 + [10] * 6, 32)],
+)
+def test_holder_without_ceilings_has_a_fifth_of_a_sum(fraud_counts, min_sum_rows, without_ceilings):
+    consortium = create_consortium([(count, 200) for count in fraud_counts])
+    results = islice(run_rounds(consortium, TrainingSettings(min_sum_rows=min_sum_rows)), 3)
+    shares = [item.trace.opened.aggregate.coefficients[0, 0] for item in results]
+    assert shares == pytest.approx([0, 0.2, 0.2], abs=0.001)
+
+
+def test_batches_within_their_weights_open_the_sums_that_oversized_batches_cannot():
+    for seed in range(300):
+        generator = np.random.default_rng(seed)
+        counts = generator.lognormal(2, 2.5, generator.integers(3, 30)).astype(int).clip(1, 4096)
+        weights = compute_class_weights(counts[:, None], np.full((len(counts), 1), np.nan))[:, 0]
+        min_sum_rows, multipliers = int(generator.choice([32, 100, 300])), np.ones(len(counts))
+        for sizes in (counts, np.ceil(weights).astype(int)):
+            shares = compute_fraud_shares(sizes, weights, multipliers, min_sum_rows)
+            assert (shares <= weights / weights.sum() + MAX_OVERSIZED_SHARE_GAIN).all(), seed
+        assert shares.any() == (sizes.sum() >= min_sum_rows), seed
+
+
+def test_excluded_member_does_not_give_its_accomplice_the_sum():
+    counts, weights = np.array([500] + [34] * 9), np.array([76.5] + [34] * 9)
+    assert compute_fraud_shares(counts, weights, np.arange(10) != 1, 300)[0] <= 76.5 / 348.5
+
+
+def test_oversized_batch_closes_no_sum_that_the_other_rows_can_fill():
+    counts, weights = np.array([4096, 1] + [20] * 8), np.array([60.0, 60] + [20] * 8)
+    assert compute_fraud_shares(counts, weights, np.ones(10), 32).all()
+
+
+def test_batch_limits_follow_the_ceilings_and_survive_a_failover():
+    consortium = create_consortium([(6, 200), (12, 200)] + [(3, 200)] * 8)
+    job = Job(consortium, TrainingSettings(sum_noise=0), min_class_rows=1)
+    rows = create_consortium([(2000, 200)]).members[0]
+    for index in (0, 1):
+        plan = job.engine.create_member_plan(job.plan, index)
+        job.members[index] = type(job.members[index])(plan, rows, 1, 0)
+    for _ in range(3):
+        job.run_round()
+        job.restore_trainer()
+    assert job.trace.plan.batch_sizes[:2].tolist() == [[6, 200], [12, 200]]
+    assert job.trace.opened.aggregate.coefficients[:2, 0] == pytest.approx([1 / 7, 2 / 7], 0.01)
+
+
+@pytest.mark.parametrize("copy_count", [1, 2, 30])
+@pytest.mark.parametrize(("max_size", "expected"), [(3, 5), (7, 7), (20, 20), (32, 32)])
+def test_limited_batch_has_its_limit_or_min_class_rows(copy_count, max_size, expected):
+    generator = np.random.default_rng(0)
+    rows = generator.permutation(generator.random((40, 3), np.float32).repeat(copy_count, 0))
+    indexes, size = BatchSelector(rows, 5).select_indexes(1000, 0, generator, max_size)
+    assert size == len(np.unique(rows[indexes], axis=0)) == expected
+
+
+def test_job_whose_weights_cannot_fill_a_sum_fails_in_its_first_round(without_ceilings):
+    consortium = create_consortium([(500, 200)] + [(1, 200)] * 5)
+    with pytest.raises(TrainingError, match=r"only 8 of their 505 fraud rows.*enroll ceilings"):
+        next(run_rounds(consortium, TrainingSettings()))
