@@ -5,8 +5,11 @@ from contextlib import ExitStack, closing, suppress
 from datetime import timedelta
 from http.client import HTTPSConnection
 
+import pytest
+
+from fedauc.coordinator.fork_server import ForkServer
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
-from fedauc.deployment.provisioning import create_deployment
+from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki import authority
 from fedauc.simulation.local_cluster import reserve_port
 from tests.support import wait_until
@@ -37,3 +40,30 @@ def test_replica_whose_clock_precedes_its_certificate_is_not_ready(tmp_path, mon
 
         assert wait_until(get_readiness) == 503
         assert wait_until(lambda: "by its clock" in (tmp_path / "log").read_text(), 20)
+
+
+@pytest.mark.parametrize("change", ["not_yet_valid", "other_key", "empty_authority", "renewed"])
+def test_new_worker_uses_the_certificate_of_its_replica(tmp_path, monkeypatch, change):
+    with ExitStack() as stack:
+        config = create_replica(tmp_path, stack)
+        fork_server = ForkServer(config)
+        stack.callback(stack.enter_context(fork_server.process).kill)
+        expected = (config.directory / "certificate.pem").read_text()
+        identity = config.credentials.identity
+        if change == "not_yet_valid":
+            monkeypatch.setattr(authority, "CLOCK_SKEW_ALLOWANCE", timedelta(hours=-1))
+        enroll_applicants(tmp_path, [Applicant("replica", "0")])
+        if change == "other_key":
+            (config.directory / "key.pem").write_bytes((tmp_path / "operator/key.pem").read_bytes())
+        elif change == "empty_authority":
+            (config.directory / "ca.pem").write_bytes(b"")
+        elif change == "renewed":
+            expected = (config.directory / "certificate.pem").read_text()
+        assert (config.credentials.identity != identity) == (change == "renewed")
+        stack.enter_context(fork_server.request_worker())
+
+        def get_served_certificate():
+            with suppress(OSError):
+                return ssl.get_server_certificate((config.listen_host, config.member_port))
+
+        assert wait_until(get_served_certificate) == expected

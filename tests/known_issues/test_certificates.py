@@ -1,19 +1,14 @@
 import shutil
 import ssl
-from contextlib import ExitStack, suppress
-from datetime import timedelta
 
 import pytest
 
 from fedauc.api import Cluster
-from fedauc.coordinator.fork_server import ForkServer
 from fedauc.deployment.config import ReplicaAddress, load_operator_config
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki.authority import Authority, decode_key, encode_certificate
 from fedauc.pki.certificates import Credentials, read_certificate
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
-from tests.coordinator.test_certificate_changes import create_replica
-from tests.support import wait_until
 
 
 def is_server_trusted(authority_path, server_context, host):
@@ -56,27 +51,6 @@ def test_stale_roster_revokes_an_operators_later_certificate(tmp_path):
         cluster.run_command("revoke", directory, "alice", "--role=operator").check_returncode()
         identity = load_operator_config(directory / "operators" / "alice").credentials.identity
         assert identity.serial in cluster.get_leader().revoked_serials
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new worker reads the files afresh")
-def test_new_worker_uses_the_certificate_of_its_replica(tmp_path, monkeypatch):
-    with ExitStack() as stack:
-        config = create_replica(tmp_path, stack)
-        fork_server = ForkServer(config)
-        stack.callback(stack.enter_context(fork_server.process).kill)
-        expected = (config.directory / "certificate.pem").read_text()
-        identity = config.credentials.identity
-        monkeypatch.setattr("fedauc.pki.authority.CLOCK_SKEW_ALLOWANCE", timedelta(hours=-1))
-        enroll_applicants(tmp_path, [Applicant("replica", "0")])
-        if config.credentials.identity != identity:
-            pytest.fail("the replica uses a certificate that is not yet valid")
-        stack.enter_context(fork_server.request_worker())
-
-        def get_served_certificate():
-            with suppress(OSError):
-                return ssl.get_server_certificate((config.listen_host, config.member_port))
-
-        assert wait_until(get_served_certificate) == expected
 
 
 @pytest.mark.xfail(

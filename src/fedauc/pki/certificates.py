@@ -8,8 +8,11 @@
 """
 
 import logging
+import os
 import ssl
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +23,8 @@ from fedauc.pki.authority import (
     CertificateError,
     PrivateKey,
     decode_key,
+    encode_certificate,
+    encode_key,
     is_issued_by,
     read_identity,
 )
@@ -41,7 +46,14 @@ _DASHBOARD = ssl.PROTOCOL_TLS_SERVER, ssl.CERT_NONE
 _SERVER_KINDS = {"replica": [_SERVER, _DASHBOARD], "worker": [_SERVER]}  # By role.
 
 
+class PemFiles(NamedTuple):
+    authority: bytes
+    certificate: bytes
+    key: bytes
+
+
 class _LoadedFiles(NamedTuple):
+    pem_files: PemFiles
     authority: x509.Certificate
     certificate: x509.Certificate
     key: PrivateKey
@@ -69,6 +81,16 @@ class Credentials:
             return "its certificate is revoked"
         return _describe_invalidity(self._get_files().certificate)
 
+    def get_pem_files(self) -> PemFiles:
+        """Return the contents that are in use, which can differ from those on disk."""
+        return self._get_files().pem_files
+
+    def set_previous_files(self, pem_files: PemFiles) -> None:
+        """Use a parent process's `pem_files` for as long as it would refuse those on disk."""
+        authority = x509.load_pem_x509_certificate(pem_files.authority)
+        certificate = x509.load_pem_x509_certificate(pem_files.certificate)
+        self._cached = None, _load_files(authority, certificate, decode_key(pem_files.key))
+
     def get_client_context(self) -> ssl.SSLContext:
         return self._get_context(_CLIENT)
 
@@ -89,7 +111,8 @@ class Credentials:
         return signatures.verify_key(authority, masking_key, signature, self.revocations.serials)
 
     def _get_context(self, kind: _ContextKind) -> ssl.SSLContext:
-        return self._get_files().contexts.get(kind) or self._create_context(*kind)
+        files = self._get_files()
+        return files.contexts.get(kind) or _create_context(files.pem_files, *kind)
 
     def _get_files(self) -> _LoadedFiles:
         cached_stamp, previous = self._cached
@@ -127,22 +150,45 @@ class Credentials:
         key = decode_key((self.directory / KEY_FILE).read_bytes())
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
-        identity = read_identity(certificate)
-        kinds: list[_ContextKind] = [_CLIENT, *_SERVER_KINDS.get(identity.role, [])]
-        contexts = {kind: self._create_context(*kind) for kind in kinds}
-        return _LoadedFiles(authority, certificate, key, identity, contexts)
+        return _load_files(authority, certificate, key)
 
-    def _create_context(self, protocol: int, verify_mode: ssl.VerifyMode) -> ssl.SSLContext:
-        context = ssl.SSLContext(protocol)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        # The transport checks the replica id in the certificate instead of the host name.
-        context.check_hostname = False
-        context.verify_mode = verify_mode
-        if protocol == ssl.PROTOCOL_TLS_SERVER:
-            context.num_tickets = 0  # No client resumes a session, and tickets cost CPU time.
-        context.load_verify_locations(self.directory / AUTHORITY_FILE)
-        context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
-        return context
+
+def _load_files(
+    authority: x509.Certificate, certificate: x509.Certificate, key: PrivateKey
+) -> _LoadedFiles:
+    pem_files = PemFiles(
+        encode_certificate(authority), encode_certificate(certificate), encode_key(key)
+    )
+    identity = read_identity(certificate)
+    kinds: list[_ContextKind] = [_CLIENT, *_SERVER_KINDS.get(identity.role, [])]
+    contexts = {kind: _create_context(pem_files, *kind) for kind in kinds}
+    return _LoadedFiles(pem_files, authority, certificate, key, identity, contexts)
+
+
+def _create_context(
+    pem_files: PemFiles, protocol: int, verify_mode: ssl.VerifyMode
+) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The transport checks the replica id in the certificate instead of the host name.
+    context.check_hostname = False
+    context.verify_mode = verify_mode
+    if protocol == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0  # No client resumes a session, and tickets cost CPU time.
+    context.load_verify_locations(cadata=pem_files.authority.decode())
+    with _open_pipe(pem_files.certificate) as certificate, _open_pipe(pem_files.key) as key:
+        context.load_cert_chain(certificate, key)
+    return context
+
+
+@contextmanager
+def _open_pipe(data: bytes) -> Iterator[str]:
+    """Yield a path that returns `data` once, for `ssl`, which loads keys only from paths."""
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor, "rb"):
+        with os.fdopen(write_descriptor, "wb") as pipe:
+            pipe.write(data)  # A key or certificate is smaller than the smallest pipe buffer.
+        yield f"/dev/fd/{read_descriptor}"
 
 
 def _describe_invalidity(certificate: x509.Certificate) -> str:
