@@ -1,12 +1,11 @@
 # A model differs from its settings (open)
 
-**Found by** an independent model tester, and confirmed by tests. Neither is fixed.
+**Found by** an independent model tester, and confirmed by a test.
 
 | Symptom | Cause |
 |---|---|
 | A cold start with over 1,024 numeric columns has no squares, so it may miss a difference in variance | An embedding has 2,048 terms |
-| In a warm start, a `[model]` table that equals the defaults is replaced by the parent's | A default looks like an absent key |
 
 **Next attempt.** `min_basis_count = 1` for cold starts of up to about 1,500 columns, with measurements of the AUC.
 
-**Tests.** Expected failures in `tests/known_issues/test_model_settings.py`.
+**Test.** An expected failure in `tests/known_issues/test_model_settings.py`.

@@ -58,14 +58,24 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
         return TrainingSettings(**{name: getattr(self, name) for name in names})
 
 
+class ExplicitDefaultModelJobSpec(JobSpec, frozen=True, kw_only=True):
+    """A job file whose `[model]` keys equal the defaults, so a warm start must not replace them.
+
+    A field would change the encoding of `JobSpec`, and so the digests of stored requests.
+    """
+
+
 def load_job_spec(path: Path) -> JobSpec:
     """Read a job file. A relative path is resolved against the file's directory."""
     try:
         with report_file_errors(path):
             text = path.read_text(encoding="utf-8-sig")
-        spec = convert_settings(msgspec.toml.decode(text), JobSpec)
+        fields = msgspec.toml.decode(text)
+        spec = convert_settings(fields, JobSpec)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise JobFileError(f"{path}: {error}") from error
+    if spec.warm_start_version and fields.get("model") and spec.model == JobSpec().model:
+        spec = ExplicitDefaultModelJobSpec(**msgspec.structs.asdict(spec))
     holdout, reference = (
         name and str(path.parent / name) for name in (spec.holdout, spec.reference)
     )
@@ -96,7 +106,7 @@ def validate_job_spec(spec: JobSpec) -> JobSpec:
         raise TypeError(f"a value has the unsupported type {type(value).__name__}")
 
     try:
-        return convert_settings(msgspec.to_builtins(spec, enc_hook=convert_value), JobSpec)
+        return convert_settings(msgspec.to_builtins(spec, enc_hook=convert_value), type(spec))
     except (msgspec.ValidationError, TypeError) as error:
         raise JobFileError(f"invalid JobSpec: {error}") from error
 

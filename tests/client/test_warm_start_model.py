@@ -1,0 +1,34 @@
+"""A warm start has its parent's `[model]`, and refuses a job file that states another."""
+
+import msgspec
+import pytest
+
+from fedauc.client.submission import resolve_warm_start
+from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from fedauc.protocol.job import JobFileError, JobSpec, load_job_spec, validate_job_spec
+from tests.client.support import create_basis_model
+
+FEATURE_SPEC = FeatureSpec((CategoricalFeature("shop", ("a",)),))
+
+
+def load_warm_start(directory, model_table):
+    (directory / "job.toml").write_text(f'warm_start_version = "latest"\n{model_table}')
+    return validate_job_spec(load_job_spec(directory / "job.toml"))
+
+
+@pytest.mark.parametrize("key", ["unit_count = 40", "head_count = 2", "unit_count = 41"])
+def test_model_table_that_differs_from_the_parents_is_refused(tmp_path, key):
+    spec = load_warm_start(tmp_path, f"[model]\n{key}")
+    with pytest.raises(JobFileError, match=r"warm_start_version=7 has another \[model\]"):
+        resolve_warm_start(spec, create_basis_model(FEATURE_SPEC, unit_count=4))
+
+
+@pytest.mark.parametrize(
+    ("model_table", "unit_count"),
+    [("", 4), ("[model]", 4), ("[model]\nunit_count = 4", 4), ("[model]\nunit_count = 40", 40)],
+)
+def test_absent_or_equal_model_table_gives_the_parents(tmp_path, model_table, unit_count):
+    parent = create_basis_model(FEATURE_SPEC, unit_count=unit_count)
+    spec = resolve_warm_start(load_warm_start(tmp_path, model_table), parent)
+    expected = JobSpec(warm_start_version=parent.version, model=parent.model_settings)
+    assert msgspec.json.encode(spec) == msgspec.json.encode(expected)
