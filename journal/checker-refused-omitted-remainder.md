@@ -1,18 +1,19 @@
-# The history checker refused a remainder that was rightly left out
+# The history checker did not know which small terms are left out
 
-**Found by** a model developer: about 1 in 500 whole-system schedules reported "lowers a weight without a cause".
+**Found by** a model developer: about 1 in 500 whole-system schedules reported "lowers a weight without a cause". A model reviewer found that the first fix was too loose.
 
 **Cause.** The checker was wrong. Screening had lowered the weight of a member with 7 fraud rows, so its
 [remainder](../docs/masking.md#what-is-refused) was left out of the next rounds, in which all multipliers were full. The checker
-knew only causes within one version. An audited `fedauc simulate` could fail in the same way.
+knew only causes within one version.
 
-**Fix.** The checker derives possible suspects from each member's last eight versions. It accepts the omission only of a
-whole remainder of under 32 rows that has one. The log does not record an implausible norm, so in a job without
-reference rows, every member that has had an update applied is a possible suspect.
+**First fix, replaced.** The checker accepted an omission for every *possible* suspect. Without reference rows that was every member, and it never required an omission.
 
-A later change let the leader omit a suspect's minor term too, and made the limit of small batches depend on ceilings. Reading
-it showed that the checker lacked both rules, and it now has them.
+**Fix.** Each version records the members that it made suspects. From those, the checker derives exactly which terms are left out, and reports a missing
+omission as well as an extra one. It also checks the list: each suspect needs a cause in that version, and each cause a suspect. Two things stay unverified,
+because the log lacks them: whether a term of 32 rows or more shared a voided group, and, without reference rows, the expected norm that makes *all* members suspects.
 
-**Tests.** `test_remainder_may_be_left_out_only_for_a_suspect` and the two after it in tests/simulation/checker/test_history.py.
+A random test of this found an older false violation. A weight limit of exactly 137 rows came out as 137.00000000000009, and counted as 138. Both sides now round it.
 
-**Cost.** None in the product.
+**Tests.** `tests/simulation/checker/test_suspects.py`. Its random jobs had that one violation on 150 seeds, and none on 210 after the rounding.
+
+**Cost.** A few bytes per suspect in the log.

@@ -12,6 +12,10 @@ members have no fraud row, which would let a round go on without the main holder
 **Test.** `test_declaration_of_a_missing_member_with_ceilings_never_removes_a_quorum`.
 
 **Cost.** A round may go on without an honest member that fills more of its ceiling than the others do, as a job's first round always could.
+So the promised half of each class's weight does not hold for such a member: five members with 100 fraud rows and ceilings of 150 go on without one that
+declared 600 of 600. No rule keeps both promises. Had that member never reported, it would weigh 400, and the five would be a quorum by themselves. If it
+really has 400 rows, declares 600 and goes silent, the job must go on. If it has 600 and crashes, the round must wait. The leader receives the same messages
+in both cases. `test_round_waits_for_a_member_with_ceilings_that_declared_most_of_a_class` is the expected failure.
 
 **Not fixed: members without ceilings.** Three of them can declare 60% of a class and go silent. The leader receives the same messages
 as from three honest holders of 60% that lose their connections, for whom the quorum rule must wait. Their counts in earlier jobs are

@@ -12,4 +12,18 @@ weight, whichever member caused that. Otherwise they could take turns, or hide b
 
 **Cost.** Up to 31 rows of a class are left out for eight rounds, also after an honest holder lost weight. Attackers can still void the holder in one round of nine.
 
-**Not fixed.** A class of under 64 rows in small terms is one group, which one member can void in every round.
+## A class that is one group
+
+A class of under 64 rows in small terms is one group, and so can one of up to 93 be. A member that its other class had exposed voided it in every round.
+Its small term is now left out while its newest weight is at most half (`test_excluded_member_does_not_void_the_only_group_of_a_class`).
+That costs nothing: in one group, it would lower every member alike.
+
+**Not fixed: a member that lies only in that class.** All members of the group have the same products, and a second group would have under 32 rows.
+Leaving out other members in each round could find it, but only if over 32 honest rows remain. That was not built.
+
+**Not fixed: a false histogram voids its group's scores.** Only the group's total is opened, and it is the same whichever member sent the negative count.
+Opening the members' own histograms would show scores of under 32 rows. Keeping the positive counts is worse than voiding: a member with one row can
+put 100 scores into one bin, against 31 honest ones, and one negative count restores its total. Checking each histogram under its mask needs a proof of
+validity between the two holders, which was not built. Voiding every group cost 0.0005 AUC ([masking.md](masking.md)).
+
+Both are expected failures in `tests/known_issues/test_hostile_members.py`.

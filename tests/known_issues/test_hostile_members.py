@@ -100,8 +100,10 @@ def test_false_histogram_does_not_void_the_scores_of_honest_members():
     assert 0 in segment.groups["class_index"]
 
 
-@expect_failure(reason="a class of under 64 rows is one group, which has its lowest member's level")
-def test_excluded_member_does_not_void_the_only_group_of_a_class():
+@expect_failure(
+    reason="a class of under 64 rows is one group, whose members have the same products"
+)
+def test_false_gradient_does_not_void_the_only_group_of_its_class():
     job = Job(
         create_consortium([(3, 300)] * 20),
         TrainingSettings(model=SETTINGS["model"]),
@@ -109,9 +111,17 @@ def test_excluded_member_does_not_void_the_only_group_of_a_class():
     )
     for _ in range(4):
         updates = job.compute_updates()
-        updates[0].gradients[1] *= -1
+        updates[0].gradients[0] *= -100
         job.apply_updates(updates)
-    assert job.trace.opened.aggregate.coefficients[:, 0].any()
+    coefficients = job.trace.opened.aggregate.coefficients[:, 0]
+    assert coefficients.any() and not coefficients[0]
+
+
+@expect_failure(reason="a missing member's declaration may be false, so the quorum ignores it")
+def test_round_waits_for_a_member_with_ceilings_that_declared_most_of_a_class():
+    row_counts, is_present = np.array([(600, 100)] + [(100, 100)] * 5), np.arange(6) > 0
+    quorum = create_quorum([(600, 150)] + [(150, 150)] * 5, row_counts, np.ones(6, bool))
+    assert quorum.find_shortfall(is_present) is not None
 
 
 @expect_failure(reason="without ceilings, a false row count cannot be told from a true one")

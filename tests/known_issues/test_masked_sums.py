@@ -64,7 +64,7 @@ def test_liar_does_not_put_honest_members_into_small_groups_with_two_replicas():
         )
 
 
-@expect_failure(reason="the opening rules count rows, not members")
+@expect_failure(reason="a step on a class that one member holds is a step along its gradient")
 def test_sum_that_is_one_members_gradient_is_not_opened():
     plan = create_test_plan([(3000, 100), (1, 500)] + [(0, 500)] * 7)
     weights = plan.compute_shares()[:, 0] * plan.get_term_levels(compute_full_levels(plan))[:, 0]

@@ -48,8 +48,8 @@ def compute_unenrolled_limits(
 ) -> list[float]:
     """Return the highest weight, in each class, of a member without ceilings."""
     enrolled_totals = np.nansum(np.minimum(row_counts, row_ceilings), axis=0)
-    return [
-        UNENROLLED_SHARE * total or compute_share_limit(counts, UNVERIFIED_SHARE)
+    return [  # Rounding keeps a whole limit whole, so that it does not count as one more row.
+        round(UNENROLLED_SHARE * total or compute_share_limit(counts, UNVERIFIED_SHARE), 9)
         for total, counts in zip(
             enrolled_totals, np.fmin(row_counts, row_ceilings, dtype=np.float64).T, strict=True
         )

@@ -94,6 +94,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     is_waiting_round: bool = False  # Whether the next round waits for slow members.
     multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
+    suspects: list[int] = []  # The indexes of the members that this version made suspects.
 
 
 class LocalTrainer(Protocol):

@@ -1,5 +1,4 @@
 import copy
-import itertools
 import math
 
 import msgspec
@@ -22,8 +21,6 @@ from fedauc.simulation.checker.events import (
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.checker.masked_sum import FULL_SCALE_ROWS, TYPICAL_NORM, unmask_payload
 from fedauc.simulation.checker.violations import MAX_MESSAGES_PER_RULE
-from fedauc.training.interface import Validation
-from fedauc.training.participation import Participation
 from tests.simulation.checker.support import ROW_COUNTS, record_history
 
 replace = msgspec.structs.replace
@@ -279,45 +276,6 @@ def test_masking_rule_is_not_obeyed(history, multipliers, levels, has_wrapped, e
     snapshot = replace(record.snapshot, multipliers=bytes(multipliers))
     history.replace_record(record, masking=masking, snapshot=snapshot)
     assert any(expected in violation for violation in history.list_violations())
-
-
-@pytest.mark.parametrize("cause", [None, "multiplier", "no reference"])
-def test_remainder_may_be_left_out_only_for_a_suspect(monkeypatch, cause):
-    """Member 3 has the only small fraud batch. It is a suspect from version 2."""
-    round_indexes = itertools.count()
-    monkeypatch.setattr(
-        Participation,
-        "find_suspects",
-        lambda _, indexes: (indexes == 3) & bool(next(round_indexes)),
-    )
-    history = record_history([*ROW_COUNTS[:5], (40, 100)])
-    assert history.find_record(version=4).masking.levels[6] == 0
-    validation = Validation(
-        auc=0.9, selected_version=0, is_step_rejected=False, reference_positive_count=100
-    )
-    if cause != "no reference":
-        for version in range(1, 5):
-            history.replace_snapshot(history.find_record(version=version), validation=validation)
-    if cause == "multiplier":
-        multipliers = bytes([16, 16, 16, 1, 16, 16])
-        history.replace_snapshot(history.find_record(version=1), multipliers=multipliers)
-    violation = "coefficients: version 2 lowers a weight without a cause"
-    assert (violation in history.list_violations()) == (cause is None)
-
-
-@pytest.mark.parametrize(("fraud_row_count", "expected"), [(1, set()), (20, {"coefficients"})])
-def test_only_a_minor_term_may_be_left_out_alone(monkeypatch, fraud_row_count, expected):
-    round_indexes = itertools.count()
-    monkeypatch.setattr(
-        Participation,
-        "find_suspects",
-        lambda _, indexes: (indexes == 3) & bool(next(round_indexes)),
-    )
-    monkeypatch.setattr("fedauc.masking.plan.MAX_MINOR_SHARE_RATIO", 1)
-    row_counts = [(400, 100), (25, 200), (25, 300), (fraud_row_count, 200), (0, 400), (40, 100)]
-    history = record_history(row_counts, sum_noise=0.0)
-    assert history.find_record(version=4).masking.levels[6] == 0
-    assert history.find_violated_rules() == expected
 
 
 @pytest.mark.parametrize("min_sum_rows", [32, 64, 100])

@@ -158,7 +158,7 @@ class LogChecker:
             self._check_quorum(job, record)
             if self._read_payload:
                 payloads = _read_payloads(self._read_payload, record.updates, sent_updates)
-                job.payload_checker.check_version(record, job.class_weights.values, payloads)
+                job.payload_checker.check_version(record, job.class_weights, payloads)
 
         self._version, self._digest = record.version, digest
         last_send_time = max([sent.first_send_time for sent in sent_updates], default=-math.inf)

@@ -28,8 +28,9 @@ from fedauc.simulation.checker.sum_noise import (
     decode_row_deviations,
     limit_short_batches,
 )
-from fedauc.simulation.checker.suspects import SuspectTracker
+from fedauc.simulation.checker.suspects import SuspectTracker, find_suspect_violation
 from fedauc.simulation.checker.violations import Rule, Violations
+from fedauc.simulation.checker.weights import ClassWeights
 
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
@@ -55,6 +56,7 @@ class PayloadChecker:
     def __init__(self, spec: JobSpec, snapshot: Snapshot, violations: Violations) -> None:
         self._spec = spec
         self._gradient_norms, self._broadcast = snapshot.gradient_norms, snapshot.broadcast
+        self._is_waiting_round = snapshot.is_waiting_round
         self._violations = violations
         self._suspects = SuspectTracker()
         self._pool: dict[int, NDArray[np.int64]] = {}  # Each entry's scoring version, newest first.
@@ -62,13 +64,16 @@ class PayloadChecker:
     def check_version(
         self,
         record: VersionCommitted,
-        class_weights: NDArray[np.float64],
+        member_weights: ClassWeights,
         sent: Iterable[tuple[bytes, bytes, bytes]],
     ) -> None:
-        """`sent` has each update's two payloads and mask key. `class_weights` is by member."""
+        """`sent` has each update's two payloads and mask key."""
         encoded_length = len(record.snapshot.aggregate) // 8
-        member_count = len(class_weights)
-        class_weights = class_weights[[update.member_index for update in record.updates]]
+        member_indexes = [update.member_index for update in record.updates]
+        class_weights = member_weights.values[member_indexes]
+        member_count = len(member_weights.values)
+        is_dominated = member_weights.find_dominated_classes(member_indexes)
+        is_dominated &= not self._is_waiting_round
         try:
             payloads = [
                 masked_sum.unmask_payload(*fields, update.base_version, encoded_length)
@@ -83,13 +88,14 @@ class PayloadChecker:
             class_weights = limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(record, class_weights, batch_sizes)
+            weights = self._check_levels(record, class_weights, batch_sizes, is_dominated)
             self._check_aggregate(record, payloads, weights, batch_sizes)
             self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
             self._add_violation("aggregate", record, f"is malformed: {error}")
         self._gradient_norms = record.snapshot.gradient_norms
         self._broadcast = record.snapshot.broadcast
+        self._is_waiting_round = record.snapshot.is_waiting_round
 
     def _add_violation(self, rule: Rule, record: VersionCommitted, detail: str) -> None:
         self._violations.add_violation(rule, f"version {record.version} {detail}")
@@ -99,6 +105,7 @@ class PayloadChecker:
         record: VersionCommitted,
         class_weights: NDArray[np.float64],
         batch_sizes: NDArray[np.int64],
+        is_dominated: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         """Return the terms' integer weights."""
         levels = np.frombuffer(record.masking.levels, np.uint8).reshape(batch_sizes.shape)
@@ -109,16 +116,20 @@ class PayloadChecker:
         if (levels > np.minimum(multipliers, FULL_LEVEL)[:, None]).any():
             self._add_violation("coefficients", record, "has a level above screening's multiplier")
         row_counts = np.minimum(batch_sizes, np.ceil(class_weights)) * (base_weights > 0)
+        row_counts *= ~is_dominated & (row_counts.sum(axis=0) >= self._spec.min_sum_rows)
+        if levels[:, is_dominated].any():
+            self._add_violation("coefficients", record, "opens a sum that one member dominates")
         is_omitted = self._suspects.find_omitted_terms(
-            record, levels, class_weights, row_counts, self._spec.min_sum_rows
+            record, class_weights, row_counts, self._spec.min_sum_rows
         )
-        is_screened = (multipliers != FULL_LEVEL).any()
-        # Without screening, a level of 0 for a suspect's small term must not renew the suspicion.
-        is_planned = (base_weights > 0) & (~is_omitted | is_screened)
-        self._suspects.record_version(record, multipliers, levels, is_planned)
+        if levels[is_omitted].any():
+            self._add_violation("coefficients", record, "has a term that must be left out")
+        row_counts[is_omitted] = 0
+        planned_weights = base_weights * (row_counts > 0)
+        is_screened, screened_levels = (multipliers != FULL_LEVEL).any(), levels.copy()
         declared_row_counts = np.array([update.row_counts for update in record.updates])
         for index, row_deviation in enumerate(decode_row_deviations(self._broadcast)):
-            full, actual = FULL_LEVEL * base_weights[:, index], (levels * base_weights)[:, index]
+            full, actual = FULL_LEVEL * planned_weights[:, index], (levels * base_weights)[:, index]
             rows = class_weights[:, index], batch_sizes[:, index], self._spec.min_sum_rows
             if actual.any() and not masked_sum.is_spread(actual, *rows):
                 self._add_violation("coefficients", record, f"isolates rows of class {index}")
@@ -133,19 +144,23 @@ class PayloadChecker:
             if (ratio := noise.compute_noise_ratio(actual * scales)) < 1 - NOISE_TOLERANCE:
                 detail = f"opens class {index} with {ratio:.3f} of the noise that its rows require"
                 self._add_violation("sum-noise", record, detail)
-            gain = masked_sum.compute_oversized_gain(actual, is_planned[:, index], *rows)
+            gain = masked_sum.compute_oversized_gain(actual, full > 0, *rows)
             if not is_screened and gain > MAX_OVERSIZED_SHARE_GAIN + COEFFICIENT_TOLERANCE:
                 detail = f"gives a member {gain:.3f} more of class {index} than its weight"
                 self._add_violation("coefficients", record, detail)
-            has_cause = is_screened
-            for planned in (full, full * ~is_omitted[:, index]):
-                may_close = noise.compute_noise_ratio(planned * scales) < 1 + NOISE_TOLERANCE
-                gain = masked_sum.compute_oversized_gain(planned, planned > 0, *rows)
-                may_close |= gain > MAX_OVERSIZED_SHARE_GAIN - COEFFICIENT_TOLERANCE
-                has_cause |= (actual == planned).all() or (may_close and not actual.any())
-                has_cause |= not masked_sum.is_spread(planned, *rows)
-            if not has_cause:
+            if is_screened or (full.any() and not masked_sum.is_spread(full, *rows)):
+                continue
+            lacks_noise = noise.compute_noise_ratio(full * scales) < 1 + NOISE_TOLERANCE
+            gain = masked_sum.compute_oversized_gain(full, full > 0, *rows)
+            is_oversized = gain > MAX_OVERSIZED_SHARE_GAIN - COEFFICIENT_TOLERANCE
+            if (actual != full).any() and (actual.any() or not (lacks_noise or is_oversized)):
                 self._add_violation("coefficients", record, "lowers a weight without a cause")
+            if not is_oversized:
+                screened_levels[:, index] = FULL_LEVEL * (full > 0)
+        coefficients = planned_weights * np.minimum(batch_sizes / FULL_SCALE_ROWS, 1)
+        if error := find_suspect_violation(record, screened_levels, coefficients, row_counts):
+            self._add_violation("coefficients", record, error)
+        self._suspects.record_version(record)
         return levels * base_weights
 
     def _check_aggregate(

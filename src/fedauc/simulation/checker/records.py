@@ -37,6 +37,8 @@ class Snapshot(msgspec.Struct):
     aggregate: bytes
     findings: list[Finding]
     is_final: bool
+    is_waiting_round: bool = False
+    suspects: list[int] = []
     multipliers: bytes = b""
     validation: dict[str, object] | None = None
 

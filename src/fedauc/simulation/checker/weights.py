@@ -38,7 +38,9 @@ class ClassWeights:
                 limit = UNENROLLED_SHARE * weights.sum() or _find_unverified_limit(
                     counts[~self._is_enrolled]
                 )
-                weights[~self._is_enrolled] = np.minimum(counts[~self._is_enrolled], limit)
+                weights[~self._is_enrolled] = np.minimum(
+                    counts[~self._is_enrolled], round(limit, 9)
+                )
         return values
 
     def find_quorum_shortfall(
@@ -60,17 +62,30 @@ class ClassWeights:
             return f"class shares {shares.round(4)}; {spec.quorum_weight_fraction} is required"
         return None
 
-    def _compute_shares(
-        self, has_declared: NDArray[np.bool_], active_indexes: list[int], reported: list[int]
-    ) -> NDArray[np.float64]:
-        row_counts = self._row_counts * has_declared[:, None]
-        values = self._compute_weights(row_counts)
+    def find_dominated_classes(self, member_indexes: list[int]) -> NDArray[np.bool_]:
+        """Return whether a prompt round of these members must leave each class closed."""
+        weights = self._estimate_weights(self._has_declared)
+        largest = weights[member_indexes].max(axis=0)
+        others = weights[member_indexes].sum(axis=0) - largest
+        absent = np.delete(weights, member_indexes, axis=0).sum(axis=0)
+        has_unknown_rows = not (self._has_declared | self._is_enrolled).all()
+        has_holders = has_unknown_rows | (absent > (1 - ROUNDING_TOLERANCE) * others)
+        return np.asarray(has_holders & (largest > 9 * others))
+
+    def _estimate_weights(self, has_declared: NDArray[np.bool_]) -> NDArray[np.float64]:
+        values = self._compute_weights(self._row_counts * has_declared[:, None])
         # A member that has declared nothing fills its ceilings as the enrolled members do.
         is_known = has_declared & self._is_enrolled
         known_ceilings = self._ceilings[is_known].sum(axis=0)
         known_rows = values[is_known].sum(axis=0)
         fill = np.divide(known_rows, known_ceilings, out=np.ones(2), where=known_ceilings > 0)
-        weights = np.where(has_declared[:, None], values, self._ceilings * fill)
+        return np.where(has_declared[:, None], values, self._ceilings * fill)
+
+    def _compute_shares(
+        self, has_declared: NDArray[np.bool_], active_indexes: list[int], reported: list[int]
+    ) -> NDArray[np.float64]:
+        row_counts = self._row_counts * has_declared[:, None]
+        weights = self._estimate_weights(has_declared)
         expected = self._ceilings * [
             self._compute_median_fill(row_counts, index) for index in (0, 1)
         ]
