@@ -3,7 +3,8 @@
 Column names are published with a job, so a data row must not become the header, even if one of its
 cells equals an expected name, as the label `fraud` can. The evidence for a header is a word above
 a column of numbers, or the label's name above labels. A row without it is a candidate only if it
-precedes the table's other rows and does not look like them.
+precedes the table's other rows and does not look like them. `csv_confirmation.py` checks the
+result before a job publishes it.
 """
 
 import re
