@@ -71,14 +71,37 @@ def test_file_that_a_user_wrote_after_a_run_is_not_deleted(tmp_path, name):
     assert read_files(tmp_path) == expected
 
 
-@pytest.mark.parametrize("name", ["notes.txt", "replica-0.copy.log", "saved/model.safetensors"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "notes.txt",
+        "replica-0.copy.log",
+        "saved/model.safetensors",
+        "deployment/notes.txt",
+        "deployment/operator/job.toml",
+        "deployment/replicas/0/log/notes.txt",
+        "deployment/replicas/0.copy/key.pem",
+        "deployment/members/other/key.pem",
+        "backups/0/notes.txt",
+    ],
+)
 def test_file_that_a_user_wrote_during_a_run_is_not_deleted(tmp_path, name):
     with claim_run_directory(tmp_path):
-        (path := tmp_path / "cluster" / name).parent.mkdir(exist_ok=True)
+        (path := tmp_path / "cluster" / name).parent.mkdir(parents=True, exist_ok=True)
         path.touch()
     with suppress(RunDirectoryError):
         write_run(tmp_path)
     assert path.exists()
+
+
+def test_directory_of_a_simulated_member_is_replaced(tmp_path):
+    with claim_run_directory(tmp_path, ["bank [1]"]):
+        (path := tmp_path / "cluster/deployment/members/bank [1]/key.pem").parent.mkdir(
+            parents=True
+        )
+        path.touch()
+    write_run(tmp_path)
+    assert not path.exists()
 
 
 def test_run_after_a_killed_run_keeps_its_cluster_directory(tmp_path):

@@ -119,7 +119,7 @@ class _Simulation:
         )
         _check_input(settings.replica_count, list(files), spec)
 
-        stack.enter_context(run_directory.claim_run_directory(settings.output_directory))
+        stack.enter_context(run_directory.claim_run_directory(settings.output_directory, files))
         self._directory = directory = settings.output_directory / run_directory.CLUSTER_DIRECTORY
         self._memory = stack.enter_context(monitor_memory())
         start_group = stack.enter_context(supervise_groups())
