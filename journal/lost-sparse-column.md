@@ -5,8 +5,7 @@
   `label_signal`.
 - **Cause:** The first fix for [partly missing values](partly-missing-label-signal.md) required a rise of 60 points,
   which such a column cannot reach.
-- **Fix:** The 60% refer to the earlier values. A rise of 25 points is still required, so that sampling noise in a rare
-  column does not disable the check. The bug thus stays open for columns that were over 75% null
-  (`tests/known_issues/test_sparse_column.py`).
+- **Fix:** The 60% refer to the earlier values. So that sampling noise in a rare column does not disable the check, the
+  rise must be 25 points or 5 standard errors. With only the first condition, columns that were over 75% null still failed.
 - **Test:** `tests/member/test_baselines.py`.
 - **Cost:** Not measured.

@@ -291,7 +291,7 @@ def test_partly_missing_column_still_checks_the_labels(tmp_path, missing_share, 
     assert bank.run_day(change_columns).get("label_signal", False) == is_offset
 
 
-@pytest.mark.parametrize("missing_share", [0.45, 0.6])
+@pytest.mark.parametrize("missing_share", [0.45, 0.6, 0.8, 0.9])
 def test_lost_sparse_column_is_no_label_fault(tmp_path, missing_share):
     bank = WindowBank(tmp_path, day_count=0)
 

@@ -187,8 +187,12 @@ def _select_intact_columns(
 ) -> NDArray[np.bool_]:
     """A column that is faulty or has lost most values has no signal, even with valid labels."""
     shares = _get_missing_shares(profile)
-    # The loss must be `MIN_SHARE_INCREASE` of the rows and `GROSS_SHARE` of a baseline's values.
-    limits = np.minimum(shares - MIN_SHARE_INCREASE, 1 - (1 - shares) / (1 - GROSS_SHARE))
+    # The loss must be `GROSS_SHARE` of a baseline's values. It must also be `MIN_SHARE_INCREASE`
+    # of the rows, or else beyond the sampling noise of a sparse column (see `_has_changed`).
+    row_count = max(profile.classes[profile.main_class].row_count, 1)
+    roots = np.sqrt(1 - shares) + FAULT_STANDARD_ERRORS / math.sqrt(2 * row_count)
+    limits = np.maximum(shares - MIN_SHARE_INCREASE, 1 - roots**2)
+    limits = np.minimum(limits, 1 - (1 - shares) / (1 - GROSS_SHARE))
     fuller_counts = sum(_get_missing_shares(item) <= limits for item in baselines)
     is_valid = np.array([(profile, column) not in column_faults for column in columns], np.bool_)
     return is_valid & (2 * fuller_counts <= len(baselines))
