@@ -7,7 +7,9 @@ import pytest
 
 from fedauc.data import csv_parsing
 from fedauc.data.errors import DataError
+from fedauc.data.loading import read_holdout
 from fedauc.data.selection import Selection
+from fedauc.data.spec import FeatureSettings
 from fedauc.data.tables import Dataset
 from tests.data.support import create_table, fit_holdout, get_feature, replace_column
 
@@ -36,7 +38,14 @@ def write_spark_csv(path, texts):
 @pytest.mark.parametrize("eager_column", [None, "id"])
 def test_quotes_that_spark_escaped_are_read(tmp_path, monkeypatch, eager_column):
     monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", 128)
-    expected = ['SIA "Dzintars"', '"Blue" Door, Inc', 'a\\b "c", d', "plain"] * 20
+    expected = [
+        'SIA "Dzintars"',
+        '"Blue" Door, Inc',
+        'a\\b "c", d',
+        "plain",
+        'TV 32"',
+        '"a", b',
+    ] * 20
     write_spark_csv(tmp_path / "rows.csv", expected)
     assert read_cells(tmp_path / "rows.csv", eager_column) == expected
 
@@ -50,6 +59,16 @@ def test_any_text_of_spark_is_read_exactly_or_refused(tmp_path):
             assert read_cells(tmp_path / "rows.csv") == expected
         except DataError:
             assert any(text.partition('"')[2][:1] in ("", ",") for text in expected if '"' in text)
+
+
+@pytest.mark.parametrize("chunk_bytes", [64, 1 << 22])
+def test_last_quoted_cell_of_spark_may_end_in_a_quote(tmp_path, monkeypatch, chunk_bytes):
+    monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", chunk_bytes)
+    monkeypatch.setattr(csv_parsing, "MAX_QUOTED_ROW_BYTES", 256)
+    for plain_count in 0, 3, 200:
+        expected = ['TV 32"', *["plain"] * plain_count] * 2
+        write_spark_csv(tmp_path / "rows.csv", expected)
+        assert read_cells(tmp_path / "rows.csv") == expected
 
 
 def test_backslash_in_a_standard_file_stays(tmp_path):
@@ -90,3 +109,12 @@ def test_word_before_a_time_is_a_category(tmp_path, template):
     values = [template.format(1 + index % 4) for index in range(300)]
     spec = fit_holdout(tmp_path, replace_column(create_table(), "slot", values)).spec
     assert not spec.ignored_columns
+
+
+def test_integers_with_points_for_missing_values_are_refused(tmp_path):
+    cells = [*range(40), "."] * 6
+    lines = (f"{cell},{index % 7 == 0}\n" for index, cell in enumerate(cells))
+    (path := tmp_path / "rows.csv").write_text("count,label\n" + "".join(lines))
+    with pytest.raises(DataError, match=r"row 42, column 'count'.*missing value as an empty cell"):
+        read_holdout(path, "label", FeatureSettings())
+    assert read_holdout(path, "label", FeatureSettings(categorical=("count",))).spec.features

@@ -60,24 +60,17 @@ class CsvParser:
     ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield cells with row numbers. Blank rows of the wrong length are skipped."""
         last_row, partial_row = self.layout.header_row, b""
-        with ThreadPoolExecutor(thread_count) as executor:
-            chunks = self._read_chunks(min(max_chunk_bytes, CHUNK_BYTES))
-            for data, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
-                try:
-                    chunk = (
-                        self._parse_chunk(partial_row + data) if partial_row else future.result()
-                    )
-                except UnicodeDecodeError as error:
-                    row_number = last_row + 1 + error.object.count(b"\n", 0, error.start)
-                    raise DataError(NOT_UTF8_REASON, self.path, row=row_number) from error
+        try:
+            for chunk in self._parse_chunks(thread_count, min(max_chunk_bytes, CHUNK_BYTES)):
                 self._check_rows(chunk, last_row)
                 row_count = chunk.cells.num_rows + len(chunk.invalid_rows)
                 row_numbers = np.arange(last_row + 1, last_row + 1 + row_count)
                 skipped_indexes = [row.number - 1 for row in chunk.invalid_rows]
                 yield chunk.cells, np.delete(row_numbers, skipped_indexes)
                 last_row, partial_row = last_row + row_count, chunk.partial_row
-                if len(partial_row) > MAX_QUOTED_ROW_BYTES:
-                    break
+        except UnicodeDecodeError as error:
+            row_number = last_row + 1 + error.object.count(b"\n", 0, error.start)
+            raise DataError(NOT_UTF8_REASON, self.path, row=row_number) from error
         if partial_row:
             reason, detail = "a quoted cell has no closing quote", f"{partial_row.decode()!r:.80}"
             raise DataError(reason, self.path, row=last_row + 1, detail=detail)
@@ -91,6 +84,25 @@ class CsvParser:
         # The quote is literal in a row of its own, and otherwise closes the open cell. In both
         # cases the last row has too many cells.
         return 'x"' + self.layout.delimiter * len(self.layout.column_names)
+
+    def _parse_chunks(self, thread_count: int, chunk_bytes: int) -> Iterator[_ParsedChunk]:
+        partial_row = b""
+        with ThreadPoolExecutor(thread_count) as executor:
+            chunks = self._read_chunks(chunk_bytes)
+            for data, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
+                chunk = self._parse_chunk(partial_row + data) if partial_row else future.result()
+                yield chunk
+                if len(chunk.partial_row) > MAX_QUOTED_ROW_BYTES:
+                    yield (chunk := self._parse_unclosed_row(chunk.partial_row))
+                if len(partial_row := chunk.partial_row) > MAX_QUOTED_ROW_BYTES:
+                    return
+        if partial_row:
+            yield self._parse_unclosed_row(partial_row)
+
+    def _parse_unclosed_row(self, data: bytes) -> _ParsedChunk:
+        """No quote closes the cell under RFC 4180, so it may end in a quote that Spark escaped."""
+        data = convert_backslash_escapes(data, self.layout.delimiter.encode())
+        return self._parse_chunk(data + f"{self._sentinel}\n".encode())
 
     def _read_chunks(self, chunk_bytes: int) -> Iterator[bytes]:
         """Yield consecutive whole lines, followed by the sentinel row."""

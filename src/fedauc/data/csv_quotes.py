@@ -13,20 +13,31 @@ _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
 def convert_backslash_escapes(data: bytes, delimiter: bytes) -> bytes:
     """Double the quotes in each cell that escapes them with a backslash, as Spark does.
 
-    Such a cell has one reading: under RFC 4180, text would follow its closing quote.
+    Such a cell has one reading: under RFC 4180, text would follow its closing quote, or the rest
+    of its row would be invalid.
     """
     if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
         return data
-    boundaries = re.escape(delimiter) + b"\r\n"
-    escaped_text = rb'(?:[^"\\\r\n]|\\[^"\r\n])*+\\"(?![%b"])(?:[^"\\\r\n]|\\.)*+' % boundaries
-    pattern = rb'"(?<![^%b]")(?:(%b)"(?=[%b])|[^"]*(?:""[^"]*)*")'
+    parts = {b"delimiter": re.escape(delimiter), b"ends": re.escape(delimiter) + b"\r\n"}
+    parts[b"text"] = rb'(?:[^"\\\r\n]|\\[^\r\n])*+'
+    parts[b"prefix"] = rb'(?:[^"\\\r\n]|\\[^"\r\n])*+\\"'  # Up to the first escaped quote.
+    row_end = rb'(?:%(delimiter)b(?:"TEXT"|[^"%(ends)b]*+))*+[\r\n]' % parts
+    parts[b"escaped_row_end"] = row_end.replace(b"TEXT", parts[b"text"])
+    parts[b"standard_row_end"] = row_end.replace(b"TEXT", rb'(?:[^"]|"")*+')
+    pattern = (
+        rb'"(?<![^%(ends)b]")(?:'
+        rb'(?=%(prefix)b(?:[^%(ends)b"]|(?P<ambiguous>)))'
+        rb'(?(ambiguous)(?!(?:[^"]|"")*+"%(standard_row_end)b))'
+        rb'(?P<text>%(text)b)"(?=(?(ambiguous)%(escaped_row_end)b|[%(ends)b]))'
+        rb'|[^"]*(?:""[^"]*)*")'
+    ) % parts
 
     def convert_cell(match: re.Match[bytes]) -> bytes:
-        if match[1] is None:
+        if match["text"] is None:
             return match[0]
-        return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", match[1]).replace(b'"', b'""')
+        return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", match["text"]).replace(b'"', b'""')
 
-    return re.sub(pattern % (boundaries, escaped_text, boundaries), convert_cell, data)
+    return re.sub(pattern, convert_cell, data)
 
 
 def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:
