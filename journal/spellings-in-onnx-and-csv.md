@@ -6,9 +6,15 @@
   The encoder keeps the point if the spec lists the code only with it.
 - **Tests:** `tests/client/test_spelled_values.py`.
 - **Cost:** a second table of public lookup values, and about 12,000 compositions in a graph with hidden values. Speed was not measured.
+- **Later fixes:**
+  - The graph rewrites an integer with digit groups or an exponent to its digits, in a branch that runs only if a cell has one.
+  - It lowers ASCII letters before it looks up a public value. `StringNormalizer` needs an installed locale for other letters, so it uses `C`.
+  - The spec marks a column that has hidden codes such as `5.012`. Only there is the point tried, so other columns get no more
+    chance matches. This publishes one bit per column. An older model gets the mark in a warm start.
+  - Over 32 distinct integers beside a lone `.` are an error that names the cell (`tests/data/test_writer_dialects.py`). Reading `.`
+    as missing was rejected: stored splits hash it as text, so its rows would move between reference and report rows.
 - **Not fixed** (`tests/known_issues/test_reading_and_export.py`):
-  - Standard ONNX cannot fold each character, so a public lookup value in mixed case is unknown. Digit groups, exponents and text that is neither NFC nor NFD were not attempted.
+  - Standard ONNX cannot fold letters outside ASCII. Leading punctuation of a code, and text that is neither NFC nor NFD, were not attempted.
   - A second digest for `SS` beside `ß` would make a guessed name 4,096 times likelier instead of 64.
-    Trying a hidden code with and without its point would double the chance matches.
   - Parquet declares that its integers are text, and CSV cannot.
   - The manual promises that `predict` skips empty rows and scores a total row, and `Total` is also a merchant.

@@ -6,9 +6,10 @@ import pytest
 
 from fedauc.api import export_onnx, predict_table
 from fedauc.data.loading import read_holdout
-from fedauc.data.spec import FeatureSettings, NumericFeature
+from fedauc.data.spec import FeatureSettings
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout
+from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
 SHOPS = [f"Café Straße {index}" for index in range(200)]
 
@@ -32,10 +33,9 @@ def fit_csv_feature(directory, cells):
 @pytest.mark.parametrize(
     ("column", "values", "is_public", "text"),
     [
-        ("merchant", SHOPS, True, "Café straße 99"),
+        ("merchant", SHOPS, True, "CAFÉ straße 99"),
         ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
-        ("mcc", list(range(5400, 5440)), True, "5,411"),
-        ("mcc", list(range(5400, 5440)), False, "5.411e+3"),
+        ("mcc", list(range(5400, 5440)), True, "'5411"),
     ],
 )
 def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_public, text):
@@ -53,15 +53,6 @@ def test_hidden_value_matches_its_upper_case(tmp_path):
     assert scores[0] == pytest.approx(scores[1], abs=1e-5)
 
 
-@expect_failure("with decimal commas, a hidden code's point is taken for a digit group")
-def test_hidden_code_keeps_its_point_in_a_file_with_decimal_commas(tmp_path):
-    columns = {"amount": [1.5, 2.5] * 60, "rule": ["5.012"] * 6 + ["A", "B"] * 57}
-    model = create_basis_model(fit_holdout(tmp_path, columns | {"label": [0, 0, 0, 1] * 30}).spec)
-    (tmp_path / "rows.csv").write_text("amount;rule\n1,5;5.012\n")
-    expected = predict_table(model, pa.table(columns)[:1])
-    np.testing.assert_allclose(predict_table(model, tmp_path / "rows.csv"), expected, atol=1e-5)
-
-
 @expect_failure("integers that a Parquet file stores as text are codes")
 def test_integers_as_text_give_one_feature_in_both_formats(tmp_path):
     cells = list(map(str, range(40)))
@@ -69,9 +60,10 @@ def test_integers_as_text_give_one_feature_in_both_formats(tmp_path):
     assert model.feature_spec.features[0] == fit_csv_feature(tmp_path, cells)
 
 
-@expect_failure("a point, the missing value of SAS, is text")
-def test_integers_with_points_for_missing_values_are_numbers(tmp_path):
-    assert isinstance(fit_csv_feature(tmp_path, [*range(40), "."]), NumericFeature)
+@expect_failure("the cell is also valid under RFC 4180, where it has two backslashes")
+def test_backslash_that_spark_escaped_is_read_once(tmp_path):
+    write_spark_csv(tmp_path / "rows.csv", expected := ["a\\b, c"])
+    assert read_cells(tmp_path / "rows.csv") == expected
 
 
 @expect_failure("predict scores a total row, and skips an empty row")

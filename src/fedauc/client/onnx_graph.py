@@ -52,17 +52,29 @@ class GraphBuilder:
     def replace_negative_lazily(self, value: str, add_replacement: Callable[[], str]) -> str:
         """Run the nodes that `add_replacement` adds only if `value` has a negative element."""
         is_needed = self.add_node("Less", self.add_node("ReduceMin", value), self.add_integers(0))
+        return self.replace_if(
+            is_needed, value, lambda: self.replace_negative(value, add_replacement())
+        )
+
+    def replace_if(
+        self,
+        condition: str,
+        value: str,
+        add_replacement: Callable[[], str],
+        element_type: int = TensorProto.INT64,
+    ) -> str:
+        """Run the nodes that `add_replacement` adds only if the scalar `condition` is true."""
 
         def create_branch(add_result: Callable[[], str]) -> onnx.GraphProto:
             start = len(self.nodes)
-            result = helper.make_tensor_value_info(add_result(), TensorProto.INT64, None)
+            result = helper.make_tensor_value_info(add_result(), element_type, None)
             nodes, self.nodes = self.nodes[start:], self.nodes[:start]
             return helper.make_graph(nodes, result.name, [], [result])
 
         return self.add_node(
             "If",
-            is_needed,
-            then_branch=create_branch(lambda: self.replace_negative(value, add_replacement())),
+            condition,
+            then_branch=create_branch(add_replacement),
             else_branch=create_branch(lambda: self.add_node("Identity", value)),
         )
 

@@ -15,6 +15,12 @@ from onnx import TensorProto
 
 from fedauc.client.onnx_digests import add_digest_indexes, add_value_hashes
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
+from fedauc.client.onnx_spellings import (
+    add_plain_codes,
+    convert_to_lower_case,
+    lower_ascii,
+    strip_spaces,
+)
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import (
     CODE_NUMBER,
@@ -35,6 +41,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     numeric: dict[int, NumericFeature] = {}  # These three are by the feature's first input.
     numbers: dict[int, str] = {}
     categorical: dict[int, CategoricalFeature] = {}
+    texts: dict[str, str] = {}  # By column.
     offsets = accumulate((feature.width for feature in spec.features), initial=0)
     for feature, offset in zip(spec.features, offsets, strict=False):
         if isinstance(feature, NumericFeature):
@@ -43,21 +50,32 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
             continue
         builder.add_input(feature.column, TensorProto.STRING)
         categorical[offset + bool(feature.quantity)] = feature
+        text = texts[feature.column] = _add_texts(builder, feature)
         if feature.quantity:
-            numeric[offset], numbers[offset] = feature.quantity, _add_codes(builder, feature.column)
+            numeric[offset], numbers[offset] = feature.quantity, _add_codes(builder, text)
 
     blocks = _add_numeric_features(builder, numeric, list(numbers.values())) if numeric else {}
-    hashed_columns = [f.column for f in categorical.values() if f.get_matcher().indexes_by_digest]
+    hashed_columns = [
+        texts[f.column] for f in categorical.values() if f.get_matcher().indexes_by_digest
+    ]
     hashes = add_value_hashes(builder, hashed_columns) if hashed_columns else {}
     for offset, feature in categorical.items():
-        indexes = _add_listed_indexes(builder, feature)
+        indexes = _add_listed_indexes(builder, feature, text := texts[feature.column])
         if digests := feature.get_matcher().indexes_by_digest:
-            indexes = add_digest_indexes(builder, indexes, hashes[feature.column], digests)
+            indexes = add_digest_indexes(builder, indexes, hashes[text], digests)
         blocks |= _add_categorical_feature(builder, feature, offset, indexes)
     order = np.argsort(np.concatenate(list(blocks.values())))
     matrix = builder.add_node("Concat", *blocks, axis=0)
     matrix = builder.add_node("Gather", matrix, builder.add_integers(order))
     return builder.add_node("Transpose", matrix, perm=[1, 0])
+
+
+def _add_texts(builder: GraphBuilder, feature: CategoricalFeature) -> str:
+    """Indicators need no rewritten codes, because their patterns accept every spelling."""
+    if feature.quantity or feature.lookup_values or feature.get_matcher().indexes_by_digest:
+        listed = [v for v in feature.categories + feature.lookup_values if isinstance(v, str)]
+        return add_plain_codes(builder, feature.column, listed)
+    return feature.column
 
 
 def _add_codes(builder: GraphBuilder, text: str) -> str:
@@ -135,22 +153,25 @@ def _add_interpolation(builder: GraphBuilder, features: list[NumericFeature], nu
     return builder.add_cast(add_node("Add", values, gather_values(add_constant(outputs), segments)))
 
 
-def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature) -> str:
+def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature, text: str) -> str:
     """Mirror `CategoryMatcher.find_index`."""
-    add_node, text = builder.add_node, feature.column
+    add_node = builder.add_node
     matcher, category_count = feature.get_matcher().listed, len(feature.categories)
     # One pattern per lookup value would take milliseconds per row, so their spellings are listed.
     spellings = {MISSING_CATEGORY, *(v for v in feature.categories if isinstance(v, str))}
     spellings.update(*(_list_spellings(v) for v in feature.lookup_values if isinstance(v, str)))
     indexes = _map_texts(builder, text, {s: matcher.find_index(s) for s in sorted(spellings)})
     lookup_indexes = {
-        spelling: index
+        lower_ascii(spelling): index
         for spelling in sorted(spellings)
         if (index := matcher.indexes_by_key.get(compute_key(spelling), -1)) >= category_count
     }
     if lookup_indexes:
         indexes = builder.replace_negative_lazily(
-            indexes, lambda: _map_texts(builder, _strip_spaces(builder, text), lookup_indexes)
+            indexes,
+            lambda: _map_texts(
+                builder, convert_to_lower_case(builder, strip_spaces(builder, text)), lookup_indexes
+            ),
         )
     keys: dict[int, list[str]] = {}
     for key, index in matcher.indexes_by_key.items():
@@ -178,15 +199,6 @@ def _map_texts(builder: GraphBuilder, text: str, mapping: dict[str, int]) -> str
         values_int64s=list(mapping.values()),
         default_int64=-1,
     )
-
-
-def _strip_spaces(builder: GraphBuilder, text: str) -> str:
-    # The added cell gives the result one column, even if every other cell is empty.
-    texts = builder.add_node("Concat", text, builder.add_constant(["?"], object), axis=0)
-    parts = builder.add_node("StringSplit", texts, maxsplit=0)
-    builder.nodes[-1].output.append(f"{parts}_counts")
-    parts = builder.add_node("Reshape", parts, builder.add_integers([-1]))
-    return builder.add_node("Slice", parts, builder.add_integers([0]), builder.add_integers([-1]))
 
 
 def _add_categorical_feature(

@@ -20,7 +20,6 @@ from fedauc.data.spellings import (
     FALSE_SPELLINGS,
     MISSING_SPELLINGS,
     TRUE_SPELLINGS,
-    CategoryMatcher,
 )
 
 DecimalMark = Literal[".", ","]
@@ -30,7 +29,7 @@ ParsedNumbers = tuple[NDArray[np.floating], NDArray[np.bool_] | None]
 UNPARSED_COLUMN = "\0line"
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
-_POINT_GROUPED_CODE = r"^-?[1-9]\d{0,2}(\.\d{3}){1,2}$"  # An IPv4 address has three points.
+POINT_GROUPED_CODE = r"^-?[1-9]\d{0,2}(\.\d{3}){1,2}$"  # An IPv4 address has three points.
 _SMALL_DICTIONARY_SIZE = 64
 _BOOLEAN_CELLS = ("false", "true", "False", "True", "FALSE", "TRUE")
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
@@ -101,25 +100,25 @@ class Batch:
             return numbers.astype(np.float32, copy=False)
 
     def read_categories(
-        self, column: str, known_values: CategoryMatcher | None = None
+        self, column: str, keeps_point: Callable[[str], bool] | None = None
     ) -> tuple[list[str], NDArray[np.int32]]:
         """Return the text of the values and each row's index into it. Missing is empty text.
 
-        `known_values` decides whether the point in a code such as `5.012` separates digit groups.
+        `keeps_point` returns whether a cell such as `5.012` is a code that has this point.
         """
         spellings, indexes = self._encode_dictionary(column)
         if column in self.untyped_columns:
             spellings = pc.utf8_trim_whitespace(spellings)
             if self.decimal_mark == ",":  # A spreadsheet writes the code 5012 as `5.012`.
-                is_grouped = pc.match_substring_regex(spellings, _POINT_GROUPED_CODE)
+                is_grouped = pc.match_substring_regex(spellings, POINT_GROUPED_CODE)
                 digits = pc.replace_substring(spellings, ".", "")
                 cells, spellings = spellings, pc.if_else(is_grouped, digits, spellings)
-                if known_values:
+                if keeps_point:
                     pairs = zip(cells.to_pylist(), spellings.to_pylist(), strict=True)
-                    return [
-                        cell if cell in known_values and known_values.find_index(code) < 0 else code
-                        for cell, code in pairs
-                    ], indexes
+                    texts = [
+                        cell if cell == code or keeps_point(cell) else code for cell, code in pairs
+                    ]
+                    return texts, indexes
         return spellings.to_pylist(), indexes
 
     def parse_numbers(self, column: str) -> ParsedNumbers:

@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from fedauc.data.batch import POINT_GROUPED_CODE
 from fedauc.data.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
 from fedauc.data.spec import MAX_LOOKUP_VALUES, MAX_TEXT_LENGTH, CategoricalFeature
 from fedauc.data.spellings import (
@@ -43,7 +44,7 @@ class CategoricalColumn:
     def __init__(
         self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
     ) -> None:
-        self._counts = counts
+        self._counts, self._parent = counts, parent
         # `counts` is empty for a column of identifiers, whose inherited texts must all be hidden.
         self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total() or 1)
         self.parent_categories = parent.categories if parent else ()
@@ -85,7 +86,19 @@ class CategoricalColumn:
             for index, value in enumerate(self.hide_rare_values(values))
         )
         width = len(parent.categories)
-        return replace(parent, categories=updated[:width], lookup_values=updated[width:])
+        feature = replace(parent, categories=updated[:width], lookup_values=updated[width:])
+        return self.mark_point_codes(feature)
+
+    def mark_point_codes(self, feature: CategoricalFeature) -> CategoricalFeature:
+        """Set `has_hidden_point_codes`, which the digests do not show."""
+        matcher = feature.get_matcher()
+        has_codes = any(
+            re.match(POINT_GROUPED_CODE, text) and matcher.find_digest(text)
+            for text in (*self.texts.values(), *self.parent_categories, *self.parent_lookup_values)
+            if isinstance(text, str)
+        )
+        is_inherited = bool(self._parent and self._parent.has_hidden_point_codes)
+        return replace(feature, has_hidden_point_codes=has_codes or is_inherited)
 
     def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
         inherited = {*self.parent_categories, *self.parent_lookup_values}
@@ -141,7 +154,8 @@ def create_categorical_features(
                 tuple(value for value in part if value is not None)
                 for part in (values[:width], values[width:])
             )
-            features.append(CategoricalFeature(name, categories, lookup_values))
+            feature = CategoricalFeature(name, categories, lookup_values)
+            features.append(column.mark_point_codes(feature))
     return features
 
 

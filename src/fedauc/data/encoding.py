@@ -88,7 +88,13 @@ class _Interpolator:
 def _encode_categories(
     batch: Batch, feature: CategoricalFeature, matcher: ValueMatcher, output: NDArray[np.float32]
 ) -> None:
-    spellings, spelling_indexes = batch.read_categories(feature.column, matcher.listed)
+    def keeps_point(cell: str) -> bool:
+        # Trying both readings of every code would double the chance matches of digests.
+        is_hidden = feature.has_hidden_point_codes and matcher.find_digest(cell) is not None
+        is_known = is_hidden or cell in matcher.listed
+        return is_known and matcher.listed.find_index(cell.replace(".", "")) < 0
+
+    spellings, spelling_indexes = batch.read_categories(feature.column, keeps_point)
     if quantity := feature.quantity:
         codes = np.fromiter(map(parse_code, spellings), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)

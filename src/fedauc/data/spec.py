@@ -99,6 +99,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     lookup_values: tuple[Value, ...] = ()
     # Integers that are codes only by their column's name may be a quantity, so they are both.
     quantity: NumericFeature | None = None
+    has_hidden_point_codes: bool = False  # Such as `5.012`, whose point separates no digit groups.
 
     def __post_init__(self) -> None:
         values = self.categories + self.lookup_values
