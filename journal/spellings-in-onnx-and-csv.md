@@ -13,8 +13,11 @@
     chance matches. This publishes one bit per column. An older model gets the mark in a warm start.
   - Over 32 distinct integers beside a lone `.` are an error that names the cell (`tests/data/test_writer_dialects.py`). Reading `.`
     as missing was rejected: stored splits hash it as text, so its rows would move between reference and report rows.
+  - Their cost was below the noise of a loaded machine: 2,000 rows of two lookup columns took 8.0 to 13.3 ms, against 10.6 to 18.2 ms
+    before (three alternating runs, hidden and public).
 - **Not fixed** (`tests/known_issues/test_reading_and_export.py`):
   - Standard ONNX cannot fold letters outside ASCII. Leading punctuation of a code, and text that is neither NFC nor NFD, were not attempted.
-  - A second digest for `SS` beside `ß` would make a guessed name 4,096 times likelier instead of 64.
+  - A second digest for `SS` beside `ß` would make a guessed name 4,096 times likelier instead of 64. Hashing `ß` as `ss` would
+    invalidate stored digests, and trying both hashes would double the chance matches of texts with `ß`. Neither was built.
   - Parquet declares that its integers are text, and CSV cannot.
   - The manual promises that `predict` skips empty rows and scores a total row, and `Total` is also a merchant.

@@ -118,3 +118,9 @@ def test_integers_with_points_for_missing_values_are_refused(tmp_path):
     with pytest.raises(DataError, match=r"row 42, column 'count'.*missing value as an empty cell"):
         read_holdout(path, "label", FeatureSettings())
     assert read_holdout(path, "label", FeatureSettings(categorical=("count",))).spec.features
+
+
+def test_codes_beside_points_stay_categories(tmp_path):
+    codes = [*(f"{index:04d}" for index in range(40)), "."] * 6
+    table = {"region": codes, "label": [index % 7 == 0 for index in range(len(codes))]}
+    assert len(fit_holdout(tmp_path, table).spec.features[0].categories) == 41

@@ -164,7 +164,8 @@ def infer_column(column: Column) -> ColumnValues:
         if len(present) > text_count and (not is_integer or len(np.unique(present)) > 128):
             column.require_numbers(_TYPE_REMEDY)
         point_count = sum(n for text, n in column.spelling_counts.items() if text.strip() == ".")
-        if point_count == text_count and len(np.unique(present)) > MAX_CODE_COUNT:
+        has_numbers = point_count == text_count and len(np.unique(present)) > MAX_CODE_COUNT
+        if has_numbers and not _is_spelled_as_code(column, present):
             column.require_numbers("; write a missing value as an empty cell" + _TYPE_REMEDY)
         return _infer_text_column(column, name)
     if len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max()):
