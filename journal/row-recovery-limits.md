@@ -1,11 +1,21 @@
-# Sums and first weights can reveal rows (open)
+# The sums of many jobs can reveal rows (open)
 
-**Found by** the privacy benchmarks and a code review; see [row-hiding-limits.md](row-hiding-limits.md).
+**Found by** the privacy benchmarks; see [row-hiding-limits.md](row-hiding-limits.md). `tests/known_issues/test_row_privacy.py` has the expected failures.
 
-| Symptom | State |
-|---|---|
-| One replica's sums of 30 jobs with different seeds reveal fraud rows | With [the noise for real rows](noise-for-real-rows.md), one fit recovered 4 of 4,000, instead of 9 |
-| Sums of 24,000 rows or more have no noise | An earlier fit recovered 36 rows. No fix was tried |
-| A cold start's first weights come from the reference rows, without noise | No fit and no fix was tried |
+## Thirty jobs with different seeds
 
-**Tests.** None. Only long fits show these, and the first takes 20 minutes.
+The limit is 0.2% of the rows. [The noise for real rows](noise-for-real-rows.md) lowered one fit from 9 to 4 of 4,000. These fits are on a fresh table, with `synth --seed 71`:
+
+| `sum_noise` | Recovered of 4,000 | Within twice the error limit | Lowest error |
+|---|---|---|---|
+| 1 | 5 | 45 | 0.20 |
+| 1.4 | 2 | 23 | 0.22 |
+
+So the default is within the limit on both tables. **More noise failed to close the leak:** twice the variance only halved the counts, and a smaller rise had cost 0.0007 AUC.
+
+No fixed noise can close it. Each job's noise is new, so `n` jobs leave `1 / sqrt(n)` of it. Repeating the noise is worse, since it cancels in the difference of two sums.
+Only a limit on the jobs per row would help, which is a privacy budget that this design does not have.
+
+## Sums of 24,000 rows or more have no noise
+
+An earlier fit recovered 36 of 24,000 rows in 8,000 steps, which is 0.15%.

@@ -7,6 +7,7 @@ from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.training import initial_steps
 from fedauc.training.settings import TrainingSettings
+from fedauc.training.sum_noise import SumNoise
 from testing.in_process import run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 
@@ -51,3 +52,21 @@ def test_small_reference_other_model_and_warm_start_take_no_initial_step(
         weights=weights if is_warm_start else None,
     )
     assert job.snapshots[0].weights == weights
+
+
+def test_initial_steps_have_noise_that_members_cannot_reproduce(monkeypatch):
+    add_noise, samples = SumNoise.add_noise, []
+
+    def record_noise(sum_noise, gradients, row_counts, generator):
+        clipped = gradients.copy()
+        add_noise(sum_noise, gradients, row_counts, generator)
+        samples.append(gradients - clipped)
+
+    monkeypatch.setattr(SumNoise, "add_noise", record_noise)
+    consortium = create_consortium_with_holdout(4000)
+    for _ in range(2):
+        Job(consortium, SETTINGS)
+        consortium.holdout_features[:20, 2] += 0.001
+    assert len(samples) == 2
+    for first, second in zip(*samples, strict=True):
+        assert first.any() and abs(np.corrcoef(first, second)[0, 1]) < 0.3

@@ -2,7 +2,11 @@
 
 These steps are coarse, so a few thousand fraud rows give them as well as all members do, and each
 saves a round. More steps would overfit those rows. See journal/initial-steps.md.
+
+Every member receives the resulting weights, so the rows are clipped and get the noise of a sum.
 """
+
+import hashlib
 
 import numpy as np
 
@@ -11,6 +15,7 @@ from fedauc.algorithms.optimizer import OptimizerState
 from fedauc.algorithms.regularization import NOMINAL_ROW_COUNT
 from fedauc.algorithms.sampling import select_window
 from fedauc.algorithms.working_set import WorkingSet, get_basis_network
+from fedauc.masking.required_noise import SumRows
 from fedauc.training.broadcast import Broadcast
 from fedauc.training.holdout_chunks import ClassRows
 from fedauc.training.interface import TrainingPlan
@@ -20,6 +25,7 @@ from fedauc.training.participation import Participation
 from fedauc.training.planner import ClassGradients
 from fedauc.training.problem import create_round_problem
 from fedauc.training.reference import SHARD_BATCH_ROWS, SHARD_COUNT, CoordinatorRows
+from fedauc.training.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.term_selection import get_wide_network
 
 FRAUD_ROWS_PER_STEP = 1200  # Of one batch of the step rows.
@@ -39,12 +45,21 @@ def take_initial_steps(
     learner = Learner(plan, model, rows._replace(validation=None), state.iterate, state, {})
     class_totals = Participation(plan.row_ceilings, b"").compute_class_totals()
     rare_row_count = float(class_totals.min()) or NOMINAL_ROW_COUNT
+    assert rows.step
     for index in range(count_initial_steps(model, rows.step)):
         learner.advance_tables(
             plan.start_version, np.zeros(0, bool), lambda histograms, *_: histograms
         )
         noise, iterate = learner.compute_noise(rare_row_count), learner.optimizer_state.iterate
-        broadcast = Broadcast(index, (0, 0), noise, learner.tables.tables, iterate)
+        batches = [
+            class_rows[select_window(len(class_rows), SHARD_COUNT * size, index)]
+            for class_rows, size in zip(rows.step, SHARD_BATCH_ROWS, strict=True)
+        ]
+        counts = np.array([len(batch) for batch in batches], np.float64)
+        loss = RoundLoss(model, iterate, noise, learner.tables.tables, learner.tables.histograms)
+        sum_rows = SumRows(counts, counts, counts)
+        sum_noise = create_sum_noise(plan.settings.sum_noise, sum_rows, loss, rows.step, index)
+        broadcast = Broadcast(index, (0, 0), noise, loss.tables, iterate, sum_noise=sum_noise)
         problem = create_round_problem(
             broadcast,
             WorkingSet(model, None),
@@ -54,8 +69,7 @@ def take_initial_steps(
             rare_row_count,
             plan.settings.seed,
         )
-        assert rows.step
-        values = _compute_class_gradients(model, broadcast, rows.step, plan.settings.seed)
+        values = _compute_class_gradients(model, broadcast, batches, plan.settings.seed)
         gradients = ClassGradients(values, None, False, np.zeros_like(values))
         step = learner.compute_step(problem, learner.prepare_step(problem), gradients)
         learner.optimizer_state = step.state
@@ -63,11 +77,18 @@ def take_initial_steps(
 
 
 def _compute_class_gradients(
-    model: Model, broadcast: Broadcast, class_rows: ClassRows, seed: int
+    model: Model, broadcast: Broadcast, batches: list[FloatArray], seed: int
 ) -> FloatArray:
-    generator, gradients = np.random.default_rng([broadcast.round_index, seed, 2]), []
-    for class_index, (rows, size) in enumerate(zip(class_rows, SHARD_BATCH_ROWS, strict=True)):
-        batch = rows[select_window(len(rows), SHARD_COUNT * size, broadcast.round_index)]
-        _, gradient = compute_class_gradient(model, broadcast, class_index, batch, 1, generator)
-        gradients.append(gradient)
-    return np.array(gradients)
+    stream = 2
+    if broadcast.sum_noise:  # It must be secret. Members know `seed`, but not the rows.
+        stream = int.from_bytes(hashlib.sha256(np.concatenate(batches).tobytes()).digest())
+    generator = np.random.default_rng([broadcast.round_index, seed, stream])
+    gradients = np.array(
+        [
+            compute_class_gradient(model, broadcast, class_index, batch, 1, generator)[1]
+            for class_index, batch in enumerate(batches)
+        ]
+    )
+    if broadcast.sum_noise:
+        broadcast.sum_noise.add_noise(gradients, map(len, batches), generator)
+    return gradients
