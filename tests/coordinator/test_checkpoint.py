@@ -1,7 +1,10 @@
 import errno
 from pathlib import Path
 
+import msgspec
+
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
+from fedauc.rounds.records import compute_digest
 from fedauc.rounds.state import ReplicatedState
 
 
@@ -39,4 +42,11 @@ def test_failed_write_keeps_the_previous_checkpoint_and_is_only_logged(
 
 def test_unreadable_checkpoint_is_ignored(tmp_path):
     (tmp_path / "checkpoint").mkdir()
+    assert load_checkpoint(tmp_path / "checkpoint") is None
+
+
+def test_checkpoint_of_release_0_3_0_is_ignored(tmp_path):
+    """Its state lacks the members' serials, which only a replay of the log restores."""
+    body = msgspec.msgpack.encode({"applied_index": 7})
+    (tmp_path / "checkpoint").write_bytes(b"fedauc checkpoint 3\n" + compute_digest(body) + body)
     assert load_checkpoint(tmp_path / "checkpoint") is None

@@ -8,13 +8,16 @@ from pathlib import Path
 
 import msgspec
 
+from fedauc import __version__
 from fedauc.files import write_private_file
-from fedauc.rounds.records import RECORD_FORMAT_VERSION, compute_digest
+from fedauc.rounds.records import compute_digest
 from fedauc.rounds.state import ReplicatedState
 
 logger = logging.getLogger(__name__)
 
-_HEADER = b"fedauc checkpoint %d\n" % RECORD_FORMAT_VERSION
+# A field that the writer lacked would decode to its default, not to what the log determines.
+_SCHEMA_DIGEST = compute_digest(msgspec.json.encode(msgspec.json.schema(ReplicatedState)))
+_HEADER = b"fedauc checkpoint %s %s\n" % (__version__.encode(), _SCHEMA_DIGEST.hex().encode())
 _DIGEST_BYTES = 32
 
 
