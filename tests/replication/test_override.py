@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
+from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import Vote
 from testing.deterministic.override_schedule import stop_and_override
 from tests.replication.support import DROP, ScriptedCluster
@@ -227,3 +228,43 @@ def test_header_is_not_repaired_from_a_discarded_history():
         cluster.start_replica(replica_id)
     cluster.scheduler.run_for(3)
     assert cluster.processes[0].store.is_gap(index - 1)
+
+
+@pytest.mark.parametrize("is_log_kept", [False, True])
+@pytest.mark.parametrize("new_entry_count", [0, 2, 3, 4, 12])
+def test_reopened_log_serves_only_the_history_that_its_process_reported(
+    new_entry_count, is_log_kept
+):
+    cluster = ScriptedCluster(3)
+    running_id, wiped_id, stale_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(2)
+    if not is_log_kept:
+        cluster.stop_replica(stale_id)
+    for _ in range(4):
+        index = cluster.commit_entry(b"old")
+    cluster.scheduler.run_for(2)
+    cluster.isolate_replica(running_id)
+    cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
+    cluster.replace_disk(wiped_id, {})
+    for replica_id in (stale_id, wiped_id):
+        cluster.override_recovery(replica_id)
+    cluster.wait_until(lambda: cluster.find_leader() not in (None, running_id))
+    for _ in range(new_entry_count):
+        cluster.propose_entry(b"new")
+    cluster.scheduler.run_for(1)
+
+    node, errors = cluster.processes[running_id].node, []
+    for name in cluster.disks[running_id].list_files():
+        cluster.disks[running_id].lose_file(name)
+    cluster.scheduler.run_for(2)
+    cluster.intercept = None
+    try:
+        cluster.scheduler.run_for(10)
+    except StorageError as error:
+        errors.append(str(error))
+    if is_log_kept:
+        assert not errors and node.read_entry(index) == b"old"
+    else:
+        assert len(errors) == 1 and f"lacks log entry {index}" in errors[0]
+        with pytest.raises(EntryUnavailableError):
+            node.read_entry(node.store.commit_index)

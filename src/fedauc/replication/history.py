@@ -5,6 +5,7 @@ candidate therefore describes its log as spans between such jumps of the term, a
 not vote for a log that lacks its own committed entries. The history of a majority wins.
 """
 
+from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import Span
 from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP
 from fedauc.replication.store import LogStore
@@ -44,3 +45,30 @@ class History:
         if store.is_complete:  # The term of a gap is only a bound.
             self._span_starts[last_term] = start
         return start
+
+
+class ReportedCommit:
+    """The newest entry that this process has reported as committed.
+
+    The application's state derives from it. A reopened log can be refilled with another history,
+    so none of its entries may be read until it has committed the same one.
+    """
+
+    def __init__(self) -> None:
+        self._index = self._term = 0
+        self.is_verified = True
+
+    def check_store(self, store: LogStore, is_reported: bool) -> None:
+        """Raise `StorageError` if `store` has committed another history."""
+        if not self.is_verified:
+            index = store.skip_gaps(min(store.commit_index, self._index))
+            term = store.get_term(index)
+            if term > self._term or (index == self._index and term != self._term):
+                raise StorageError(
+                    f"the cluster's history lacks log entry {self._index}, which this process had "
+                    "applied before its log files vanished; restart this replica"
+                )
+            self.is_verified = index == self._index
+        if self.is_verified and is_reported and store.commit_index > self._index:
+            index = store.skip_gaps(store.commit_index)
+            self._index, self._term = max((self._index, self._term), (index, store.get_term(index)))

@@ -14,8 +14,8 @@ def describe_unavailability(
     if state.leader_id is None and state.diverged_peer_ids:
         return (
             f"after `fedauc recover`, replicas {sorted(state.diverged_peer_ids)} have a history "
-            f"without this replica's committed entry {state.store.commit_index}. Move the log "
-            "directories of one history away"
+            f"without this replica's committed entry {state.store.commit_index}. Stop the replicas "
+            "of one history, and move their log directories away"
         )
     if state.leader_id is None:
         return describe_pending_override(state) or _describe_missing_leader(state)
