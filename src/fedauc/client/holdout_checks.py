@@ -6,9 +6,10 @@ column or label caused that. A fault prevents the promotion. See journal/promoti
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedauc.algorithms.comparison import ClassScores, estimate_auc
 from fedauc.algorithms.metrics import Metrics
@@ -40,6 +41,7 @@ INVERTED_LABELS = "inverted_labels"
 RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
 MAX_SIZE_FACTOR = 4.0
 COPY_SAMPLE_SIZE = 10_000
+MIN_SINGLE_ROW_SHARE = 0.1  # Of the distinct rows. Recurring payments leave more without a copy.
 UNIQUE_SHARE = 0.98  # Of the distinct rows: a column with that many values tells them apart.
 MIN_RECALL_STANDARD_ERRORS = 3.0  # Of a rise of the alert rate that costs recall.
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
@@ -123,20 +125,40 @@ def list_copy_findings(holdout: Holdout) -> list[DataFinding]:
     Rows of a few coarse columns are equal by chance. But if two columns each tell many distinct
     rows apart, and the rows still repeat, they are copies.
     """
-    indexes = np.flatnonzero(~holdout.labels)[:COPY_SAMPLE_SIZE]
+    rows = np.flatnonzero(~holdout.labels)
+    # Copies have one hash, so this sample has all copies of a row, however far apart they are.
+    order = np.argsort(holdout.row_hashes[rows].astype(np.uint32), kind="stable")
+    samples = rows[:COPY_SAMPLE_SIZE], np.sort(rows[order[:COPY_SAMPLE_SIZE]])
+    return _find_copies(holdout, samples[0], _has_few_distinct_rows) or _find_copies(
+        holdout, samples[1], _has_few_single_rows
+    )
+
+
+def _has_few_distinct_rows(copy_counts: NDArray[np.intp]) -> bool:
+    return bool(copy_counts.mean() > MAX_SIZE_FACTOR)
+
+
+def _has_few_single_rows(copy_counts: NDArray[np.intp]) -> bool:
+    return bool((copy_counts == 1).mean() < MIN_SINGLE_ROW_SHARE)
+
+
+def _find_copies(
+    holdout: Holdout, indexes: NDArray[np.intp], has_copies: Callable[[NDArray[np.intp]], bool]
+) -> list[DataFinding]:
+    """`has_copies` receives the count of each distinct row at `indexes`."""
     batches, distinct_counts = list(holdout.take_rows(indexes)), {}
     row_hashes = np.zeros(len(indexes), np.uint64)
     for name in holdout.spec.column_names:
         cell_hashes = np.concatenate([hash_cells(batch, name) for batch in batches])
         row_hashes += cell_hashes
-        if MAX_SIZE_FACTOR * (row_count := len(np.unique(row_hashes))) >= len(indexes):
+        if not has_copies(copy_counts := np.unique_counts(row_hashes).counts):
             return []
         distinct_counts[normalize_column_name(name)] = len(np.unique(cell_hashes))
-    min_count = max(UNIQUE_SHARE * row_count, MIN_CONTINUOUS_DISTINCT_COUNT)
+    min_count = max(UNIQUE_SHARE * len(copy_counts), MIN_CONTINUOUS_DISTINCT_COUNT)
     columns = [name for name, count in distinct_counts.items() if count >= min_count]
     if len(columns) < 2:
         return []
-    text = f"only {row_count:,} of {len(indexes):,} legitimate rows are distinct"
+    text = f"only {len(copy_counts):,} of {len(indexes):,} legitimate rows are distinct"
     return [DataFinding(kind="copies", column=columns[0], text=text, is_fault=True)]
 
 
