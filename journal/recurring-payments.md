@@ -29,3 +29,5 @@ wrong results. None of these cases that 0.3.0 got right is wrong now.
   are shared. 0.3.0 found some of those, and therefore refused recurring cards, which give the same values.
   For 200,000 rows of 40 columns, the split takes 20 kB instead of 14 kB. Reading it was not measurably slower; the
   cost with many ancestors was not measured.
+
+Tables with a transaction ID or a timestamp no longer have these costs: see [row-identifiers.md](row-identifiers.md).

@@ -27,7 +27,7 @@ not built: it would tell every member whether any given transaction is in the ta
 ## What stays ambiguous
 If each card has exactly one row per table and the cards recur, a new table equals the old one with recomputed transaction
 columns, and is refused. If nearly all rows have equals, a new table has the same rows as the old one, and `evaluate` halves it.
-A transaction ID in `split_column` resolves both. `tests/known_issues/test_split.py` shows them.
+A transaction ID in `split_column` resolves both, and any [transaction ID](row-identifiers.md) the first. `tests/known_issues/test_split.py` shows them.
 
 ## Tests
 `tests/data/test_lineage_histories.py`: 11 of its 12 histories failed before; they and 150 more seeds pass.

@@ -6,18 +6,20 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.client.evaluation import evaluate_model
+from testing.card_tables import ID_COLUMN
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
 from tests.data.test_lineage_histories import (
     combine_classes,
     create_recurring_fraud_cards,
+    create_repeated_transactions,
     scale_columns,
 )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few keys match the changed rows")
-@pytest.mark.parametrize(("column_count", "row_count"), [(12, 1500), (1, 45)])
+@pytest.mark.parametrize(("column_count", "row_count"), [(12, 1500), (1, 8)])
 def test_changed_trained_rows_are_not_measured(tmp_path, column_count, row_count):
     first = read_table(tmp_path, table := create_table(0))
     changed = scale_columns(table[:row_count], NUMBER_COLUMNS[:column_count])
@@ -28,8 +30,8 @@ def test_changed_trained_rows_are_not_measured(tmp_path, column_count, row_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="card columns look like a row's key")
-def test_new_transactions_of_the_same_cards_are_accepted_with_one_row_per_card(tmp_path):
-    old, new = create_table(0), create_table(1)
+def test_new_transactions_of_the_same_cards_are_accepted_without_an_id(tmp_path):
+    old, new = (create_table(seed).drop_columns(ID_COLUMN) for seed in range(2))
     for name in NUMBER_COLUMNS[:8]:
         new = replace_column(new, name, old[name].to_numpy())
     spec = read_table(tmp_path, old).spec
@@ -67,29 +69,46 @@ def test_model_file_of_0_2_is_not_measured_on_trained_rows(tmp_path, split_colum
 )
 def test_small_segment_of_a_trained_table_is_recognized(tmp_path):
     holdout = read_table(tmp_path, table := create_table(0, 30_000))
-    expected_count = len(set(range(100)) - list_report_rows(table, holdout))
-    evaluation = evaluate_model(create_basis_model(holdout.spec), table[:100])
+    expected_count = len(set(range(20)) - list_report_rows(table, holdout))
+    evaluation = evaluate_model(create_basis_model(holdout.spec), table[:20])
     assert evaluation.excluded_row_count == expected_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like recurring payments")
 def test_minority_of_shared_legitimate_rows_is_recognized_without_an_id(tmp_path):
-    first = read_table(tmp_path, old := create_table(0))
+    first = read_table(tmp_path, (old := create_table(0)).drop_columns(ID_COLUMN))
     table = pa.concat_tables([old.filter(~old["label"].to_numpy())[:200], create_table(1)])
     assert evaluate_model(create_basis_model(first.spec), table).excluded_row_count > 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like shared rows")
 def test_majority_of_exactly_recurring_payments_is_evaluated_whole_without_an_id(tmp_path):
-    spec = read_table(tmp_path, old := create_table(0)).spec
+    spec = read_table(tmp_path, (old := create_table(0)).drop_columns(ID_COLUMN)).spec
     table = combine_classes(create_table(1), old)
-    table = replace_column(table, "transaction_id", len(old) + np.arange(len(table)))
     assert evaluate_model(create_basis_model(spec), table).excluded_row_count == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like recurring cards")
-def test_change_of_discrete_columns_is_detected_in_half_of_the_fraud_rows(tmp_path):
-    old, new = create_recurring_fraud_cards(0)
+def test_change_of_discrete_columns_is_detected_in_some_fraud_rows_without_an_id(tmp_path):
+    old, new = (table.drop_columns(ID_COLUMN) for table in create_recurring_fraud_cards(0))
     table = pa.concat_tables([old[:200], new[200:].select(old.column_names)])
     spec, changed = read_table(tmp_path, old).spec, scale_columns(table, ["hour", "x0", "x1"])
     assert read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like shared rows")
+@pytest.mark.parametrize(("dropped", "has_legitimate_rows"), [([ID_COLUMN], False), ([], True)])
+def test_exactly_repeated_fraud_does_not_halve_a_new_table(tmp_path, dropped, has_legitimate_rows):
+    old, new = create_repeated_transactions(0, has_legitimate_rows)
+    model = create_basis_model(read_table(tmp_path, old.drop_columns(dropped)).spec)
+    assert evaluate_model(model, new).excluded_row_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like repeated fraud")
+def test_minority_of_shared_fraud_rows_is_recognized_after_a_renumbering(tmp_path):
+    old, new = create_table(0), create_table(1)
+    table = pa.concat_tables([old.filter(old["label"])[:60], new])
+    table = replace_column(table, ID_COLUMN, 10**6 + np.arange(len(table)))
+    assert evaluate_model(
+        create_basis_model(read_table(tmp_path, old).spec), table
+    ).excluded_row_count

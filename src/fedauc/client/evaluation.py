@@ -140,7 +140,8 @@ def _score_rows(
     all_rows: bool,
 ) -> _ScoredRows:
     split = Split() if all_rows else get_split(model.feature_spec, None, DEFAULT_REFERENCE_FRACTION)
-    source = PredictionInput(table, model.feature_spec, [label], split.list_columns())
+    columns = split.list_columns(), split.list_identifier_columns()
+    source = PredictionInput(table, model.feature_spec, [label], *columns)
     scorer, tracer = Scorer(model, allowed_modules), RowTracer([split], source.column_names)
     scores, labels, hashes = [np.empty(0, np.float32)], [np.empty(0, np.bool_)], []
     label_reader = LabelReader(label, label_values)

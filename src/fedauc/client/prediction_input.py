@@ -23,7 +23,10 @@ _VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
 class PredictionInput:
-    """Batches hold the features, `kept_columns`, and those `other_columns` that the table has."""
+    """Batches hold the features, `kept_columns`, and those `other_columns` that the table has.
+
+    A file may lack those of `other_columns` that are in `optional_columns`.
+    """
 
     def __init__(
         self,
@@ -31,6 +34,7 @@ class PredictionInput:
         spec: FeatureSpec,
         kept_columns: Sequence[str] = (),
         other_columns: Sequence[str] = (),
+        optional_columns: Sequence[str] = (),
     ) -> None:
         self._encoder = Encoder(spec)
         self._tables: Sequence[Table]
@@ -45,7 +49,9 @@ class PredictionInput:
                 logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
         keys = set(map(normalize_column_name, names))
         present = [name for name in other_columns if normalize_column_name(name) in keys]
-        self._selection = select_features(spec, present, kept_columns, converts_all_rows=True)
+        selection = select_features(spec, present, kept_columns, converts_all_rows=True)
+        optional = set(optional_columns).intersection(present).difference(spec.column_names)
+        self._selection = replace(selection, optional_columns=optional.union(spec.optional_columns))
         self.column_names = self._selection.columns
 
     def read_batches(self) -> Iterator[Batch]:

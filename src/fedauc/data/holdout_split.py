@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.lineage import LineageError, RowTracer
-from fedauc.data.row_hashes import compute_row_digests, hash_constants, hash_rows
+from fedauc.data.row_hashes import hash_constants, hash_rows, hash_whole_rows
 from fedauc.data.rows import Holdout
-from fedauc.data.sketches import create_class_sketches
+from fedauc.data.sketches import create_table_sketch
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.split import (
     Split,
     SplitRule,
-    TableSketch,
     TrainedTable,
     create_split,
     encode_digests,
@@ -109,10 +108,12 @@ def split_table(
             tables = [table for table in tables if table.sketch.is_recognizable()]
     if reference:
         is_used = ~np.isin(reference.row_hashes, hashes[is_report])
-        digests = [compute_row_digests(b, rule, hash_rows(b, rule)) for b in reference.batches]
-        classes = create_class_sketches(reference, rule, np.concatenate(digests), is_used)
+        parts = [hash_whole_rows(b, rule, hash_rows(b, rule)) for b in reference.batches]
+        sketch = create_table_sketch(reference, rule, np.concatenate(parts), is_used)
         index = int(bool(tables) and not tables[0].sketch.is_separate)
-        tables.insert(index, TrainedTable((rule,), TableSketch(classes, is_separate=True)))
+        tables.insert(
+            index, TrainedTable((rule,), msgspec.structs.replace(sketch, is_separate=True))
+        )
     return replace(holdout, spec=msgspec.structs.replace(spec, split=create_split(rule, tables)))
 
 
@@ -123,10 +124,11 @@ def _describe_table(
     applied_rules: list[SplitRule],
     is_reference: NDArray[np.bool_],
 ) -> TrainedTable:
-    classes = create_class_sketches(holdout, rule, tracer.row_digests[rule], is_reference)
+    sketch = create_table_sketch(holdout, rule, tracer.whole_row_hashes[rule], is_reference)
     # A rule also selects rows of later tables, which can leave none of a few days for the report.
     hashes = tracer.row_hashes[rule]
     groups = np.unique_counts(hashes[is_reference]).values
     if len(groups) <= MAX_LISTED_GROUP_COUNT and not np.isin(hashes[~is_reference], groups).any():
-        return TrainedTable((rule,), TableSketch(classes, reference_groups=encode_digests(groups)))
-    return TrainedTable(tuple(dict.fromkeys(applied_rules)), TableSketch(classes))
+        sketch = msgspec.structs.replace(sketch, reference_groups=encode_digests(groups))
+        return TrainedTable((rule,), sketch)
+    return TrainedTable(tuple(dict.fromkeys(applied_rules)), sketch)

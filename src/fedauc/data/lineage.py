@@ -1,12 +1,14 @@
 """Finds the rows of a table on which a model or its ancestors may have trained.
 
 A split rule finds them exactly while their cells stay the same. Sketches show whether a table has
-such rows at all, and whether changed cells have hidden them from the rules. See
-journal/split-lineage.md and journal/table-recognition.md.
+such rows at all, and whether changed cells have hidden them from the rules. A transaction ID or a
+timestamp tells shared rows from recurring ones. See journal/split-lineage.md,
+journal/table-recognition.md and journal/row-identifiers.md.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from enum import Enum, auto
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -15,11 +17,13 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.identifiers import MIN_IDENTIFIED_SHARE, hash_identifiers
 from fedauc.data.row_hashes import (
     Hashes,
-    compute_row_digests,
+    compute_tags,
     hash_keys,
     hash_rows,
+    hash_whole_rows,
     separate_equal_rows,
 )
 from fedauc.data.sketches import (
@@ -35,7 +39,10 @@ from fedauc.data.sketches import (
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.split import (
     DIGEST_MODULUS,
+    DIGEST_SIZE,
     MIN_DIGEST_COUNT,
+    ClassSketch,
+    KeySketch,
     RowKey,
     Sketch,
     Split,
@@ -50,6 +57,9 @@ MIN_KEY_MATCH_COUNT = 8  # Fewer may be corrections of single rows.
 # Up to this share of the legitimate rows may be recurring payments, if no fraud row matches.
 MAX_RECURRING_ROW_SHARE = 0.5
 MIN_FRAUD_MATCH_RATIO = 0.25  # Of the fraud rows' match rate to the legitimate rows'.
+MIN_TAG_MATCH_COUNT = 2
+# Of the share of sampled rows that match with their ID to the share of sampled IDs that recur.
+MIN_TAG_MATCH_RATIO = 0.5
 _FILTER_SIZE = 1 << 22
 
 
@@ -66,6 +76,7 @@ class BatchHashes(NamedTuple):
     row_count: int
     rule_hashes: dict[SplitRule, tuple[Hashes, Hashes]]  # For the split, and of the whole row.
     key_rows: dict[tuple[RowKey, bool], _KeyRows]  # By key and `is_fraud`.
+    identifiers: dict[str, Hashes]
 
 
 class _Evidence(NamedTuple):
@@ -73,8 +84,17 @@ class _Evidence(NamedTuple):
     has_hidden_rows: bool = False
 
 
+class _Recurrence(Enum):
+    """What the identifiers show about rows that match in their values but not in their tags."""
+
+    UNKNOWN = auto()  # No identifier is present, or its values recur in other rows.
+    LIKELY = auto()  # The only identifier has new values, as it would after a renumbering too.
+    CONFIRMED = auto()  # Shared rows have kept their IDs, or both IDs and timestamps are new.
+
+
 class _KeyMatch(NamedTuple):
     key: RowKey
+    is_plausible: bool  # Together with such a match in the other class.
     is_conclusive: bool  # Without a match in the other class.
     is_significant: bool  # Otherwise it only confirms a match in the other class.
     has_hidden_rows: bool
@@ -92,6 +112,7 @@ class RowTracer:
         for table in (table for split in splits for table in split.list_tables()):
             keys[True] |= {RowKey(item.columns, None) for item in table.sketch.sketches}
             for sketch in table.sketch.classes:
+                self._is_sketched[decode_digests(sketch.digests) % _FILTER_SIZE] = True
                 for key in sketch.keys:
                     keys[sketch.is_fraud].add(key.get_row_key(table.rules[0]))
                     self._is_sketched[decode_digests(key.digests) % _FILTER_SIZE] = True
@@ -104,18 +125,26 @@ class RowTracer:
             for is_fraud in (True, False)
         )
         self.row_hashes: dict[SplitRule, Hashes] = {}
-        self.row_digests: dict[SplitRule, Hashes] = {}
+        self.whole_row_hashes: dict[SplitRule, Hashes] = {}
+        self._row_digests: dict[SplitRule, Hashes] = {}
+        columns = {i.column for s in splits for t in s.list_tables() for i in t.sketch.identifiers}
+        self._identifier_columns = columns.difference(self._list_missing(columns))
+        self._identifiers: dict[str, Hashes] = {}
+        self._identifier_digests: dict[str, Hashes] = {}  # Sorted.
         self._key_rows: dict[tuple[RowKey, bool], _KeyRows] = {}
+        self._sketched_rows: dict[SplitRule, _KeyRows] = {}
         self._id_columns: set[str] = set()  # Each `split_column` that has one value per row.
         self._class_digests: dict[tuple[SplitRule, bool], Hashes] = {}  # Sorted.
         self._labels = np.empty(0, np.bool_)
 
     def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        result = BatchHashes(len(batch), {}, {})
+        result = BatchHashes(len(batch), {}, {}, {})
+        for column in self._identifier_columns:
+            result.identifiers[column] = hash_identifiers(batch, column)
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
-            result.rule_hashes[rule] = hashes, compute_row_digests(batch, rule, hashes)
+            result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
         keys, rows = self._fraud_keys, np.flatnonzero(labels)
         for key, hashes in zip(keys, hash_keys(batch.take_rows(rows), keys), strict=True):
             result.key_rows[key, True] = _KeyRows(rows, hashes)
@@ -132,12 +161,18 @@ class RowTracer:
             return
         for rule in self._rules:
             parts = zip(*(batch.rule_hashes[rule] for batch in batches), strict=True)
-            hashes, self.row_digests[rule] = map(np.concatenate, parts)
+            hashes, self.whole_row_hashes[rule] = map(np.concatenate, parts)
+            self._row_digests[rule] = self.whole_row_hashes[rule] % DIGEST_MODULUS
             self.row_hashes[rule] = (
                 hashes if rule.split_column else separate_equal_rows(hashes, labels)
             )
             if rule.split_column and count_distinct(hashes) >= MIN_DISTINCT_SHARE * len(hashes):
                 self._id_columns.add(rule.split_column)
+        for column in self._identifier_columns:
+            hashes = np.concatenate([batch.identifiers[column] for batch in batches])
+            if np.count_nonzero(hashes) > MIN_IDENTIFIED_SHARE * len(hashes):
+                self._identifiers[column] = hashes
+                self._identifier_digests[column] = np.sort(hashes % DIGEST_MODULUS)
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
         for key in batches[0].key_rows:
             rows, key_hashes = zip(*(batch.key_rows[key] for batch in batches), strict=True)
@@ -162,12 +197,14 @@ class RowTracer:
                     rules += [rule for rule in table.rules if rule in self.row_hashes]
         is_found = is_trained.copy()
         for rule in {r for table in overlapping for r in table.rules[1:] if not r.split_column}:
-            if rule in self.row_digests:  # It selects a share of equal rows, not particular ones.
-                is_found |= count_occurrences(self.row_digests[rule]) > 1
+            if rule in self._row_digests:  # It selects a share of equal rows, not particular ones.
+                is_found |= count_occurrences(self._row_digests[rule]) > 1
         if any(self._match_table(table, is_found).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
-                "have changed or they were in its `reference` table; remove or restore them"
+                "have changed or they were in its `reference` table; remove or restore them. If they "
+                "are new transactions that resemble old ones, the tables need a transaction ID as "
+                "`split_column`"
             )
         return is_trained, rules
 
@@ -194,30 +231,105 @@ class RowTracer:
             return self._match_released_sketches(table.sketch.sketches, is_trained)
         if not table.sketch.is_recognizable():
             return _Evidence(None)
-        results = self._match_whole_rows(table, is_trained), self._match_keys(table, is_trained)
+        identified, recurrence = self._match_identifiers(table, is_trained)
+        results = (
+            identified,
+            self._match_whole_rows(table, is_trained, recurrence),
+            self._match_keys(table, is_trained, recurrence),
+        )
         overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
         has_hidden_rows = any(result.has_hidden_rows for result in results)
         return _Evidence(any(overlaps) if overlaps else None, has_hidden_rows)
 
-    def _match_whole_rows(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
-        if (rule := table.rules[0]) not in self.row_digests:
+    def _match_identifiers(
+        self, table: TrainedTable, is_trained: Mask
+    ) -> tuple[_Evidence, _Recurrence]:
+        """A sampled row is shared if a row has its identifier, and its values or those of a key."""
+        evidence, is_new = _Evidence(None), []
+        for index, identifier in enumerate(table.sketch.identifiers):
+            if (digests := self._identifier_digests.get(identifier.column)) is None:
+                continue
+            recurring_share = _mark_members(decode_digests(identifier.digests), digests).mean()
+            match_count, hidden_count, share = 0, 0, 0.0
+            for sketch in table.sketch.classes:
+                matches, hidden = self._match_sampled_rows(table, sketch, index, is_trained)
+                match_count += int(np.logical_or(*matches).sum())
+                if identifier.is_timestamp:  # A card may have several transactions in one second.
+                    matches, hidden = matches[:1], hidden[:1]
+                is_match = np.logical_or.reduce(matches)
+                key_count = max((len(key.digests) for key in sketch.keys), default=0) // DIGEST_SIZE
+                share = max(share, is_match.mean(), is_match[: key_count or None].mean())
+                hidden_count += int(hidden.any(axis=0).sum())
+            has_matches = match_count >= MIN_TAG_MATCH_COUNT
+            if has_matches and share > MIN_TAG_MATCH_RATIO * recurring_share:
+                evidence = _Evidence(True, hidden_count >= MIN_MATCH_COUNT)
+                if not identifier.is_timestamp:
+                    return evidence, _Recurrence.CONFIRMED
+            is_new.append(not has_matches and not recurring_share)
+        if not is_new or not all(is_new):
+            return evidence, _Recurrence.UNKNOWN
+        return evidence, _Recurrence.CONFIRMED if len(is_new) > 1 else _Recurrence.LIKELY
+
+    def _match_sampled_rows(
+        self, table: TrainedTable, sketch: ClassSketch, identifier_index: int, is_trained: Mask
+    ) -> tuple[Mask, Mask]:
+        """Return which sampled rows match with their tag, and which match outside `is_trained`.
+
+        Both results have one row for whole rows, and one for keys.
+        """
+        rule = table.rules[0]
+        identifiers = self._identifiers[table.sketch.identifiers[identifier_index].column]
+        matches, hidden = np.zeros((2, 2, len(sketch.digests) // DIGEST_SIZE), np.bool_)
+        sources: list[tuple[ClassSketch | KeySketch, _KeyRows | None]] = [
+            (key, self._key_rows.get((key.get_row_key(rule), sketch.is_fraud)))
+            for key in sketch.keys
+        ]
+        sources.append((sketch, self._get_sketched_rows(rule)))
+        for item, key_rows in sources:
+            if key_rows is None:
+                continue
+            rows, hashes = (array[identifiers[key_rows.rows] != 0] for array in key_rows)
+            stored_tags = np.frombuffer(item.tags[identifier_index], "<u2")
+            stored = decode_digests(item.digests) + stored_tags * DIGEST_MODULUS
+            values = compute_tags(hashes, identifiers[rows]) * DIGEST_MODULUS
+            values += hashes % DIGEST_MODULUS
+            indexes = int(item is not sketch), slice(len(stored))
+            matches[indexes] |= np.isin(stored, values)
+            hidden[indexes] |= np.isin(stored, values[~is_trained[rows]])
+        return matches, hidden
+
+    def _get_sketched_rows(self, rule: SplitRule) -> _KeyRows | None:
+        """Return a superset of the rows of both classes whose whole digest is in a sketch."""
+        if rule in self._row_digests and rule not in self._sketched_rows:
+            rows = np.flatnonzero(self._is_sketched[self._row_digests[rule] % _FILTER_SIZE])
+            self._sketched_rows[rule] = _KeyRows(rows, self.whole_row_hashes[rule][rows])
+        return self._sketched_rows.get(rule)
+
+    def _match_whole_rows(
+        self, table: TrainedTable, is_trained: Mask, recurrence: _Recurrence
+    ) -> _Evidence:
+        if (rule := table.rules[0]) not in self._row_digests:
             return _Evidence(None)
         digests = {item.is_fraud: decode_digests(item.digests) for item in table.sketch.classes}
         matches = {
             is_fraud: _mark_members(values, self._get_class_digests(rule, is_fraud))
             for is_fraud, values in digests.items()
         }
-        has_overlap = self._confirm_row_matches(table, matches, MAX_ROW_COLLISION_RATE)
+        has_overlap = self._confirm_row_matches(table, matches, MAX_ROW_COLLISION_RATE, recurrence)
         # A `reference` table has no rule, and an inherited rule may hash other columns.
         if not (has_overlap and (table.sketch.is_separate or len(table.rules) > 1)):
             return _Evidence(has_overlap)
         for is_fraud, values in digests.items():
-            trained = self.row_digests[rule][(self._labels == is_fraud) & is_trained]
+            trained = self._row_digests[rule][(self._labels == is_fraud) & is_trained]
             matches[is_fraud] &= ~_mark_members(values, np.sort(trained))
-        return _Evidence(True, self._confirm_row_matches(table, matches, np.inf))
+        return _Evidence(True, self._confirm_row_matches(table, matches, np.inf, recurrence))
 
     def _confirm_row_matches(
-        self, table: TrainedTable, matches: dict[bool, Mask], max_collision_rate: float
+        self,
+        table: TrainedTable,
+        matches: dict[bool, Mask],
+        max_collision_rate: float,
+        recurrence: _Recurrence,
     ) -> bool:
         """Return whether `matches`, by `is_fraud`, exceed chance and recurring payments."""
         rule, sketches = table.rules[0], {item.is_fraud: item for item in table.sketch.classes}
@@ -228,20 +340,35 @@ class RowTracer:
                 matches[is_fraud], min(item.collision_rate, max_collision_rate), MIN_MATCH_COUNT
             )
         }
-        if significant_classes != {False} or rule.split_column in self._id_columns:
+        majority_classes = {
+            is_fraud
+            for is_fraud in significant_classes
+            if matches[is_fraud].mean()
+            > MAX_RECURRING_ROW_SHARE
+            * min(1, len(self._get_class_digests(rule, is_fraud)) / sketches[is_fraud].row_count)
+        }
+        if rule.split_column in self._id_columns:
+            return bool(significant_classes)
+        if recurrence != _Recurrence.UNKNOWN:
+            if recurrence == _Recurrence.CONFIRMED or False not in significant_classes:
+                return True in majority_classes
+            if self._labels.any():
+                majority_classes.discard(False)
+        if significant_classes != {False}:
             return bool(significant_classes)
         if True not in sketches or (
             len(matches[True]) < MIN_DIGEST_COUNT
             and sketches[True].collision_rate > MAX_ROW_COLLISION_RATE
         ):
             return True  # Too few fraud rows are recognizable to contradict the legitimate ones.
-        size_ratio = min(1, len(self._get_class_digests(rule, False)) / sketches[False].row_count)
         return bool(
-            matches[False].mean() > MAX_RECURRING_ROW_SHARE * size_ratio
+            majority_classes
             or matches[True].mean() >= MIN_FRAUD_MATCH_RATIO * matches[False].mean()
         )
 
-    def _match_keys(self, table: TrainedTable, is_trained: Mask) -> _Evidence:
+    def _match_keys(
+        self, table: TrainedTable, is_trained: Mask, recurrence: _Recurrence
+    ) -> _Evidence:
         rule, matches, is_applicable = table.rules[0], list[_KeyMatch](), False
         for sketch in table.sketch.classes:
             is_present = _mark_members(
@@ -266,15 +393,18 @@ class RowTracer:
                     or is_match.mean() > min_share
                     or row_key.split_column in self._id_columns
                 ):
+                    is_plausible, is_conclusive = _classify_key_match(
+                        float(is_match.mean()), max_share, sketch.is_fraud, recurrence
+                    )
                     match = _KeyMatch(
                         row_key,
-                        bool(is_match.mean() > max_share)
-                        or row_key.split_column in self._id_columns,
+                        is_plausible,
+                        is_conclusive or row_key.split_column in self._id_columns,
                         _is_significant(is_match, rate, MIN_KEY_MATCH_COUNT),
                         bool(np.isin(absent, hashes[~is_trained[key_rows.rows]]).any()),
                     )
                     matches.append(match)
-        class_counts = Counter(match.key for match in matches)
+        class_counts = Counter(match.key for match in matches if match.is_plausible)
         changes = [
             match
             for match in matches
@@ -285,10 +415,10 @@ class RowTracer:
 
     def _get_class_digests(self, rule: SplitRule, is_fraud: bool) -> Hashes:
         """Return the sorted, distinct digests; none if the table lacks a column of `rule`."""
-        if rule not in self.row_digests:
+        if rule not in self._row_digests:
             return np.empty(0, np.uint64)
         if (rule, is_fraud) not in self._class_digests:
-            digests = self.row_digests[rule][self._labels == is_fraud]
+            digests = self._row_digests[rule][self._labels == is_fraud]
             self._class_digests[rule, is_fraud] = np.unique(digests, return_counts=True)[0]
         return self._class_digests[rule, is_fraud]
 
@@ -312,6 +442,18 @@ class RowTracer:
 
     def _list_missing(self, columns: Iterable[str]) -> list[str]:
         return [name for name in columns if normalize_column_name(name) not in self._names]
+
+
+def _classify_key_match(
+    share: float, max_share: float, is_fraud: bool, recurrence: _Recurrence
+) -> tuple[bool, bool]:
+    """Return `is_plausible` and `is_conclusive` for a key that matches `share` of its digests."""
+    if recurrence == _Recurrence.UNKNOWN:
+        return True, share > max_share
+    min_share = MAX_RECURRING_KEY_SHARE
+    if recurrence == _Recurrence.LIKELY:
+        min_share = min(min_share, max_share) if is_fraud else 0
+    return share > min_share, is_fraud and share > max(max_share, MAX_RECURRING_KEY_SHARE)
 
 
 def _mark_members(digests: Hashes, sorted_digests: Hashes) -> Mask:

@@ -17,7 +17,7 @@ from xxhash import xxh3_64_intdigest
 from fedauc.data.batch import Batch
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
-from fedauc.data.split import DIGEST_MODULUS, RowKey, SplitRule
+from fedauc.data.split import RowKey, SplitRule
 
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
 # A key keeps three digits of a number, so that it survives an export with fewer decimals.
@@ -46,10 +46,17 @@ def hash_split_values(batch: Batch, split_column: str | None) -> Hashes:
     return np.fromiter(map(_hash_text, spellings), np.uint64)[indexes]
 
 
-def compute_row_digests(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes:
-    """Return digests of all of the rule's columns. `row_hashes` is the result of `hash_rows`."""
-    hashes = row_hashes + _hash_features(batch, rule) if rule.split_column else row_hashes
-    return hashes % DIGEST_MODULUS
+def hash_whole_rows(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes:
+    """Hash all of the rule's columns. `row_hashes` is the result of `hash_rows`."""
+    return row_hashes + _hash_features(batch, rule) if rule.split_column else row_hashes
+
+
+def compute_tags(hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.uint16]:
+    """Bind the hashes of rows or keys to the rows' identifiers.
+
+    A digest omits 24 bits of its hash, so a tag does not link a guessed identifier to a digest.
+    """
+    return _mix_bits(hashes + identifier_hashes).astype("<u2")
 
 
 def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:

@@ -11,9 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedauc.data.identifiers import create_identifier_sketches, hash_row_identifiers
 from fedauc.data.row_hashes import (
     KEY_IGNORED_BIT_COUNT,
     Hashes,
+    compute_tags,
     hash_cells,
     hash_split_values,
     map_column_names,
@@ -27,6 +29,7 @@ from fedauc.data.split import (
     ClassSketch,
     KeySketch,
     SplitRule,
+    TableSketch,
     encode_digests,
 )
 
@@ -51,17 +54,21 @@ class _ClassSample(NamedTuple):
     sketch: ClassSketch  # Without keys.
     cells: Hashes  # See `_hash_sample`.
     selected: NDArray[np.intp]  # The indexes in `cells` of the rows of `sketch.digests`.
+    identifiers: list[Hashes]  # Of those rows, for each identifier column.
 
     @property
     def scale(self) -> float:
         return self.sketch.row_count / int(self.cells.shape[1])
 
 
-def create_class_sketches(
-    table: Holdout, rule: SplitRule, row_digests: Hashes, is_reference: Mask
-) -> tuple[ClassSketch, ...]:
+def create_table_sketch(
+    table: Holdout, rule: SplitRule, whole_row_hashes: Hashes, is_reference: Mask
+) -> TableSketch:
+    row_digests = whole_row_hashes % DIGEST_MODULUS
+    identifiers = create_identifier_sketches(table, row_digests, is_reference)
+    columns = [identifier.column for identifier in identifiers]
     fraud, legitimate = (
-        _sample_class(table, rule, row_digests, is_reference, is_fraud)
+        _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns)
         for is_fraud in (True, False)
     )
     numeric = {
@@ -84,7 +91,7 @@ def create_class_sketches(
         fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     sketches = _add_keys(fraud, fraud_keys), _add_keys(legitimate, legitimate_keys)
-    return tuple(sketch for sketch in sketches if sketch.digests)
+    return TableSketch(tuple(item for item in sketches if item.digests), identifiers=identifiers)
 
 
 def estimate_collision_rate(digests: Hashes) -> float:
@@ -94,9 +101,14 @@ def estimate_collision_rate(digests: Hashes) -> float:
 
 
 def _sample_class(
-    table: Holdout, rule: SplitRule, row_digests: Hashes, is_reference: Mask, is_fraud: bool
+    table: Holdout,
+    rule: SplitRule,
+    whole_row_hashes: Hashes,
+    is_reference: Mask,
+    is_fraud: bool,
+    identifier_columns: list[str],
 ) -> _ClassSample:
-    rows = np.flatnonzero(table.labels == is_fraud)
+    rows, row_digests = np.flatnonzero(table.labels == is_fraud), whole_row_hashes % DIGEST_MODULUS
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
     sample = rows[first_indexes[:SAMPLE_ROW_COUNT]]  # Distinct rows, in the order of their digests.
     cells = _hash_sample(table, rule, sample, 0)
@@ -106,23 +118,33 @@ def _sample_class(
     if is_rare.sum() >= KEY_DIGEST_COUNT or row_collision_rate > MAX_ROW_COLLISION_RATE:
         is_eligible = is_rare
     selected = np.flatnonzero(is_eligible)[:ROW_DIGEST_COUNT]
-    digests = encode_digests(row_digests[sample[selected]])
-    sketch = ClassSketch(is_fraud, len(counts), digests, row_collision_rate, ())
-    return _ClassSample(sketch, _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT), selected)
+    hashes = whole_row_hashes[sample[selected]]
+    identifiers = [hash_row_identifiers(table, sample[selected], c) for c in identifier_columns]
+    tags = _encode_tags(hashes, identifiers)
+    sketch = ClassSketch(
+        is_fraud, len(counts), encode_digests(hashes), row_collision_rate, (), tags
+    )
+    cells = _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT)
+    return _ClassSample(sketch, cells, selected, identifiers)
+
+
+def _encode_tags(hashes: Hashes, identifiers: list[Hashes]) -> tuple[bytes, ...]:
+    return tuple(compute_tags(hashes, item[: len(hashes)]).tobytes() for item in identifiers)
 
 
 def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, float]]) -> ClassSketch:
     """`masks` has the columns of each key, with `KeySketch.max_recurring_share`."""
     keys = {}
     for mask, share in sorted(masks, key=lambda item: -item[1]):  # The lowest share counts.
-        digests = sample.cells[mask].sum(axis=0) % DIGEST_MODULUS
+        digests = (hashes := sample.cells[mask].sum(axis=0)) % DIGEST_MODULUS
         # One more collision than observed keeps the rate above 0 for a larger table.
         collision_rate = sample.scale * (estimate_collision_rate(digests) + 1 / len(digests))
         if collision_rate <= MAX_KEY_COLLISION_RATE:
             digests *= count_occurrences(digests) == 1
-            stored = encode_digests(digests[sample.selected[:KEY_DIGEST_COUNT]])
+            stored = encode_digests(digests[rows := sample.selected[:KEY_DIGEST_COUNT]])
+            tags = _encode_tags(hashes[rows], sample.identifiers)
             column_mask = np.packbits(mask).tobytes()
-            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, share)
+            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, share, tags)
     return replace(sample.sketch, keys=tuple(keys.values()))
 
 

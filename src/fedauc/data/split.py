@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from itertools import compress, islice
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 DEFAULT_REFERENCE_FRACTION = 0.5
-DIGEST_SIZE = 5
+DIGEST_SIZE, TAG_SIZE = 5, 2
 DIGEST_MODULUS = np.uint64(256**DIGEST_SIZE)
 # The newest tables keep all digests, recent ones fewer, and older ones only a few of whole rows.
 FULL_TABLE_COUNT, RECENT_TABLE_COUNT, MAX_TABLE_COUNT = 2, 32, 400
@@ -52,6 +52,7 @@ class KeySketch(msgspec.Struct, frozen=True, array_like=True):
     collision_rate: float  # The share of `digests` that a new table of the same size would match.
     # Recurring cards or payments may match this share of `digests`, but not in both classes.
     max_recurring_share: float
+    tags: tuple[bytes, ...] = ()  # See `ClassSketch.tags`.
 
     def get_row_key(self, rule: SplitRule) -> RowKey:
         mask = np.unpackbits(np.frombuffer(self.column_mask, np.uint8)).tolist()
@@ -67,11 +68,23 @@ class ClassSketch(msgspec.Struct, frozen=True, array_like=True):
     digests: bytes  # Of whole rows.
     collision_rate: float
     keys: tuple[KeySketch, ...]
+    # For each of `TableSketch.identifiers`, one result of `compute_tags` per digest.
+    tags: tuple[bytes, ...] = ()
 
     def truncate_digests(self, row_count: int, key_row_count: int) -> "ClassSketch":
-        keys = [replace(k, digests=k.digests[: key_row_count * DIGEST_SIZE]) for k in self.keys]
-        digests = self.digests[: row_count * DIGEST_SIZE]
-        return replace(self, digests=digests, keys=tuple(key for key in keys if key.digests))
+        keys = [_truncate_sketch(key, key_row_count) for key in self.keys]
+        return replace(_truncate_sketch(self, row_count), keys=tuple(k for k in keys if k.digests))
+
+
+_TaggedSketch = TypeVar("_TaggedSketch", KeySketch, ClassSketch)
+
+
+class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
+    """A sample of the reference rows' transaction IDs or timestamps, not linked to a class."""
+
+    column: str
+    is_timestamp: bool
+    digests: bytes
 
 
 class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -82,6 +95,7 @@ class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_groups: bytes = b""  # If set, the rule's hashes of exactly the reference rows.
     sketches: tuple[Sketch, ...] = ()
     rule_indexes: tuple[int, ...] = ()  # Into `Split.rules`.
+    identifiers: tuple[IdentifierSketch, ...] = ()
 
     def is_recognizable(self) -> bool:
         digest_counts = [len(sketch.digests) // DIGEST_SIZE for sketch in self.classes]
@@ -111,8 +125,14 @@ class Split(msgspec.Struct, frozen=True):
 
     def list_columns(self) -> list[str]:
         columns = [name for rule in self.rules for name in rule.list_columns()]
+        columns += self.list_identifier_columns()
         sketches = [sketch for table in self.list_tables() for sketch in table.sketch.sketches]
         return columns + [name for sketch in sketches for name in sketch.columns]
+
+    def list_identifier_columns(self) -> list[str]:
+        """Return the identifiers that no rule hashes. A later table need not have them."""
+        columns = {item.column for table in self.tables or () for item in table.identifiers}
+        return sorted(columns.difference(*(rule.list_columns() for rule in self.rules)))
 
 
 def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
@@ -123,10 +143,18 @@ def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
         if len(sketches) >= FULL_TABLE_COUNT:
             limits = RECENT_DIGEST_COUNTS if is_recent else (MIN_DIGEST_COUNT, 0)
             classes = tuple(item.truncate_digests(*limits) for item in classes)
+            size = limits[0] * DIGEST_SIZE
+            identifiers = [replace(i, digests=i.digests[:size]) for i in sketch.identifiers]
+            sketch = replace(sketch, identifiers=tuple(identifiers))
         if is_recent or classes:
             indexes = tuple(rule_indexes.setdefault(item, len(rule_indexes)) for item in rules)
             sketches[replace(sketch, classes=classes, rule_indexes=indexes)] = None
     return Split(tuple(rule_indexes), tables=tuple(sketches))
+
+
+def _truncate_sketch(sketch: _TaggedSketch, row_count: int) -> _TaggedSketch:
+    tags = tuple(item[: row_count * TAG_SIZE] for item in sketch.tags)
+    return replace(sketch, digests=sketch.digests[: row_count * DIGEST_SIZE], tags=tags)
 
 
 def encode_digests(digests: NDArray[np.uint64]) -> bytes:
