@@ -9,7 +9,7 @@ from pyarrow import csv
 
 from fedauc.client.evaluation import evaluate_model
 from fedauc.data.split import decode_digests
-from testing.card_tables import ID_COLUMN, create_card_day
+from testing.card_tables import CARD_COLUMNS, ID_COLUMN, TRANSACTION_COLUMNS, create_card_day
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column, write_parquet
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
@@ -21,6 +21,7 @@ from tests.data.test_lineage_histories import (
     create_day,
     create_recurring_fraud_cards,
     create_repeated_transactions,
+    list_ids,
     list_traceable_ids,
     scale_columns,
 )
@@ -59,7 +60,7 @@ def hide_late_labels(table, day):
 def test_history_with_exactly_recurring_rows_and_late_labels(tmp_path, seed):
     random, promoted, models = Random(seed), NO_MODEL, []
     # With rows of both classes, only a timestamp shows that the IDs were not renumbered.
-    counts = [(4000, 0), (3, 150), (2500, 150)][seed % 3]
+    counts = [(4000, 0), (3, 60), (2500, 150)][seed % 3]
     first_day, used_days = 0, set()
     for _ in range(7):
         first_day = max(0, first_day + random.choice([-2, 0, 1, 2, 2]))
@@ -143,6 +144,20 @@ def test_change_of_a_tenth_of_the_rows_is_detected(tmp_path, seed):
     changed = scale_columns(table[:150], ["x0"]).select(table.column_names)
     changed = pa.concat_tables([changed, table[150:]])
     assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("split_column", [None, ID_COLUMN])
+def test_change_of_all_continuous_columns_in_a_sliding_window(tmp_path, seed, split_column):
+    days = [create_card_day(seed, day, 400, 1600) for day in range(4)]
+    first = read_table(tmp_path, old := pa.concat_tables(days[:3]), split_column=split_column)
+    table = scale_columns(pa.concat_tables(days[1:]), CARD_COLUMNS + TRANSACTION_COLUMNS[:3])
+    second = read_table(tmp_path, table, promoted_spec=first.spec)
+    if split_column:
+        assert not second.baseline_error
+        assert list_report_rows(table, second) & list_ids(old) <= list_report_rows(old, first)
+    else:
+        assert "have changed" in second.baseline_error
 
 
 def test_change_of_discrete_columns_is_detected_in_half_of_the_fraud_rows(tmp_path):

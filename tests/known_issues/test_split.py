@@ -107,7 +107,7 @@ def test_exactly_repeated_fraud_does_not_halve_a_new_table(tmp_path, dropped, ha
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like repeated fraud")
 def test_minority_of_shared_fraud_rows_is_recognized_after_a_renumbering(tmp_path):
     old, new = create_table(0), create_table(1)
-    table = pa.concat_tables([old.filter(old["label"])[:60], new])
+    table = pa.concat_tables([old.filter(old["label"])[:40], new])
     table = replace_column(table, ID_COLUMN, 10**6 + np.arange(len(table)))
     assert evaluate_model(
         create_basis_model(read_table(tmp_path, old).spec), table

@@ -11,14 +11,23 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.row_hashes import Hashes, hash_split_values, map_column_names
+from fedauc.data.row_hashes import (
+    KEY_IGNORED_BIT_COUNT,
+    Hashes,
+    compute_tags,
+    hash_cells,
+    hash_split_values,
+    map_column_names,
+)
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.split import ROW_DIGEST_COUNT, IdentifierSketch, encode_digests
+from fedauc.data.split import ROW_DIGEST_COUNT, IdentifierSketch, SplitRule, encode_digests
 
 MIN_IDENTIFIED_SHARE = (
     0.9  # A column identifies rows if more than this share has a value of its own.
 )
+# A bit of a column with fewer values, or with a more frequent one, could reveal a row's value.
+MIN_BIT_VALUE_COUNT, MAX_BIT_VALUE_SHARE, MAX_BIT_COLUMN_COUNT = 16, 0.5, 32
 # The ID of a card or a customer recurs in new transactions, so it must not match.
 _TRANSACTION_ID_NAME = re.compile(
     r"(transaction|trans|txn|trx|tx|payment|event|auth|authorization)_?"
@@ -41,6 +50,12 @@ def hash_identifiers(batch: Batch, column: str) -> Hashes:
         return np.zeros(len(batch), np.uint64)
 
 
+def compute_cell_bits(batch: Batch, column: str, identifier_hashes: Hashes) -> NDArray[np.bool_]:
+    """Return one bit per row, which stays the same while its ID and its cell do."""
+    hashes = _hash_column(batch, column)
+    return np.asarray(compute_tags(hashes, identifier_hashes) % 2 == 1)
+
+
 def hash_row_identifiers(table: Holdout, rows: NDArray[np.intp], column: str) -> Hashes:
     hashes, order = np.empty(len(rows), np.uint64), np.argsort(rows)
     if len(rows):
@@ -50,22 +65,50 @@ def hash_row_identifiers(table: Holdout, rows: NDArray[np.intp], column: str) ->
 
 
 def create_identifier_sketches(
-    table: Holdout, row_digests: Hashes, is_reference: NDArray[np.bool_]
+    table: Holdout, rule: SplitRule, row_digests: Hashes, is_reference: NDArray[np.bool_]
 ) -> tuple[IdentifierSketch, ...]:
     """Return at most one ID and one timestamp. The sample is independent of the labels."""
     rows = np.flatnonzero(is_reference)
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
-    rows = rows[first_indexes[counts == 1][:ROW_DIGEST_COUNT]]
+    rows = np.sort(rows[first_indexes[counts == 1][:ROW_DIGEST_COUNT]])
     features = set(map(normalize_column_name, table.spec.column_names))
     names = map_column_names(table.batches[0])
     sketches: dict[bool, IdentifierSketch] = {}
     for column in list_identifier_candidates(names[key] for key in sorted(names.keys() - features)):
         if (is_timestamp := not _is_transaction_id(column)) not in sketches:
-            hashes = np.setdiff1d(hash_row_identifiers(table, rows, column), np.uint64(0))
-            if len(hashes) > MIN_IDENTIFIED_SHARE * len(rows):
-                sketch = IdentifierSketch(column, is_timestamp, encode_digests(hashes))
-                sketches[is_timestamp] = sketch
+            hashes = hash_row_identifiers(table, rows, column)
+            indexes = np.unique(hashes, return_index=True)[1]  # Their order hides that of the rows.
+            indexes = indexes[hashes[indexes] != 0]
+            if len(indexes) > MIN_IDENTIFIED_SHARE * len(rows):
+                bits = () if is_timestamp else _encode_cell_bits(table, rule, rows, hashes, indexes)
+                digests = encode_digests(hashes[indexes])
+                sketches[is_timestamp] = IdentifierSketch(column, is_timestamp, digests, bits)
     return tuple(sketches.values())
+
+
+def _encode_cell_bits(
+    table: Holdout,
+    rule: SplitRule,
+    rows: NDArray[np.intp],
+    identifier_hashes: Hashes,
+    indexes: NDArray[np.intp],
+) -> tuple[tuple[str, bytes], ...]:
+    """`identifier_hashes` are those of the ascending `rows`. `indexes` selects and orders both."""
+    batches, cell_bits = list(table.take_rows(rows)), []
+    parts = np.split(identifier_hashes, np.cumsum(list(map(len, batches[:-1])), dtype=int))
+    for column in rule.columns:
+        counts = np.unique_counts(np.concatenate([_hash_column(b, column) for b in batches])).counts
+        if len(counts) >= MIN_BIT_VALUE_COUNT and counts.max() <= MAX_BIT_VALUE_SHARE * len(rows):
+            bits = [compute_cell_bits(b, column, p) for b, p in zip(batches, parts, strict=True)]
+            cell_bits.append((column, np.packbits(np.concatenate(bits)[indexes]).tobytes()))
+        if len(cell_bits) == MAX_BIT_COLUMN_COUNT:
+            break
+    return tuple(cell_bits)
+
+
+def _hash_column(batch: Batch, column: str) -> Hashes:
+    name = map_column_names(batch)[normalize_column_name(column)]
+    return hash_cells(batch, name, KEY_IGNORED_BIT_COUNT)
 
 
 def _is_transaction_id(column: str) -> bool:

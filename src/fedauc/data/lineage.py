@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.identifiers import MIN_IDENTIFIED_SHARE, hash_identifiers
+from fedauc.data.identifiers import MIN_IDENTIFIED_SHARE, compute_cell_bits, hash_identifiers
 from fedauc.data.row_hashes import (
     Hashes,
     compute_tags,
@@ -42,6 +42,7 @@ from fedauc.data.split import (
     DIGEST_SIZE,
     MIN_DIGEST_COUNT,
     ClassSketch,
+    IdentifierSketch,
     KeySketch,
     RowKey,
     Sketch,
@@ -60,6 +61,8 @@ MIN_FRAUD_MATCH_RATIO = 0.25  # Of the fraud rows' match rate to the legitimate 
 MIN_TAG_MATCH_COUNT = 2
 # Of the share of sampled rows that match with their ID to the share of sampled IDs that recur.
 MIN_TAG_MATCH_RATIO = 0.5
+# Unrelated rows agree in all their bits of a column with a probability of at most 0.75 ** 48.
+MIN_CELL_MATCH_COUNT, MIN_AGREEING_COLUMN_COUNT = 48, 2
 _FILTER_SIZE = 1 << 22
 
 
@@ -72,11 +75,19 @@ class _KeyRows(NamedTuple):
     hashes: Hashes
 
 
+class _SampledIds(NamedTuple):
+    """The rows whose ID may be in an `IdentifierSketch`."""
+
+    rows: NDArray[np.intp]
+    cell_bits: dict[str, Mask]  # By column.
+
+
 class BatchHashes(NamedTuple):
     row_count: int
     rule_hashes: dict[SplitRule, tuple[Hashes, Hashes]]  # For the split, and of the whole row.
     key_rows: dict[tuple[RowKey, bool], _KeyRows]  # By key and `is_fraud`.
     identifiers: dict[str, Hashes]
+    sampled_ids: dict[str, _SampledIds]
 
 
 class _Evidence(NamedTuple):
@@ -127,7 +138,15 @@ class RowTracer:
         self.row_hashes: dict[SplitRule, Hashes] = {}
         self.whole_row_hashes: dict[SplitRule, Hashes] = {}
         self._row_digests: dict[SplitRule, Hashes] = {}
-        columns = {i.column for s in splits for t in s.list_tables() for i in t.sketch.identifiers}
+        identifiers = [i for s in splits for t in s.list_tables() for i in t.sketch.identifiers]
+        self._bit_columns = defaultdict[str, set[str]](set)  # By the ID's column.
+        for item in identifiers:
+            if item.cell_bits and not self._list_missing([item.column]):
+                self._is_sketched[decode_digests(item.digests) % _FILTER_SIZE] = True
+                present = {c for c, _ in item.cell_bits if not self._list_missing([c])}
+                self._bit_columns[item.column] |= present
+        self._sampled_ids: dict[str, _SampledIds] = {}
+        columns = {item.column for item in identifiers}
         self._identifier_columns = columns.difference(self._list_missing(columns))
         self._identifiers: dict[str, Hashes] = {}
         self._identifier_digests: dict[str, Hashes] = {}  # Sorted.
@@ -139,9 +158,15 @@ class RowTracer:
 
     def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        result = BatchHashes(len(batch), {}, {}, {})
+        result = BatchHashes(len(batch), {}, {}, {}, {})
         for column in self._identifier_columns:
             result.identifiers[column] = hash_identifiers(batch, column)
+        for column, columns in self._bit_columns.items():
+            hashes = result.identifiers[column]
+            rows = np.flatnonzero(self._is_sketched[hashes % _FILTER_SIZE])
+            sample = batch.take_rows(rows)
+            bits = {name: compute_cell_bits(sample, name, hashes[rows]) for name in columns}
+            result.sampled_ids[column] = _SampledIds(rows, bits)
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
@@ -174,6 +199,12 @@ class RowTracer:
                 self._identifiers[column] = hashes
                 self._identifier_digests[column] = np.sort(hashes % DIGEST_MODULUS)
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
+        for column, columns in self._bit_columns.items():
+            indexes, bits = zip(*(batch.sampled_ids[column] for batch in batches), strict=True)
+            self._sampled_ids[column] = _SampledIds(
+                np.concatenate(list(map(np.add, indexes, starts))),
+                {name: np.concatenate([part[name] for part in bits]) for name in columns},
+            )
         for key in batches[0].key_rows:
             rows, key_hashes = zip(*(batch.key_rows[key] for batch in batches), strict=True)
             self._key_rows[key] = _KeyRows(
@@ -202,9 +233,9 @@ class RowTracer:
         if any(self._match_table(table, is_found).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
-                "have changed or they were in its `reference` table; remove or restore them. If they "
-                "are new transactions that resemble old ones, the tables need a transaction ID as "
-                "`split_column`"
+                "have changed or they were in its `reference` table; remove or restore them. If "
+                "they are new transactions that resemble old ones, the tables need a transaction "
+                "ID as `split_column`"
             )
         return is_trained, rules
 
@@ -265,10 +296,37 @@ class RowTracer:
                 evidence = _Evidence(True, hidden_count >= MIN_MATCH_COUNT)
                 if not identifier.is_timestamp:
                     return evidence, _Recurrence.CONFIRMED
+            if (rows := self._match_cell_bits(identifier)) is not None:
+                has_hidden_rows = int(np.count_nonzero(~is_trained[rows])) >= MIN_MATCH_COUNT
+                return _Evidence(True, has_hidden_rows), _Recurrence.CONFIRMED
             is_new.append(not has_matches and not recurring_share)
         if not is_new or not all(is_new):
             return evidence, _Recurrence.UNKNOWN
         return evidence, _Recurrence.CONFIRMED if len(is_new) > 1 else _Recurrence.LIKELY
+
+    def _match_cell_bits(self, identifier: IdentifierSketch) -> NDArray[np.intp] | None:
+        """Return the rows with a sampled ID, if unchanged columns show that they are shared.
+
+        This finds rows in which so many columns have changed that no key matches.
+        """
+        if not identifier.cell_bits:
+            return None
+        rows, cell_bits = self._sampled_ids[identifier.column]
+        digests = self._identifiers[identifier.column][rows] % DIGEST_MODULUS
+        _, stored_indexes, indexes = np.intersect1d(
+            decode_digests(identifier.digests), digests, return_indices=True
+        )
+        agreeing_count = sum(
+            np.array_equal(
+                np.unpackbits(np.frombuffer(bits, np.uint8))[stored_indexes],
+                cell_bits[column][indexes],
+            )
+            for column, bits in identifier.cell_bits
+            if column in cell_bits
+        )
+        if len(indexes) < MIN_CELL_MATCH_COUNT or agreeing_count < MIN_AGREEING_COLUMN_COUNT:
+            return None
+        return rows[indexes]
 
     def _match_sampled_rows(
         self, table: TrainedTable, sketch: ClassSketch, identifier_index: int, is_trained: Mask
@@ -350,8 +408,12 @@ class RowTracer:
         if rule.split_column in self._id_columns:
             return bool(significant_classes)
         if recurrence != _Recurrence.UNKNOWN:
-            if recurrence == _Recurrence.CONFIRMED or False not in significant_classes:
+            if recurrence == _Recurrence.CONFIRMED:
                 return True in majority_classes
+            if significant_classes == {True}:
+                return bool(majority_classes) or _exceeds_share(
+                    matches[True], MAX_RECURRING_FRAUD_SHARE
+                )
             if self._labels.any():
                 majority_classes.discard(False)
         if significant_classes != {False}:
@@ -450,14 +512,20 @@ def _classify_key_match(
     """Return `is_plausible` and `is_conclusive` for a key that matches `share` of its digests."""
     if recurrence == _Recurrence.UNKNOWN:
         return True, share > max_share
-    min_share = MAX_RECURRING_KEY_SHARE
-    if recurrence == _Recurrence.LIKELY:
-        min_share = min(min_share, max_share) if is_fraud else 0
-    return share > min_share, is_fraud and share > max(max_share, MAX_RECURRING_KEY_SHARE)
+    if recurrence == _Recurrence.CONFIRMED:
+        max_share = max(max_share, MAX_RECURRING_KEY_SHARE)
+    elif not is_fraud:
+        return True, False
+    return share > min(max_share, MAX_RECURRING_KEY_SHARE), is_fraud and share > max_share
 
 
 def _mark_members(digests: Hashes, sorted_digests: Hashes) -> Mask:
     return sorted_digests.searchsorted(digests, "right") > sorted_digests.searchsorted(digests)
+
+
+def _exceeds_share(is_match: Mask, share: float) -> bool:
+    """Return whether the share of matches exceeds `share` by two standard errors."""
+    return bool(is_match.mean() > share + 2 * np.sqrt(share * (1 - share) / len(is_match)))
 
 
 def _is_significant(is_match: Mask, collision_rate: float, min_count: int) -> bool:

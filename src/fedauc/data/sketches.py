@@ -65,7 +65,7 @@ def create_table_sketch(
     table: Holdout, rule: SplitRule, whole_row_hashes: Hashes, is_reference: Mask
 ) -> TableSketch:
     row_digests = whole_row_hashes % DIGEST_MODULUS
-    identifiers = create_identifier_sketches(table, row_digests, is_reference)
+    identifiers = create_identifier_sketches(table, rule, row_digests, is_reference)
     columns = [identifier.column for identifier in identifiers]
     fraud, legitimate = (
         _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns)

@@ -85,6 +85,13 @@ class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
     column: str
     is_timestamp: bool
     digests: bytes
+    # For some feature columns, one result of `compute_cell_bits` per digest, packed.
+    cell_bits: tuple[tuple[str, bytes], ...] = ()
+
+    def truncate_digests(self, row_count: int, key_row_count: int) -> "IdentifierSketch":
+        """A sketch without keys detects no change, so it needs no `cell_bits` either."""
+        bits = tuple((c, b[: row_count // 8]) for c, b in self.cell_bits if key_row_count)
+        return replace(self, digests=self.digests[: row_count * DIGEST_SIZE], cell_bits=bits)
 
 
 class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -143,8 +150,7 @@ def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
         if len(sketches) >= FULL_TABLE_COUNT:
             limits = RECENT_DIGEST_COUNTS if is_recent else (MIN_DIGEST_COUNT, 0)
             classes = tuple(item.truncate_digests(*limits) for item in classes)
-            size = limits[0] * DIGEST_SIZE
-            identifiers = [replace(i, digests=i.digests[:size]) for i in sketch.identifiers]
+            identifiers = [item.truncate_digests(*limits) for item in sketch.identifiers]
             sketch = replace(sketch, identifiers=tuple(identifiers))
         if is_recent or classes:
             indexes = tuple(rule_indexes.setdefault(item, len(rule_indexes)) for item in rules)
