@@ -176,7 +176,9 @@ class TracingEngine:
     def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
         return bytes
 
-    def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics:
+    def compute_metrics(
+        self, shard_scores: Sequence[bytes], keeps_alert_threshold: bool = False
+    ) -> Metrics:
         if len(set(shard_scores)) != 1:
             raise ViolationError("the held-out shards were scored with different weights")
         return _METRICS

@@ -30,7 +30,9 @@ class Metrics(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def compute_metrics(
-    positive_scores: NDArray[np.float32], negative_scores: NDArray[np.float32]
+    positive_scores: NDArray[np.float32],
+    negative_scores: NDArray[np.float32],
+    keeps_alert_threshold: bool = False,
 ) -> Metrics:
     """Return the metrics of finite scores. Each class must have at least one score."""
     positive, negative = np.sort(positive_scores), np.sort(negative_scores)
@@ -69,6 +71,6 @@ def compute_metrics(
         score_range=(low, high),
         positive_histogram=count_bins(positive),
         negative_histogram=count_bins(negative),
-        thresholds=compute_thresholds(positive, negative),
+        thresholds=compute_thresholds(positive, negative, keeps_alert_threshold),
         calibration=fit_calibration(positive, negative),
     )

@@ -11,6 +11,8 @@ RATE_DENOMINATORS = [step * 10**power for power in range(4, -1, -1) for step in 
 MAX_FALSE_POSITIVE_RATE = 1 / RATE_DENOMINATORS[-1]
 # The relative standard error of a threshold's rate is 1 / sqrt(false positives).
 MIN_FALSE_POSITIVE_COUNT = 10
+# For ALERT_RATE, if the promoted model has that threshold: the split varies around any one limit.
+MIN_KEPT_FALSE_POSITIVE_COUNT = 8
 MAX_MARGIN = 1e-3  # Between a threshold and the highest held-out score that raises no alert.
 ALERT_RATE = 0.001  # The false-positive rate that banks work at.
 COMPARED_RATES = ALERT_RATE, 0.01  # A promotion compares the recall at these.
@@ -27,19 +29,27 @@ class Threshold(msgspec.Struct, frozen=True):
 
 
 def compute_thresholds(
-    sorted_positive: NDArray[np.float32], sorted_negative: NDArray[np.float32]
+    sorted_positive: NDArray[np.float32],
+    sorted_negative: NDArray[np.float32],
+    keeps_alert_threshold: bool = False,
 ) -> list[Threshold]:
     """Return the thresholds that the negative count supports, in order of increasing rate."""
     thresholds = []
     for denominator in RATE_DENOMINATORS:
         false_positive_count = len(sorted_negative) // denominator
-        if false_positive_count >= MIN_FALSE_POSITIVE_COUNT:
+        is_kept = keeps_alert_threshold and 1 / denominator == ALERT_RATE
+        min_count = MIN_KEPT_FALSE_POSITIVE_COUNT if is_kept else MIN_FALSE_POSITIVE_COUNT
+        if false_positive_count >= min_count:
             score = sorted_negative[-1 - false_positive_count]
             detected_count = len(sorted_positive) - sorted_positive.searchsorted(score, "right")
             recall = float(detected_count / len(sorted_positive))
             midpoint = _find_midpoint(score, sorted_positive, sorted_negative)
             thresholds.append(Threshold(1 / denominator, midpoint, recall))
     return thresholds
+
+
+def has_alert_threshold(thresholds: list[Threshold]) -> bool:
+    return any(threshold.false_positive_rate == ALERT_RATE for threshold in thresholds)
 
 
 def compute_recall(

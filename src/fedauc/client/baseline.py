@@ -11,6 +11,7 @@ from threadpoolctl import threadpool_limits
 from fedauc.algorithms.comparison import ClassScores
 from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
+from fedauc.algorithms.thresholds import has_alert_threshold
 from fedauc.client.holdout_checks import list_column_findings, list_score_findings
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.errors import DataError
@@ -52,9 +53,9 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> Scor
         data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
     ]
     digests = list(map(compute_digest, chunks))
-    return ScoredBaseline(
-        Baseline(model.version, digests), dict(zip(digests, chunks, strict=True)), findings
-    )
+    thresholds = model.metrics.thresholds if model.metrics else []
+    baseline = Baseline(model.version, digests, has_alert_threshold=has_alert_threshold(thresholds))
+    return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
 
 
 def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ClassScores:

@@ -17,8 +17,9 @@ from fedauc.algorithms.thresholds import (
     ALERT_RATE,
     COMPARED_RATES,
     MAX_ALERT_RATE_FACTOR,
-    MIN_FALSE_POSITIVE_COUNT,
+    MIN_KEPT_FALSE_POSITIVE_COUNT,
     compute_recall,
+    has_alert_threshold,
     is_recall_lost,
 )
 from fedauc.client.model_file import TrainedModel
@@ -184,13 +185,13 @@ def _check_auc(scores: ClassScores, recorded: Metrics, version: int) -> Iterator
 
 def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     histograms = recorded.positive_histogram, recorded.negative_histogram
-    required_counts = 0, MIN_FALSE_POSITIVE_COUNT / ALERT_RATE
+    required_counts = 0, MIN_KEPT_FALSE_POSITIVE_COUNT / ALERT_RATE
     for index, name in enumerate(CLASS_NAMES):
         count, earlier_count = len(scores[index]), sum(histograms[index])
         text = (
             f"it has {count:,} {name} report rows, against {earlier_count:,} for version {version}"
         )
-        if count < required_counts[index] <= earlier_count:
+        if count < required_counts[index] and has_alert_threshold(recorded.thresholds):
             yield "size", f"{text}, so it gives no threshold for {ALERT_RATE:.1%} false positives"
         elif count < min(earlier_count / MAX_SIZE_FACTOR, RECOMMENDED_REPORT_ROW_COUNTS[index]):
             yield "size", text

@@ -209,6 +209,7 @@ class Baseline(msgspec.Struct, frozen=True):
     version: int
     chunk_digests: list[bytes] = []
     error: str = ""  # Why that version cannot score the table.
+    has_alert_threshold: bool = False
 
 
 class AnnounceJob(Request, frozen=True):

@@ -20,7 +20,7 @@ from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc
 from fedauc.algorithms.thresholds import (
     COMPARED_RATES,
     MAX_ALERT_RATE_FACTOR,
-    MIN_FALSE_POSITIVE_COUNT,
+    MIN_KEPT_FALSE_POSITIVE_COUNT,
     compute_recall,
     is_recall_lost,
 )
@@ -131,7 +131,7 @@ def _compare_models(
 def _compare_recalls(baseline: ClassScores, scores: ClassScores) -> Iterator[str]:
     """The highest scores raise the alerts, but have almost no weight in the AUC."""
     for rate in COMPARED_RATES:
-        if (count := int(rate * len(scores[1]))) >= MIN_FALSE_POSITIVE_COUNT:
+        if (count := int(rate * len(scores[1]))) >= MIN_KEPT_FALSE_POSITIVE_COUNT:
             earlier = compute_recall(*baseline, count)
             # The new model's threshold gets two standard errors of the two counts' difference.
             bound = compute_recall(*scores, count + int(2 * math.sqrt(2 * count)))

@@ -43,7 +43,9 @@ def collect_report_scores(shard_scores: Sequence[bytes]) -> tuple[FloatArray, Fl
     return positive, negative
 
 
-def compute_holdout_metrics(shard_scores: Sequence[bytes]) -> Metrics:
+def compute_holdout_metrics(
+    shard_scores: Sequence[bytes], keeps_alert_threshold: bool = False
+) -> Metrics:
     positive, negative = collect_report_scores(shard_scores)
     if not (np.isfinite(positive).all() and np.isfinite(negative).all()):
         raise TrainingError("the model gives a held-out row a score that is not finite")
@@ -52,4 +54,4 @@ def compute_holdout_metrics(shard_scores: Sequence[bytes]) -> Metrics:
             f"the held-out table has {len(positive)} rows with label 1 and {len(negative)} with "
             "label 0; AUC requires both"
         )
-    return compute_metrics(positive, negative)
+    return compute_metrics(positive, negative, keeps_alert_threshold)

@@ -198,6 +198,8 @@ class Engine(Protocol):
     def create_reference_runner(self, plan: TrainingPlan) -> Callable[[bytes], bytes]:
         """Return the function from one of `Trainer.create_reference_tasks` to its result."""
 
-    def compute_metrics(self, shard_scores: Sequence[bytes]) -> Metrics: ...
+    def compute_metrics(
+        self, shard_scores: Sequence[bytes], keeps_alert_threshold: bool = False
+    ) -> Metrics: ...
 
     def create_member_plan(self, plan: TrainingPlan, member_index: int) -> MemberPlan: ...
