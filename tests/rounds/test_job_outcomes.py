@@ -18,7 +18,7 @@ from fedauc.protocol.data_report import (
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES
 from fedauc.replication.node import MAX_ENTRY_BYTES
 from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import JobStarted, MembersEnrolled, MembersReported
+from fedauc.rounds.records import CertificatesRevoked, JobStarted, MembersEnrolled, MembersReported
 from fedauc.rounds.records_archived import Validation
 from fedauc.rounds.report_collector import MAX_DELAY_SECONDS, MAX_RECORDED_MESSAGES
 from tests.rounds.harness import System, generate_rows
@@ -261,3 +261,18 @@ def test_table_of_a_running_job_has_a_fault_only_if_most_members_report_it():
     for report_count, member in enumerate(system.members, 1):
         outcomes.add_reports(MembersReported(1, [], {member.name: report}, {}))
         assert bool(outcomes.list_table_findings()) == (report_count > 3)
+
+
+@pytest.mark.parametrize("is_revoked_during_job", [False, True])
+def test_revocation_discards_false_row_counts(is_revoked_during_job):
+    system = System([(1500, 3000)] * 3 + [(50, 100)] * 7)
+    set_ceilings(system, None)
+    system.start_job(rounds=2)
+    system.send_updates()
+    if not is_revoked_during_job:
+        system.send_updates()
+    system.coordinator.propose_record(CertificatesRevoked([1, 2, 3]))
+    system.run_until_idle()
+    finish_job(system, range(3, 10))
+    assert system.get_status().job.state == "finished"
+    assert sorted(system.coordinator.state.usual_row_counts) == list(range(3, 10))

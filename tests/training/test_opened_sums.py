@@ -233,3 +233,15 @@ def test_small_members_do_not_void_the_sum_of_a_limited_holder(monkeypatch):
     settings = msgspec.structs.replace(UNSCREENED, rounds=1)
     *_, last = run_rounds(create_consortium([(500, 200)] + [(3, 200)] * 9), settings)
     assert last.trace.opened.aggregate.coefficients.all()
+
+
+@pytest.mark.parametrize("sum_noise", [0, 1])
+def test_rows_of_an_absent_member_do_not_weaken_the_regularization(sum_noise):
+    settings = msgspec.structs.replace(UNSCREENED, sum_noise=sum_noise, reference_fraction=0)
+    row_counts = []
+    for absent_row_count in (0, 20_000):
+        job = Job(create_consortium([(60, 3000)] * 5 + [(absent_row_count, 0)]), settings)
+        for _ in range(2):
+            job.apply_updates(dict(islice(job.compute_updates().items(), 5)))
+        row_counts.append(job.trainer.create_problem().local.rare_row_count)
+    assert row_counts == pytest.approx([300, 300], rel=0.01)

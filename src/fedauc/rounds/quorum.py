@@ -123,7 +123,8 @@ class Quorum:
             return ""
         return (
             f" ({join_names([self._names[index] for index in indexes])} sent far fewer such rows "
-            "than their ceilings or earlier jobs imply; check their files and min_class_rows)"
+            "than their ceilings or earlier jobs imply; check their files and min_class_rows, "
+            "or enroll their true ceilings)"
         )
 
     def _get_depleted_weights(self) -> NDArray[np.float64]:

@@ -58,7 +58,7 @@ class ReplicatedState(msgspec.Struct):
     manual_promotions: list[ManualPromotion] = []
     report_indexes: list[int] = []  # The log indexes of the newest job's `MembersReported`.
     members_with_new_data: set[str] = set()  # In the newest job.
-    # Each member's newest declaration in a finished job, unless it was empty.
+    # Each member's newest declaration in a finished job, unless it was empty or was revoked.
     usual_row_counts: dict[int, tuple[int, int]] = {}
 
     def get_running_job(self) -> Job | None:
@@ -114,6 +114,9 @@ class ReplicatedState(msgspec.Struct):
     def _revoke_serials(self, serials: list[int]) -> None:
         added = set(serials) - self.revoked_serials
         self.revoked_serials.update(added)
+        for index, member in enumerate(self.roster):
+            if added & self.member_serials.get(member.name, {member.serial}):
+                self.usual_row_counts.pop(index, None)
         names = [member.name for member in self.roster if member.serial in added]
         if names and (job := self.get_running_job()):
             self._update_job(revoked_members=job.revoked_members + names)
@@ -190,7 +193,8 @@ class ReplicatedState(msgspec.Struct):
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
         for member_index, update in self.accepted.items():
-            if update.job_id == record.job_id and any(update.row_counts):
+            is_revoked = self.roster[member_index].name in self.jobs[-1].revoked_members
+            if update.job_id == record.job_id and any(update.row_counts) and not is_revoked:
                 self.usual_row_counts[member_index] = update.row_counts
 
     def _is_overridden(self, promotion: Promotion, format_version: int) -> bool:

@@ -108,7 +108,7 @@ def compute_oversized_gain(
     rank = max(min_sum_rows, min(1024, (row_counts.sum() + 3) // 4))
     class_weights = class_weights * is_planned
     row_weights = np.sort((class_weights / batch_sizes.clip(1)).repeat(row_counts))
-    if not weights.any() or rank > len(row_weights) or 1.5 * row_weights[-rank] >= 1:
+    if not weights[is_planned].any() or rank > len(row_weights) or 1.5 * row_weights[-rank] >= 1:
         return 0.0
     shares = weights * np.minimum(batch_sizes, FULL_SCALE_ROWS)
     gains = shares / shares.sum() - class_weights / class_weights.sum()
