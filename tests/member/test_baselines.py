@@ -308,3 +308,34 @@ def test_lost_sparse_column_is_no_label_fault(tmp_path, missing_share):
     bank.run_job()
     missing = {"risk": np.full(ROW_COUNT, np.nan)}
     assert "label_signal" not in bank.run_day(lambda columns: change_columns(columns) | missing)
+
+
+def test_late_label_does_not_end_a_fault_of_few_offset_labels(tmp_path):
+    bank = WindowBank(tmp_path, day_count=5)
+    bank.run_job()
+    bank.add_day(offset_labels)
+    assert bank.run_job()["label_signal"]
+    table = bank.draw_table(fraud_count=9)
+    offset = replace_column(table, "label", np.roll(table["label"].to_numpy(), 1))
+    for version, day_count in (offset, 5), (table, 6):
+        pq.write_table(version, bank.paths[-1])
+        bank.run_job()
+        assert bank.row_count == day_count * ROW_COUNT
+
+
+@pytest.mark.parametrize("delay_days", [1, 3])
+def test_reused_names_are_no_fault_with_late_labels(tmp_path, delay_days):
+    bank = WindowBank(tmp_path, day_count=7)
+    tables = [bank.draw_table(row_count=ROW_COUNT + day) for day in range(16)]
+    for today in range(6, 16):
+        for day in range(today - 6, today + 1):
+            labels = tables[day]["label"].to_numpy() & (today - day >= delay_days)
+            pq.write_table(replace_column(tables[day], "label", labels), bank.paths[day % 7])
+        assert not any(bank.run_job().values())
+
+
+def test_small_partition_without_fraud_hides_no_lost_labels(tmp_path):
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.add_day(row_count=10, fraud_count=0)
+    bank.run_job()
+    assert bank.run_day(fraud_count=0).get("label_rate")

@@ -1,19 +1,21 @@
 """Random sequences of files, labels, columns, consent edits, restarts and restored clusters.
 
 A faulty partition stays out of each job that reads its faulty column or label, until its file
-changes. Every other partition is used. A member without a cache sends the same.
+is repaired: a late row or a new name is no repair. Every other partition is used. A member without
+a cache sends the same.
 """
 
 import os
 import shutil
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from fedauc.member.consent import Consent, save_consent
 from fedauc.member.data_history import HISTORY_FILE
-from tests.member.support import WindowBank, convert_to_cents
+from tests.member.support import WindowBank, convert_to_cents, replace_column
 
 ROW_COUNT, FRAUD_COUNT, TAKEOVER_COUNT = 3000, 600, 50
 LABELS, OPTIONAL_COLUMNS = ("label", "takeover"), ("channel", "velocity")
@@ -125,3 +127,83 @@ def test_cache_changes_nothing_that_the_member_sends(tmp_path, seed):
     for _, cached, uncached in run_jobs(tmp_path, seed):
         assert cached.report == uncached.report
         np.testing.assert_equal(tuple(cached.checked.rows), tuple(uncached.checked.rows))
+
+
+class LabelSequence:
+    """A sliding window whose newest day has no fraud labels yet."""
+
+    def __init__(self, directory, seed):
+        self.generator, self.bank = np.random.default_rng([3, seed]), WindowBank(directory, seed, 0)
+        self.source, self.is_renamed = directory / "data", seed % 2
+        self.source.mkdir()
+        self.tables, self.states, self.day_count = {}, {}, 0
+        if seed % 4 >= 2:
+            pq.write_table(self.bank.draw_table(None, 60, 60), self.source / "cases.parquet")
+        for _ in range(7):
+            self.add_day()
+        self.bank.run_job()
+
+    def write_day(self, day, state):
+        table, self.states[day] = self.tables[day], state
+        labels = table["label"].to_numpy()
+        labels = {
+            "valid": labels,
+            "pending": labels & False,
+            "lost": labels & False,
+            "inverted": ~labels,
+            "offset": np.roll(labels, 1),
+            "excessive": labels | (table["velocity"].to_numpy() >= 3),
+        }[state]
+        self.delete_file(day)
+        suffix = self.generator.bytes(4).hex() if self.is_renamed else "0"
+        path = self.source / f"day-{day:02}-{suffix}.parquet"
+        pq.write_table(replace_column(table, "label", labels), path)
+
+    def delete_file(self, day):
+        for path in self.source.glob(f"day-{day:02}-*"):
+            path.unlink()
+
+    def add_day(self):
+        day, self.day_count = self.day_count, self.day_count + 1
+        self.tables[day] = self.bank.draw_table(None, self.generator.integers(2500, 3500), 60)
+        self.write_day(day, "pending")
+        if day:
+            self.write_day(day - 1, "valid")
+        if self.states.pop(day - 8, None):
+            self.delete_file(day - 8)
+
+    def run_day(self):
+        """Return the days that the job must use, and those that it used."""
+        mature_days = [day for day, state in self.states.items() if state != "pending"]
+        for day in self.generator.choice(mature_days, 4, replace=False):
+            if self.generator.random() < 0.7:
+                late_row = self.bank.draw_table(None, 1, 0)
+                self.tables[day] = pa.concat_tables([self.tables[day], late_row])
+            state, wrong_count = self.states[day], self.count_wrong_days()
+            if state != "valid" and self.generator.random() < 0.4:
+                state = "valid"
+            elif state == "valid" and wrong_count < 3 and self.generator.random() < 0.5:
+                state = self.generator.choice(["lost", "inverted", "offset", "excessive"])
+            self.write_day(day, state)
+        if self.generator.random() < 0.7:
+            self.add_day()
+        if self.generator.random() < 0.3:
+            self.bank.restart()
+        self.bank.run_job()
+        paths = (item.path.rpartition(b"/")[2] for item in self.bank.checked.job.partitions)
+        faults = "lost", "inverted", "offset"
+        return (
+            {day for day, state in self.states.items() if state not in faults},
+            {int(path.split(b"-")[1]) for path in paths if path.startswith(b"day")},
+        )
+
+    def count_wrong_days(self):
+        return sum(state not in ("valid", "pending") for state in self.states.values())
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_label_fault_lasts_until_the_labels_are_repaired(tmp_path, seed):
+    sequence = LabelSequence(tmp_path, seed)
+    for _ in range(12):
+        expected_days, used_days = sequence.run_day()
+        assert used_days == expected_days, sequence.states

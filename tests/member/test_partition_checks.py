@@ -5,6 +5,7 @@ import os
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -144,11 +145,17 @@ def test_stopped_export_is_a_finding_while_retention_goes_on(bank):
 def test_repeated_day_in_another_order_is_a_finding(bank):
     bank.add_day()
     pq.write_table(pq.ParquetFile(bank.paths[-2]).read()[::-1], bank.paths[-1])
-    assert bank.run_job() == {"unchanged": False}
+    assert bank.run_job() == {"unchanged": False, "volume": False}
 
 
 def test_copy_of_a_partition_is_a_finding(bank):
     bank.paths[1].with_name("copy.parquet").write_bytes(bank.paths[1].read_bytes())
+    assert bank.run_day() == {"volume": False}
+
+
+def test_copy_in_another_format_is_a_finding(bank):
+    table = pq.ParquetFile(bank.paths[1]).read()
+    pyarrow.csv.write_csv(table, bank.paths[1].with_suffix(".csv"))
     assert bank.run_day() == {"volume": False}
 
 

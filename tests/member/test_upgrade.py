@@ -9,7 +9,7 @@ import pytest
 from fedauc.api import load_model
 from fedauc.data.spec import NumericFeature
 from fedauc.deployment.config import load_member_config
-from fedauc.member.consent import ConsentError
+from fedauc.member.consent import Consent, ConsentError, save_consent
 from fedauc.member.data_loader import DataLoader
 from tests.member.support import WindowBank, replace_column
 from tests.upgrade.support import extract_fixture
@@ -54,6 +54,7 @@ def test_history_without_quantiles_hides_no_distribution_fault(tmp_path, factor,
     profile = {"job_id": 0, "row_counts": [240, 4560], "checksum": "", "statistics": statistics}
     history = {"format_version": 1, "digest_key": "", "profiles": [profile]}
     (tmp_path / "data-history.json").write_text(json.dumps(history))
+    save_consent(tmp_path, Consent(label="label", columns=bank.spec.column_names))
     bank.restart()
     assert bank.run_job() == {}
     findings = bank.run_day(lambda columns: {"amount": factor * columns["amount"] + offset})

@@ -25,6 +25,7 @@ def update_consent(
     consent = extend_consent(directory, label=label, columns=column or (), findings=finding or ())
     unpinned = "any; the next job pins it"
     columns = unpinned if consent.columns is None else ", ".join(consent.columns)
-    print(escape_text(f"label: {', '.join([consent.label or unpinned, *consent.other_labels])}"))
-    print(escape_text(f"columns: {columns}"))
+    labels = [unpinned if consent.label is None else consent.label, *consent.other_labels]
+    print(escape_text(f"label: {', '.join(filter(None, labels)) or 'none'}"))
+    print(escape_text(f"columns: {columns or 'none'}"))
     print(escape_text(f"allowed findings: {', '.join(consent.allowed_findings) or 'none'}"))

@@ -9,7 +9,9 @@ import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from fedauc.data.partitions import ColumnRequest, Partition
+from msgspec.structs import replace
+
+from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
 from fedauc.data.spec import LabelValues, normalize_column_name
 from fedauc.data.spellings import compute_key
 from fedauc.member.data_history import (
@@ -17,9 +19,13 @@ from fedauc.member.data_history import (
     DataHistory,
     FaultRecord,
     JobRecord,
+    PartitionRecord,
     ProfileRecord,
 )
 from fedauc.member.partition_profiles import CheckState, FindingKey, PartitionProfile, ShiftSizes
+from fedauc.member.renamed_paths import map_renamed_paths
+
+MIN_REWRITTEN_ROW_SHARE = 0.9  # A file with fewer of its earlier rows may hold other days.
 
 
 class Baselines:
@@ -33,23 +39,40 @@ class Baselines:
         self.read_keys = frozenset(self.column_keys) - self._withheld_keys
         self._row_counts = {partition.checksum: partition.row_counts for partition in partitions}
 
-        self.all_jobs, self.faults = history.jobs, history.faults
+        self.all_jobs = history.jobs
         self._label_jobs = list(filter(self._has_same_labels, history.jobs))
         self.recent_jobs = self._label_jobs[-MAX_JOB_COUNT:]
-        # The last version of each path that a job with this label used.
-        self.previous_records = {
-            os.fsdecode(record.path): record
-            for job in self.recent_jobs
+        by_path = {os.fsencode(partition.path): partition for partition in partitions}
+        used = [
+            item for job in self.recent_jobs for item in job.superseded_partitions + job.partitions
+        ]
+        self.used_paths = {os.fsdecode(record.path) for record in used}
+        # The last version of each file that a job with this label used, also under another name.
+        self.previous_records: dict[str, PartitionRecord] = {}
+        earlier_paths = {item.path for item in used} | {item.path for item in history.faults}
+        successors = map_renamed_paths(earlier_paths, set(by_path))
+        for item in used:
+            for path in {item.path, successors.get(item.path, item.path)}:
+                self.previous_records[os.fsdecode(path)] = replace(item, path=path)
+        self._last_checksums = {
+            record.checksum
+            for job in self.recent_jobs[-1:]
             for record in job.superseded_partitions + job.partitions
         }
+        self.faults = [
+            replace(fault, path=successors.get(fault.path, fault.path)) for fault in history.faults
+        ]
         self._label_columns = self._collect_checked_columns(self._label_jobs)
         self._any_label_columns = self._collect_checked_columns(history.jobs)
         self._fault_keys: dict[str, set[FindingKey]] = defaultdict(set)
-        checksums = {(os.fsencode(p.path), sum(p.row_counts)): p.checksum for p in partitions}
+        self._inherited_faults: dict[str, set[str]] = defaultdict(set)
         self.fault_sizes: dict[tuple[str, FindingKey], list[ShiftSizes]] = defaultdict(list)
-        for fault in history.faults:
-            if fault.column and (checksum := checksums.get((fault.path, sum(fault.row_counts)))):
-                self._add_fault(checksum, fault)
+        for fault in self.faults:
+            if (partition := by_path.get(fault.path)) and _may_be_rewrite(partition, fault):
+                if fault.column:
+                    self._add_fault(partition.checksum, fault)
+                elif fault.label == self.label:
+                    self._inherited_faults[partition.path].add(fault.kind)
             row_counts = self._row_counts.get(fault.checksum)
             if fault.column or (fault.label, fault.row_counts) == (self.label, row_counts):
                 self._add_fault(fault.checksum, fault)
@@ -69,12 +92,22 @@ class Baselines:
 
     def get_check_state(self, partition: Partition) -> CheckState:
         checksum = partition.checksum
+        # A file that returns to an older version may lose the labels that have arrived since.
+        is_reverted = (
+            partition.path in self.previous_records and checksum not in self._last_checksums
+        )
         return CheckState(
-            checksum in self._label_columns,
+            checksum in self._label_columns and not is_reverted,
             self._withheld_keys.union(self._any_label_columns.get(checksum, ())),
             self._withheld_keys.union(self._label_columns.get(checksum, ())),
             frozenset(self._fault_keys.get(checksum, ())),
+            frozenset(self._inherited_faults.get(partition.path, ())),
         )
+
+    def get_previous_counts(self, partition: Partition) -> RowCounts | None:
+        """Return the counts of the file's last used version, if it may have the same rows."""
+        record = self.previous_records.get(partition.path)
+        return record.row_counts if record and _may_be_rewrite(partition, record) else None
 
     def get_passed_columns(self, partition: Partition) -> frozenset[str]:
         """Return the columns on which `partition` passed an earlier job with this label."""
@@ -139,6 +172,10 @@ class Baselines:
 
     def _list_absent_records(self, job: JobRecord) -> list[tuple[str, ProfileRecord]]:
         return [item for item in job.other_profiles.items() if item[0] not in self._row_counts]
+
+
+def _may_be_rewrite(partition: Partition, record: PartitionRecord | FaultRecord) -> bool:
+    return sum(partition.row_counts) >= MIN_REWRITTEN_ROW_SHARE * sum(record.row_counts)
 
 
 def _map_label_groups(values: LabelValues) -> dict[str, int]:

@@ -1,7 +1,7 @@
 """consent.toml: the label and the columns that jobs may use, and the findings that are waived.
 
-The member's first job pins what the file does not state yet. The file is read before each attempt
-to join a job, so an edit needs no restart.
+The member's first job pins what the file does not state yet. After that job, an absent entry allows
+nothing. The file is read before each attempt to join a job, so an edit needs no restart.
 """
 
 import fcntl
@@ -16,6 +16,7 @@ from fedauc.data.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_na
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
 from fedauc.files import replace_file
+from fedauc.member.data_history import HISTORY_FILE
 from fedauc.training.settings import TrainingSettings
 
 CONSENT_FILE = "consent.toml"
@@ -33,7 +34,7 @@ class ConsentError(FedaucError):
 
 class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: Literal[1, 2] = 2  # Format 1 has no `other_labels`.
-    label: str | None = None
+    label: str | None = None  # None until the first job, and empty if it was withdrawn.
     other_labels: list[str] = []
     columns: list[str] | None = None
     allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
@@ -41,8 +42,9 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
         """Return the optional columns that the member must withhold from the job."""
         if not self.allows_label(label):
+            pinned = repr(self.label) if self.label else f"none in its {CONSENT_FILE}"
             raise ConsentError(
-                f"no consent to the label {label!r}; this member pinned {self.label!r}, and its "
+                f"no consent to the label {label!r}; this member pinned {pinned}, and its "
                 "owner can add another with `fedauc allow --label`"
             )
         columns = self.list_refused_columns(spec.column_names)
@@ -91,20 +93,24 @@ def check_job_settings(settings: TrainingSettings, config: MemberConfig) -> None
 
 
 def load_consent(directory: Path) -> Consent:
+    """After the first job, or in an empty file, an absent `label` or `columns` allows none."""
+    is_pinned = (directory / HISTORY_FILE).exists()  # It is written after the pins.
     try:
         text = (directory / CONSENT_FILE).read_text(encoding="utf-8-sig")
-        return msgspec.toml.decode(text, type=Consent)
+        consent = msgspec.toml.decode(text, type=Consent)
+        is_pinned |= not text  # A failed write in place has truncated it.
     except FileNotFoundError:
-        return Consent()
+        consent = Consent()
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ConsentError(f"{CONSENT_FILE}: {error}") from error
+    return consent.fill_pins("", []) if is_pinned else consent
 
 
 def save_consent(directory: Path, consent: Consent) -> None:
     fields = {
         key: value for key, value in msgspec.structs.asdict(consent).items() if value is not None
     }
-    with replace_file(directory / CONSENT_FILE) as temporary_path:
+    with replace_file((directory / CONSENT_FILE).resolve()) as temporary_path:
         temporary_path.write_text(tomli_w.dumps(fields), encoding="utf-8")
 
 

@@ -77,7 +77,7 @@ def check_partitions(
     window = _create_window(entries, baselines, spec)
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
-    for message, profiles in _run_checks(window, baselines, spec, comparison, consent):
+    for message, profiles in _run_checks(entries, window, baselines, spec, comparison, consent):
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
             message = replace(message, is_fault=False, is_steady=True)
@@ -240,13 +240,13 @@ def _select_distinct_profiles(
 
 
 def _run_checks(
+    entries: Sequence[CacheEntry],
     window: PartitionWindow,
     baselines: Baselines,
     spec: FeatureSpec,
     comparison: HoldoutComparison,
     consent: Consent,
 ) -> Iterator[PartitionFinding]:
-    counts = {path: record.row_counts for path, record in baselines.previous_records.items()}
     earlier_jobs = baselines.recent_jobs
     column_findings = list(check_columns(window, comparison))
     column_faults = {
@@ -256,13 +256,19 @@ def _run_checks(
         for profile in profiles
     }
     yield from label_checks.check_label_spellings(window, spec)
-    yield from label_checks.check_label_rates(window, counts)
-    yield from label_checks.check_label_signal(window, counts, comparison.columns, column_faults)
+    yield from label_checks.check_label_rates(window, baselines)
+    yield from label_checks.check_label_signal(
+        window, baselines.used_paths, comparison.columns, column_faults
+    )
     yield from label_checks.check_volume(
         window, earlier_jobs[-1].row_count if earlier_jobs else None
     )
-    partitions = [item for profile in window.present for item in profile.partitions]
-    if copy_count := len(partitions) - len({partition.checksum for partition in partitions}):
+    # The fraud rows also identify a copy in another format or order.
+    contents = {
+        (partition.row_counts, frozenset(hashes) or partition.checksum)
+        for partition, hashes in ((item.partition, item.summary.fraud_hashes) for item in entries)
+    }
+    if copy_count := len(entries) - len(contents):
         text = f"partitions that are copies of others, and repeat their rows: {copy_count}"
         yield PartitionFinding(DataFinding(kind="volume", text=text))
     yield from column_findings

@@ -54,7 +54,7 @@ class FaultRecord(msgspec.Struct, frozen=True, array_like=True):
     row_counts: RowCounts
     kind: str
     column: str
-    path: bytes = b""  # A column's fault also applies to a rewrite with the same row count.
+    path: bytes = b""  # A fault is also evidence against a rewrite of the file.
     shift_sizes: ShiftSizes = (0, 0)
 
 

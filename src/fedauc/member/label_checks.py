@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import compress, dropwhile, takewhile
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from fedauc.data.column_statistics import (
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import RowCounts
 from fedauc.data.spec import FeatureSpec
+from fedauc.member.baselines import Baselines
 from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
 from fedauc.protocol.data_report import DataFinding
 
@@ -28,6 +30,7 @@ VOLUME_FACTOR = 3.0
 WARNING_STANDARD_ERRORS = 3.5
 FAULT_STANDARD_ERRORS = 5.0
 SIGNAL_WARNING_STANDARD_ERRORS = 4.0
+REWRITE_STANDARD_ERRORS = 2.5  # A rewrite with this loss keeps a `label_signal` fault.
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 
@@ -36,6 +39,7 @@ class _SignalLoss(NamedTuple):
     # with random labels, as those of a new fraud pattern are not.
     standard_errors: float
     log_odds: float  # The log-likelihood ratio of valid labels to random ones.
+    shortfall: float = 0  # As `standard_errors`, but 0 only if valid labels are more likely.
 
 
 def check_label_spellings(window: PartitionWindow, spec: FeatureSpec) -> Iterator[PartitionFinding]:
@@ -77,15 +81,17 @@ def check_volume(window: PartitionWindow, previous_total: int | None) -> Iterato
             yield PartitionFinding(DataFinding(kind="volume", text=text), profiles)
 
 
-def check_label_rates(
-    window: PartitionWindow, previous_counts: Mapping[str, RowCounts]
-) -> Iterator[PartitionFinding]:
-    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
-
-    `previous_counts` are those that the file at each path had in an earlier job.
-    """
+def check_label_rates(window: PartitionWindow, baselines: Baselines) -> Iterator[PartitionFinding]:
+    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack."""
     faulty, candidates = _split_known_faults(window, "label_rate")
-    minima = {item: _compute_min_counts(item, window, previous_counts) for item in candidates}
+    share = _compute_usual_fraud_share(baselines)
+    previous = _map_previous_counts(window, baselines, share)
+    comparable = {item: _select_comparable_baselines(item, window.baselines) for item in candidates}
+    is_only_partition = len(window.present) == 1
+    minima = {
+        item: _compute_min_counts(item, others, previous.get(item), share, is_only_partition)
+        for item, others in comparable.items()
+    }
 
     def has_vanished(profiles: list[PartitionProfile], index: int) -> bool:
         count = sum(profile.row_counts[index] for profile in profiles)
@@ -105,7 +111,7 @@ def check_label_rates(
     unusual = [
         profile
         for profile in candidates
-        if all(_has_other_rate(profile, baseline) for baseline in window.baselines)
+        if all(_has_other_rate(profile, baseline) for baseline in comparable[profile])
     ]
     if profiles := faulty or unusual or _list_unlabelled_profiles(window):
         counts, expected = _sum_counts(profiles), _sum_counts(window.accepted or window.historical)
@@ -222,12 +228,17 @@ def _measure_signal_losses(
     joint_loss = _measure_signal_loss(candidates, joint_signal, weights.sum()).standard_errors
     losses = {}
     for profile, own_signal in zip(candidates, signals, strict=True):
-        loss, log_odds = _measure_signal_loss([profile], own_signal, weights.sum())
+        loss, log_odds, shortfall = _measure_signal_loss([profile], own_signal, weights.sum())
         # Late labels rewrite a partition daily, and each further test may give a false warning.
         is_repeated = profile.partitions[0].path in known_paths and loss < FAULT_STANDARD_ERRORS
         # If the joint test fails, the prior probability of valid labels is one in `candidates`.
         has_signal = len(candidates) > 1 and log_odds > math.log(len(candidates))
         losses[profile] = max(0 if is_repeated else loss, 0 if has_signal else joint_loss)
+        if (
+            "label_signal" in profile.state.inherited_faults
+            and shortfall >= REWRITE_STANDARD_ERRORS
+        ):
+            losses[profile] = math.inf
     return losses
 
 
@@ -253,10 +264,10 @@ def _measure_signal_loss(
     expected = (direction @ signal - np.count_nonzero(direction) / pair_count) * scale / deviation
     observed = direction @ scores / deviation
     log_odds = float(expected * (observed - expected / 2))
-    if observed >= min(expected / 3, WARNING_STANDARD_ERRORS):
-        return _SignalLoss(0, math.inf if observed >= WARNING_STANDARD_ERRORS else log_odds)
-    loss = (expected - observed) / math.sqrt(1 + sum(weights) / pair_count)
-    return _SignalLoss(float(loss), log_odds)
+    if observed >= WARNING_STANDARD_ERRORS:
+        return _SignalLoss(0, math.inf)
+    loss = float((expected - observed) / math.sqrt(1 + sum(weights) / pair_count))
+    return _SignalLoss(loss * (observed < expected / 3), log_odds, loss * (log_odds < 0))
 
 
 def _compute_pair_count(profile: PartitionProfile) -> float:
@@ -265,20 +276,92 @@ def _compute_pair_count(profile: PartitionProfile) -> float:
     return first * second / max(first + second, 1)
 
 
+def _map_previous_counts(
+    window: PartitionWindow, baselines: Baselines, usual_fraud_share: float
+) -> dict[PartitionProfile, RowCounts]:
+    """Return the earlier counts of the changed partitions that hold the same rows again.
+
+    If the source reuses its names, as in `monday.csv`, new rows take the name of old ones. Then no
+    path is new, and as many files gain fraud labels as lose them.
+    """
+    if len(window.present) == 1:
+        return {}
+    previous = {
+        profile: counts
+        for profile in window.changed
+        if (counts := baselines.get_previous_counts(profile.partitions[0]))
+    }
+    gain_count = sum(
+        counts[0]
+        < item.row_counts[0]
+        < LABEL_RATE_FACTOR * usual_fraud_share * sum(item.row_counts)
+        for item, counts in previous.items()
+    )
+    loss_count = sum(
+        LABEL_RATE_FACTOR * item.row_counts[0] < counts[0] for item, counts in previous.items()
+    )
+    may_reuse_names = loss_count <= gain_count and all(
+        item.partitions[0].path in baselines.previous_records for item in window.changed
+    )
+    return {
+        item: counts
+        for item, counts in previous.items()
+        if not may_reuse_names or sum(counts) == sum(item.row_counts) or item.state.inherited_faults
+    }
+
+
+def _compute_usual_fraud_share(baselines: Baselines) -> float:
+    """Return the median of the last job's partitions in which fraud is a nonzero minority."""
+    shares = [
+        record.row_counts[0] / sum(record.row_counts)
+        for job in baselines.recent_jobs[-1:]
+        for record in job.superseded_partitions + job.partitions
+        if 0 < record.row_counts[0] < record.row_counts[1]
+    ]
+    return median_low(shares or [1.0])
+
+
+def _select_comparable_baselines(
+    profile: PartitionProfile, baselines: list[PartitionProfile]
+) -> list[PartitionProfile]:
+    """A much smaller partition, such as a file of fraud cases, does not show the usual counts."""
+    has_both_classes = all(profile.row_counts)
+
+    def is_comparable(old: PartitionProfile) -> bool:
+        is_other_kind = has_both_classes and not old.row_counts[1]
+        factor = VOLUME_FACTOR if is_other_kind else FAULT_LABEL_RATE_FACTOR
+        return factor * sum(old.row_counts) >= sum(profile.row_counts)
+
+    return list(filter(is_comparable, baselines)) or baselines
+
+
 def _compute_min_counts(
-    profile: PartitionProfile, window: PartitionWindow, previous_counts: Mapping[str, RowCounts]
+    profile: PartitionProfile,
+    baselines: list[PartitionProfile],
+    previous: RowCounts | None,
+    usual_fraud_share: float,
+    is_only_partition: bool,
 ) -> Sequence[float]:
     """Return the lowest usual count of each class. It is low if labels arrive late."""
-    total, previous = sum(profile.row_counts), previous_counts.get(profile.partitions[0].path)
-    if previous and sum(previous) == total and len(window.present) > 1:
-        return previous  # A partition that was written again has at least the labels that it had.
-    is_small = VOLUME_FACTOR * total < min(sum(old.row_counts) for old in window.baselines)
-    if is_small and not profile.main_class and len(window.present) > 1:
-        return 0, 0  # An added file of fraud cases.
+    total = sum(profile.row_counts)
+    if previous:
+        # A rewrite has at least the labels that it had, unless it corrects an excess of fraud.
+        max_fraud_count = usual_fraud_share * total if profile.row_counts[0] else math.inf
+        own_counts = min(previous[0], max_fraud_count), previous[1]
+        if sum(previous) == total:
+            return own_counts
+    else:
+        own_counts = 0, 0
+    is_small = VOLUME_FACTOR * total < min(sum(old.row_counts) for old in baselines)
+    if is_small and not profile.main_class and not is_only_partition:
+        return own_counts  # A file of fraud cases.
     # The count must fall as well as the rate, so a bank that only adds legitimate rows takes part.
     return [
-        min(old.row_counts[index] * min(1, total / sum(old.row_counts)) for old in window.baselines)
-        for index in range(2)
+        max(
+            own_count,
+            min(old.row_counts[index] * min(1, total / sum(old.row_counts)) for old in baselines),
+        )
+        for index, own_count in enumerate(own_counts)
     ]
 
 

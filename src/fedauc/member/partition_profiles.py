@@ -31,6 +31,7 @@ class CheckState(NamedTuple):
     main_class_columns: frozenset[str] = frozenset()  # Those that passed under any label.
     label_columns: frozenset[str] = frozenset()  # Those that passed under this label.
     faults: frozenset[FindingKey] = frozenset()
+    inherited_faults: frozenset[str] = frozenset()  # The kinds, of the labels of earlier versions.
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,0 +1,30 @@
+"""Finds the files that an export wrote again under a new name, as Spark does."""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Collection
+
+
+def map_renamed_paths(earlier_paths: Collection[bytes], paths: set[bytes]) -> dict[bytes, bytes]:
+    """Map each absent one of `earlier_paths` to its successor in `paths`, if it has one.
+
+    They share a prefix of whole tokens that no other file of `paths` has, such as `day=2/part-0-`.
+    """
+    absent_paths, added_paths = set(earlier_paths) - paths, paths.difference(earlier_paths)
+    if not (absent_paths and added_paths):
+        return {}
+    by_prefix = defaultdict(list)
+    for path in absent_paths:
+        for prefix in _list_prefixes(path):
+            by_prefix[prefix].append(path)
+    path_counts = Counter(prefix for path in paths for prefix in _list_prefixes(path))
+    successors: dict[bytes, bytes] = {}
+    for path in added_paths:
+        shared = [prefix for prefix in _list_prefixes(path) if prefix in by_prefix]
+        if shared and path_counts[shared[-1]] == 1:
+            successors |= dict.fromkeys(by_prefix[shared[-1]], path)
+    return successors
+
+
+def _list_prefixes(path: bytes) -> list[bytes]:
+    return [path[: match.end()] for match in re.finditer(rb"[-_./]", path)]
