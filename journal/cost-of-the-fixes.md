@@ -8,4 +8,13 @@ The two commits alternated on an idle machine of 32 cores. No run had a violatio
 | baf836b | 8.2, 7.2, 6.0 | 29, 26, 23 | .9412, .9411, .9398 |
 | 3743b0c | 8.1, 7.2, 6.8 | 25, 23, 23 | .9403, .9396, .9386 |
 
-A version takes about 13% longer. The AUC is .0009 to .0016 lower in all three pairs; the cause was not traced.
+A version takes about 13% longer. The AUC is .0009 to .0016 lower in all three pairs, but the training did not get worse.
+Both releases encode the same 105,316 report rows, byte for byte. In process, seeds 1 to 12 give:
+
+| Commit | Mean AUC (worst) | Mean versions |
+|---|---|---|
+| baf836b | .94075 (.93884) | 26.0 |
+| 10029c3 | .94080 (.93884) | 25.8 |
+
+The paired difference is +.00004, with a standard error of .00013 and a range of ±.00095. The AUC follows the round at which a job finds its plateau:
+about .940 after 23 versions, and .943 after 31 to 33. Two of the three pairs above stopped earlier. The runs with real processes, where members can be late, were not repeated.

@@ -33,4 +33,39 @@ inputs no longer is, so those inputs look legitimate. `tests/known_issues/test_r
 | A legitimate row's factor from its own norm | .749 | .33 |
 | The same, but never above a typical row's | .745 | .39 |
 
-The last two were not adopted. They change every member's gradient, so the row-recovery fits would have to be adapted and repeated.
+## The same share for both classes (not adopted)
+
+`experiments/learning/legitimate_row_shares.patch` regains half of covid's loss and most of loans', **but fails two cases of
+`test_attack_stays_within_the_published_margin_with_sum_noise`**: they lose .0107 and .0103, against a limit of .010. With a share of at least the ratio of the two limits,
+the medians on seeds 801-805 were as good (covid .7446, loans .6417, hotels' recall .42), but one case lost .0145. Over four seeds of both cases, that variant's mean loss was .0063,
+and .0052 without the patch (worst .0083). Whether the difference is chance was not established.
+
+In the patch, if both classes are clipped, a legitimate row keeps only the share of a fraud row with its norm, and never more than a typical row's.
+The legitimate limit, and so the noise, also ends at the largest coefficient. Neither raises any row's signal to noise.
+
+| Tuning seeds 1-8 (* 1-5), means | covid's AUC | loans' AUC | hotels' recall |
+|---|---|---|---|
+| Before*; the old limit; `sum_noise = 0`* | .733; .748; .759 | Not run; .636*; .639 | .39; .07*; .41 |
+| Both classes' factors from their own norms* | .742 | .615 | .39 |
+| That, with the old limit during the descent* | .743 | .625 | .25 |
+| That, with the limit at most the largest coefficient; also halved | .743; .744 | .635; .639 | .40; .35 |
+| With that cap, only the legitimate factor; **never above a typical row's** | .743; **.745** | .638; **.638** | .38; **.42** |
+
+Changing the fraud rows' factor too cut the recall of a rare pattern in the tests from .58 to .50. Half or twice the fraud limit gave covid .740 and .744.
+
+| Seeds 801-805, median (worst) | AUC before | AUC after | Recall at 0.1%: before; after |
+|---|---|---|---|
+| covid | .7332 (.7058) | .7434 (.7314) | .009; .009 |
+| hotels | .9469 (.9444) | .9476 (.9441) | .438 (.422); .432 (.362) |
+| loans | .6242 (.6122) | .6418 (.6223) | .015; .015 |
+| admissions | .7942 (.7900) | .8020 (.7896) | .024; .024 |
+| birds | .8742 (.8711) | .8753 (.8740) | .020; .020 |
+| pharmacies | .8843 (.8834) | .8852 (.8845) | .005; .005 |
+| caravan | .7847 (.7475) | **.7730** (.7639) | .000; .000 |
+| `synth`, 1,000 and 4,000 rows | .9149 (.9138) | .9142 (.9119) | .151; .149 |
+
+- **Row recovery.** `fit_sums` with `class_index=1` models the share. 8,000 steps on the 387 legitimate sums of 18 jobs on the last table recovered
+  0 of 4,000 rows (lowest error 0.37), and 14 with `sum_noise = 0`. The long fit and the fraud class were not repeated.
+- **Cost.** caravan's median AUC fell by .012, and its mean by .003, with a standard error of .010. The mean recall at 0.2 to 1% fell from .031 to .013 there,
+  and from .057 to .044 on pharmacies. covid's mean recall at 0.1% fell from .014 to .010, which is under one row.
+- **What remains.** With the patch, covid is still .011 below 0.3.0 on its report rows, and .010 above it on its validation rows, which select the weights.

@@ -219,7 +219,9 @@ def test_members_that_stop_in_a_failed_job_are_named():
     assert outcomes == [("participated", False)] * 3 + [("stopped", True)] * 3
 
 
-@pytest.mark.parametrize(("selected_version", "status"), [(4, "discarded"), (7, "participated")])
+@pytest.mark.parametrize(
+    ("selected_version", "status"), [(4, "discarded"), (7, "participated"), (0, "participated")]
+)
 def test_slow_member_is_named_if_the_job_keeps_weights_from_before_its_rounds(
     selected_version, status
 ):
@@ -228,7 +230,10 @@ def test_slow_member_is_named_if_the_job_keeps_weights_from_before_its_rounds(
     finish_job(system, range(6))
     outcomes = MemberOutcomes(system.list_records(JobStarted)[0], start_version=0)
     for record in system.list_records():
-        validation = Validation(min(record.version, selected_version), 100)
+        # A selection of 0 returns to the initial weights after version 4.
+        validation = Validation(
+            min(record.version, selected_version if record.version > 4 else 4), 100
+        )
         count = 5 if 1 < record.version < 6 else 6
         coefficients = record.snapshot.coefficients[: 8 * count]
         snapshot = replace(record.snapshot, validation=validation, coefficients=coefficients)

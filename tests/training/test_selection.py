@@ -29,3 +29,18 @@ def test_loss_is_tolerated_only_if_it_is_small_or_may_be_chance(rank_changes, ex
     weights[: len(rank_changes)] += rank_changes
     assert validator.validate_step(1, weights, has_slow_members=False)
     assert validator.state.selected_version == expected_version
+
+
+@pytest.mark.parametrize(("rank_loss", "expected_version"), [(40, 0), (5, 2)])
+def test_rejection_selects_the_fallback_only_after_a_decline(rank_loss, expected_version):
+    weights = np.float32([*[ROW_COUNT / 2] * ROW_COUNT, *range(ROW_COUNT)])
+    rows = np.split(np.arange(2 * ROW_COUNT), 2)
+    state = ValidatorState(fallback_weights=weights.tobytes())
+    validator, versions = Validator(ScoreLookup(), rows, weights, state), [weights]
+    for version, loss in enumerate([10, rank_loss], 1):
+        versions.append(versions[-1].copy())
+        versions[-1][version] -= loss
+        assert validator.validate_step(version, versions[-1], has_slow_members=False)
+    assert not validator.validate_step(3, weights * (weights != 50), has_slow_members=False)
+    assert state.selected_version == expected_version
+    assert validator.get_selected_weights() == versions[expected_version].tobytes()

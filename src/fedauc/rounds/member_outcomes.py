@@ -78,6 +78,8 @@ class MemberOutcomes:
             self._kept_version = version
             for member in self._members.values():
                 member.kept_update_count = member.update_count
+        elif snapshot.validation.selected_version == 0:  # The job's initial weights.
+            self._kept_version = self._first_version - 1
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
         self._weight_sums[[update.member_index for update in record.updates]] += coefficients
         for findings in (snapshot.findings, record.refusals):
