@@ -19,7 +19,7 @@ from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import find_shifts
-from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
+from fedauc.data.profiling import PROFILE_ROW_COUNT, list_negative_flags, profile_sample
 from fedauc.data.read_ahead import Result
 from fedauc.data.sampling import RowSampler
 
@@ -68,7 +68,14 @@ class Scorer:
         for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
             sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
             yield batch, result
-        shifts = find_shifts(profile_sample(sampler, self.spec), self.spec.statistics)
+        statistics = profile_sample(sampler, self.spec)
+        for column in list_negative_flags(statistics, self.spec):
+            logger.warning(
+                "%s: column %r has negative values, which score as 0, but the model's held-out "
+                "table has only 0 and 1; if -1 means true, export it as 1",
+                *(source.path, column),
+            )
+        shifts = find_shifts(statistics, self.spec.statistics)
         for (_, column), shift in shifts.items():
             logger.warning(
                 "%s: column %r: %s the model's held-out table",

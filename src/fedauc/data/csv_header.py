@@ -16,6 +16,7 @@ from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
 
 _WIDTH_SAMPLE_ROW_COUNT = 9  # The last rows, because titles may outnumber a small table's rows.
+_MIN_DATA_CELL_COUNT = 3  # A title such as `Exported,2024-01-31` has two.
 _NUMBER = re.compile(r"\W*\d[\W\d]*(e[-+]?\d+)?")  # Also a date, or an amount with a symbol.
 _DIGITS = re.compile(r"\d+")
 _DECIMAL = re.compile(r"-?\d+[.,]\d+")
@@ -71,6 +72,28 @@ def select_header(
         return None
     _, index, delimiter = max(candidates, key=lambda item: (item[0], -item[1]))
     return delimiter, index
+
+
+def find_data_row(title_rows: Sequence[Sequence[str]], rows: Sequence[Sequence[str]]) -> int | None:
+    """Return the index of the first title that has the numbers and words of one of `rows`.
+
+    It may lack a quarter of that row's cells, as a row of an older export does.
+    """
+    patterns = set(map(_list_cell_kinds, rows))
+    for index, title in enumerate(title_rows):
+        kinds, cells = _list_cell_kinds(title), list(filter(None, title))
+        is_numbering = any(cells == [str(start + n) for n in range(len(cells))] for start in (0, 1))
+        if len(kinds) >= _MIN_DATA_CELL_COUNT and any(kinds) and not is_numbering:
+            for pattern in patterns:
+                remaining = iter(pattern)
+                if 4 * len(kinds) >= 3 * len(pattern) and all(kind in remaining for kind in kinds):
+                    return index
+    return None
+
+
+def _list_cell_kinds(row: Sequence[str]) -> tuple[bool, ...]:
+    """Return whether each non-empty cell is a number."""
+    return tuple(bool(_NUMBER.fullmatch(cell)) for cell in map(_normalize_cell, row) if cell)
 
 
 def _find_table_width(rows: Iterable[Sequence[str]]) -> int:

@@ -9,7 +9,7 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-from fedauc.data.csv_header import select_header
+from fedauc.data.csv_header import find_data_row, select_header
 from fedauc.data.errors import DataError
 from fedauc.data.sources import open_stream, parse_partitions
 from fedauc.data.spec import normalize_column_name
@@ -45,6 +45,16 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
     if (header := _find_header(lines, expected_keys, expected_keys - partition_keys)) is None:
         raise DataError("the file has no CSV header; export it with a row of column names", path)
     delimiter, header_row, line_count, names = header
+    if header_row > 1:
+        rows: list[list[str]] = []
+        with suppress(csv.Error):
+            rows.extend(csv.reader(lines, delimiter=delimiter, skipinitialspace=True))
+        if (index := find_data_row(rows[: header_row - 1], rows[header_row:])) is not None:
+            reason = (
+                f"this row looks like data, but precedes the header in row {header_row}; "
+                "move the header to the first row, or delete the rows above it"
+            )
+            raise DataError(reason, path, row=index + 1)
     data_offset = len("".join(lines[:line_count]).encode())
     data_offset += len(codecs.BOM_UTF8) * sample.startswith(codecs.BOM_UTF8)
     names = [name.strip() for name in names]

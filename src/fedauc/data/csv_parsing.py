@@ -32,6 +32,7 @@ CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
 BLOCK_BYTES = 1 << 19
 MAX_QUOTED_ROW_BYTES = 1 << 22
+_ZEROED_SECTOR = bytes(512)  # Fewer NUL bytes may be the padding of a cell.
 
 _ParsedCells = tuple[pa.RecordBatch, list[pyarrow.csv.InvalidRow]]
 
@@ -132,6 +133,11 @@ class CsvParser:
                 raise DataError(reason, self.path, row=last_row + row.number, detail=detail)
 
     def _parse_chunk(self, data: bytes) -> _ParsedChunk:
+        if b"\0" in data and _ZEROED_SECTOR in data:
+            reason = (
+                f"{len(_ZEROED_SECTOR)} or more consecutive bytes are NUL, so the file is damaged"
+            )
+            raise DataError(f"{reason}; export it again", self.path)
         if not data.isascii():
             data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
         data = convert_backslash_escapes(data, self.layout.delimiter.encode())
