@@ -8,10 +8,15 @@
 | One negated or -999 partition in a first job gave no finding | Report disjoint values if most other partitions are like the table | **Kept:** `test_first_job_reports_a_partition_with_disjoint_values` |
 | That partition trains | Make gross findings of a first job faults | Seven tests fail, among them a bank that never has a column, a date column and files per kind of transaction |
 | 35% of a file in cents | Make a tail shift a fault | Five tests fail: days with salaries or card testing are left out |
-| A bad last day in a single file | Not tried. The file has no day boundary, and leaving it out whole discards 29 valid days | Open |
+| Days in cents in a single file | A run of whole numbers among decimals, in the row order of the sample, that is like the other rows when divided by 100, and that earlier jobs did not have | **Kept:** `tests/member/test_cent_blocks.py`. One day in 30 was found in 1,498 of 1,500 log-normal samples, and no block in 3,000 clean or sorted ones |
+| Other bad days in a single file | By reasoning only: without the decimals as evidence, a block is like a batch of salaries or one customer's rows, and a false fault keeps the whole member out. Leaving out only the block needs its exact counts, which the sample lacks | Open |
 | All-zero labels in a first job | Not tried. The file is the same as that of a bank without fraud | Open |
 | Random or offset labels with few or clustered fraud rows | Not tried. A lower limit would leave valid partitions out | Open |
 | A reordered repeat of a file without fraud | Not tried. It needs a digest of every cell | Open |
 | Findings give a chosen value's share to an eighth | Round to quarters | 15% unknown values give a finding, and 61% no fault, against the documented 25 and 60 points. Any exact threshold can be searched over several jobs |
 
-**Cost** of the kept changes: one number per column and job in the history. Time not measured.
+**Cost** of the kept changes: one number per column and job in the history. The search for cents takes 0.3 ms per numeric column
+of a single file. A file with a day in cents is left out whole, with its valid days, until it is repaired; so is one with a new
+block in a currency without decimals that is worth about a hundredth. The test of a finding at a file's end now uses a factor
+of 1,000, that of 35% extreme amounts 99 (100 is the fault itself), and the known issue's test negated days. The rates
+above were measured before the exception for round amounts was widened from multiples of ten to even numbers.

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.member.support import ROW_COUNT, WindowBank, convert_to_cents
+from tests.member.support import ROW_COUNT, WindowBank
 
 
 def mark_known_issue(reason):
@@ -17,10 +17,10 @@ def mark_known_issue(reason):
 
 @mark_known_issue("a file is used or left out whole, so a minority of bad rows trains")
 @pytest.mark.parametrize("bad_day_count", [1, 10])
-def test_days_in_cents_in_a_single_file_are_not_used(tmp_path, bad_day_count):
+def test_negated_days_in_a_single_file_are_not_used(tmp_path, bad_day_count):
     bank = WindowBank(tmp_path, day_count=1, row_count=6000, fraud_count=300)
     bank.run_job()
-    changes = [None] * (30 - bad_day_count) + [convert_to_cents] * bad_day_count
+    changes = [None] * (30 - bad_day_count) + [lambda c: {"amount": -c["amount"]}] * bad_day_count
     days = [bank.draw_table(change, row_count=200, fraud_count=10) for change in changes]
     pq.write_table(pa.concat_tables(days), bank.paths[0])
     bank.run_job()

@@ -111,7 +111,7 @@ def test_change_of_volume_is_no_fault(bank, daily_counts):
         assert not any(bank.run_day(*counts).values())
 
 
-@pytest.mark.parametrize(("share", "factor"), [(0.2, 200), (0.2, 0.005), (0.35, 100)])
+@pytest.mark.parametrize(("share", "factor"), [(0.2, 200), (0.2, 0.005), (0.35, 99)])
 def test_minority_of_extreme_amounts_is_a_finding_and_no_fault(bank, share, factor):
     bank.run_day()
     factors = np.where(np.arange(2000) < 2000 * share, factor, 1)[::-1]

@@ -256,7 +256,7 @@ def test_added_file_of_fraud_cases_is_no_fault(bank):
 def test_fault_in_the_last_day_of_a_single_file_is_a_finding(tmp_path):
     bank = WindowBank(tmp_path, day_count=1)
     days = [bank.draw_table(row_count=200, fraud_count=9) for _ in range(30)]
-    for change in None, None, convert_to_cents, convert_to_cents:
+    for change in None, None, *[lambda c: {"amount": c["amount"] * 1000}] * 2:
         days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
         pq.write_table(pa.concat_tables(days), bank.paths[0])
         assert bank.run_job() == ({"scale:amount": False} if change else {})

@@ -1,0 +1,51 @@
+"""Days in cents leave a single file out. Other blocks of large amounts do not."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import extend_consent
+from tests.member.support import WindowBank, convert_to_cents
+
+
+def run_window(bank, change=None, changed_days=()):
+    days = [bank.draw_table(change if day in changed_days else None, 200, 10) for day in range(30)]
+    pq.write_table(pa.concat_tables(days), bank.paths[0])
+    bank.run_job()
+    return bank.row_count
+
+
+@pytest.mark.parametrize("day_count", [1, 10])
+@pytest.mark.parametrize("seed", range(3))
+def test_days_in_cents_are_left_out_until_they_are_repaired(tmp_path, seed, day_count):
+    bank = WindowBank(tmp_path, seed, day_count=1)
+    run_window(bank)
+    for stop in 30, 20, day_count:
+        assert run_window(bank, convert_to_cents, range(stop - day_count, stop)) == 0
+        bank.restart()
+    assert run_window(bank) == 6000
+
+
+@pytest.mark.parametrize(
+    "convert_amounts",
+    [
+        lambda amounts: (amounts * 97.3).round(2),  # Wire transfers.
+        lambda amounts: np.ceil(amounts / 10) * 1000,  # Round ones.
+        lambda amounts: np.linspace(1500, 4000, len(amounts)).round(),  # Salaries.
+        np.ceil,
+    ],
+)
+def test_other_blocks_are_no_fault(tmp_path, convert_amounts):
+    bank = WindowBank(tmp_path, day_count=1)
+    run_window(bank)
+    assert run_window(bank, lambda c: {"amount": convert_amounts(c["amount"])}, [28, 29]) == 6000
+
+
+@pytest.mark.parametrize("is_waived", [False, True])
+def test_steady_or_waived_block_is_no_fault(tmp_path, is_waived):
+    bank = WindowBank(tmp_path, day_count=1)
+    if is_waived:
+        run_window(bank)
+        extend_consent(tmp_path, findings=["scale:amount"])
+    assert [run_window(bank, convert_to_cents, [5, 6]) for _ in range(3)] == [6000] * 3
