@@ -311,14 +311,18 @@ def test_lost_sparse_column_is_no_label_fault(tmp_path, missing_share):
 
 
 def test_late_label_does_not_end_a_fault_of_few_offset_labels(tmp_path):
-    bank = WindowBank(tmp_path, day_count=5)
+    def weaken_signal(columns):
+        return {name: np.roll(columns[name], 7) for name in ("age_days", "velocity")}
+
+    def offset_weak_labels(columns):
+        return weaken_signal(columns) | offset_labels(columns)
+
+    bank = WindowBank(tmp_path, day_count=5, change=weaken_signal, fraud_count=60)
     bank.run_job()
-    bank.add_day(offset_labels)
+    bank.add_day(offset_weak_labels, fraud_count=60)
     assert bank.run_job()["label_signal"]
-    table = bank.draw_table(fraud_count=9)
-    offset = replace_column(table, "label", np.roll(table["label"].to_numpy(), 1))
-    for version, day_count in (offset, 5), (table, 6):
-        pq.write_table(version, bank.paths[-1])
+    for change, day_count in *[(offset_weak_labels, 5)] * 4, (weaken_signal, 6):
+        pq.write_table(bank.draw_table(change, fraud_count=12), bank.paths[-1])
         bank.run_job()
         assert bank.row_count == day_count * ROW_COUNT
 
