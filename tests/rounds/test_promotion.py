@@ -118,12 +118,12 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
     ("new_aucs", "score_count", "margin", "is_promoted"),
     [
         ((0.83, 0.815), 2000, 0.02, True),
-        ((0.815, 0.815), 2000, 0.002, True),
+        ((0.815, 0.815), 2000, 0.002, False),
         ((0.815, 0.815), 2000, 0.02, False),
         ((0.815, 0.815), 20_000, 0.002, False),
     ],
 )
-def test_sampling_error_of_the_members_auc_does_not_prevent_a_promotion(
+def test_limit_applies_to_the_members_mean_auc_of_the_last_rounds(
     system, monkeypatch, new_aucs, score_count, margin, is_promoted
 ):
     difference = Estimate(0, margin / 2, -margin, margin)
@@ -140,6 +140,59 @@ def test_sampling_error_of_the_members_auc_does_not_prevent_a_promotion(
     record = msgspec.structs.replace(records[-1], metrics=metrics)
     reviewed = review_promotion(record, coordinator.state, coordinator.archive, [])
     assert reviewed.promotion.is_promoted == is_promoted
+
+
+def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
+    """Review the last version again. `member_aucs` has one value for each version."""
+    records, coordinator = system.list_records(), system.coordinator
+    aucs = dict(zip((item.snapshot.pool_entries for item in records), member_aucs, strict=True))
+    monkeypatch.setattr(
+        "fedauc.rounds.promotion.estimate_member_auc",
+        lambda entries, paired=None: (aucs[entries], 2000),
+    )
+    metrics = msgspec.structs.replace(records[-1].metrics, **metrics)
+    record = msgspec.structs.replace(records[-1], metrics=metrics)
+    return review_promotion(record, coordinator.state, coordinator.archive, []).promotion
+
+
+def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
+    difference = Estimate(0, 0.01, -0.02, 0.02)
+    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    run_job(system, warm_start_version=4, rounds=3)
+    member_aucs = (0.83,) * 4 + (0.81, 0.81, 0.825)
+    assert review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.7).is_promoted
+
+
+@pytest.mark.parametrize(
+    ("earlier_auc", "member_auc", "is_promoted"),
+    [(0.7, 0.77, False), (0.7, 0.8, False), (0.7, 0.87, True), (0.95, 0.8, True)],
+)
+def test_large_gain_on_the_table_must_appear_on_the_members_rows(
+    system, monkeypatch, earlier_auc, member_auc, is_promoted
+):
+    run_job(system)
+    read_version = system.coordinator.archive.read_version
+
+    def read_version_with_auc(version):
+        record, data = read_version(version)
+        metrics = msgspec.structs.replace(record.metrics, auc=0.95 if version > 4 else earlier_auc)
+        return msgspec.structs.replace(record, metrics=metrics), data
+
+    monkeypatch.setattr(system.coordinator.archive, "read_version", read_version_with_auc)
+    member_aucs = (0.8,) * 4 + (member_auc,) * 4
+    promotion = review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.95)
+    assert promotion.is_promoted == is_promoted, promotion.reason
+
+
+def test_member_whose_share_falls_because_another_returns_is_not_called_absent():
+    system = System([(3000, 200)] + [(60, 200)] * 5)
+    assert run_job(system, range(6)).is_promoted
+    jobs = system.coordinator.state.jobs
+    holders = {f"bank_{index}": 0.2 for index in range(1, 6)}  # As after a job without bank_0.
+    jobs[-1] = msgspec.structs.replace(jobs[-1], large_holders=holders)
+    reason = run_job(system, range(6)).reason
+    assert "bank_1 took part, but its share of the fraud rows fell from 20.0%" in reason
+    assert "lacks" not in reason and "revoke" not in reason
 
 
 def test_slow_members_new_pattern_does_not_lower_the_paired_auc():

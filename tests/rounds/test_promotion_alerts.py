@@ -102,6 +102,16 @@ def test_optional_column_of_a_model_that_0_3_promoted_is_accepted(system, monkey
     assert run_job(system, optional_columns=("b",)).is_promoted
 
 
+def test_optional_column_that_no_model_since_0_3_needed_is_checked():
+    system, features = System(ROW_COUNTS), FEATURES * np.float32([1, 0.05])
+    run_job(system, features=features, optional_columns=("b",))
+    jobs = system.coordinator.state.jobs
+    jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    run_job(system, features=features, optional_columns=("b",))
+    promote_version(system, system.coordinator.state.version, "lower AUC")
+    assert not run_job(system, optional_columns=("b",)).is_promoted
+
+
 def test_optional_columns_whose_effects_cancel_are_needed():
     knots, generator = (-5.0, 5.0), np.random.default_rng(0)
     features = tuple(NumericFeature(name, knots, knots) for name in "abc")

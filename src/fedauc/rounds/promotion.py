@@ -55,9 +55,13 @@ MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
+# Of a held-out AUC gain above `MAX_UNCONFIRMED_GAIN`, the members' rows must show this share.
+MAX_UNCONFIRMED_GAIN, MIN_CONFIRMED_GAIN_SHARE = 0.05, 1 / 3
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_ABSENT_ROUND_COUNT = 8  # A holder without an update in this many last rounds is absent.
+# A job's first rounds can have more input noise and dropout, which lower the members' AUC.
+NOISY_ROUND_COUNT = 2
 MAX_LISTED_OBJECTIONS = 3
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
 OPTIONAL_COLUMN = "optional_column"
@@ -181,7 +185,7 @@ def prepare_review(
     job, versions = state.jobs[-1], set()
     if job.last_version > job.start_version:
         versions = {job.start_version + 1, *list_versions(job.last_version)}
-    if earlier := _find_better_baseline(record, archive):
+    if earlier := _find_better_baseline(record, archive) or _find_weak_baseline(record, archive):
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
@@ -214,7 +218,7 @@ def review_promotion(
         *_list_accepted_faults(state, archive),
         *((OPTIONAL_COLUMN, column, 0) for column in accepted_columns),
     ]
-    unneeded_columns = [c for c in promotion.unneeded_columns or () if c not in accepted_columns]
+    unneeded_columns = _list_unneeded_columns(promotion, accepted_columns, state, archive)
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
     dependence = list(_describe_dependence([k for k in optional_keys if k not in accepted_keys]))
     absent_shares = _find_absent_holders(record, job, state, archive)
@@ -224,13 +228,10 @@ def review_promotion(
         *([] if is_first else dependence),  # No bank has alerts to lose before the first promotion.
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
+        *_check_member_gain(record, job, archive),
         *_check_accumulated_loss(promotion, job, archive),
         *_check_recorded_aucs(record, promotion, archive),
-        *(
-            f"the job lacks {name}, which held {share:.0%} of the promoted version's fraud rows "
-            "(if it has left, run `fedauc revoke`)"
-            for name, share in absent_shares.items()
-        ),
+        *(_describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
     if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
         objections[MAX_LISTED_OBJECTIONS:] = [f"{unlisted_count} more objections"]
@@ -241,7 +242,7 @@ def review_promotion(
         reason="; ".join([*objections, promotion.reason, *(dependence if is_first else [])]),
         column_faults=[get_finding_key(fault) for fault in faults if fault.column] + optional_keys,
         absent_members=list(absent_shares),
-        unneeded_columns=unneeded_columns or msgspec.UNSET,
+        unneeded_columns=unneeded_columns if _has_optional_columns(promotion) else msgspec.UNSET,
     )
     return msgspec.structs.replace(record, promotion=promotion)
 
@@ -267,6 +268,17 @@ def _list_accepted_columns(
     spec = archive.read_description(earlier).feature_spec
     unneeded_columns = (earlier.promotion and earlier.promotion.unneeded_columns) or []
     return set(spec.optional_columns).intersection(spec.column_names).difference(unneeded_columns)
+
+
+def _list_unneeded_columns(
+    promotion: Promotion, accepted_columns: set[str], state: ReplicatedState, archive: Archive
+) -> list[str]:
+    """An acceptance outlasts a model that does not need the column only if a need was measured."""
+    earlier = archive.find_job(state.promoted_version).promotion if accepted_columns else None
+    if earlier is None or earlier.unneeded_columns is msgspec.UNSET:
+        keys = earlier.column_faults if earlier else []
+        accepted_columns = {c for c in accepted_columns if (OPTIONAL_COLUMN, c, 0) in keys}
+    return [c for c in promotion.unneeded_columns or () if c not in accepted_columns]
 
 
 def _describe_dependence(keys: list[FindingKey]) -> Iterator[str]:
@@ -347,12 +359,8 @@ def _check_recorded_aucs(
             old_versions = [first]
     if not (comparison := _compare_member_aucs(old_versions, new_versions)):
         return
-    old, new, standard_error = comparison
-    # If a warm start ranks the table like its parent, few scores must not outweigh that.
-    is_alike = (
-        job.parent_version == version and max(difference.high, -difference.low) < MAX_AUC_LOSS
-    )
-    if old - new > max(MAX_AUC_LOSS, 3 * standard_error * is_alike):
+    old, new, _ = comparison
+    if old - new > MAX_AUC_LOSS:
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
             f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
@@ -360,20 +368,56 @@ def _check_recorded_aucs(
         )
 
 
+def _check_member_gain(
+    record: VersionCommitted, job: JobStarted, archive: Archive
+) -> Iterator[str]:
+    """A column that leaks the table's labels raises the AUC on the table, but not at members."""
+    if not (earlier := _find_weak_baseline(record, archive)):
+        return
+    assert record.promotion and record.promotion.auc_difference
+    # A version's scores are its parent's, which in a short job has only a part of the gain.
+    versions = _list_final_versions(record, archive)
+    parents = [_measure_parent(item, job, archive) for item in versions]
+    auc = float(np.mean([parent[0] if parent else earlier.metrics.auc for parent in parents]))
+    gain = min(auc - earlier.metrics.auc, record.promotion.auc_difference.low)
+    if gain <= MAX_UNCONFIRMED_GAIN:
+        return
+    if comparison := _compare_member_aucs(_list_final_versions(earlier, archive), versions):
+        old, new, standard_error = comparison
+        if new - old + 2 * standard_error < MIN_CONFIRMED_GAIN_SHARE * gain:
+            yield (
+                f"held-out table: since version {earlier.version}, the AUC rose from "
+                f"{earlier.metrics.auc:.3f} to {auc:.3f} on it, but went from {old:.3f} to "
+                f"{new:.3f} on the members' rows"
+            )
+
+
 def _find_better_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
     """Return the version that `record` would replace, if its recorded AUC is clearly higher."""
+    earlier = _read_baseline(record, archive)
+    return earlier if earlier and earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS else None
+
+
+def _find_weak_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
+    """Return the version that `record` would replace, if it is far worse on the same rows."""
+    difference = record.promotion and record.promotion.auc_difference
+    is_weak = difference and difference.low > MAX_UNCONFIRMED_GAIN
+    return _read_baseline(record, archive) if is_weak else None
+
+
+def _read_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
     if not (
         record.promotion and record.promotion.is_promoted and record.promotion.baseline_version
     ):
         return None
     earlier = archive.read_version(record.promotion.baseline_version)[0]
-    is_better = earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS
-    return earlier if is_better and isinstance(earlier, VersionCommitted) else None
+    return earlier if isinstance(earlier, VersionCommitted) else None
 
 
 def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
     """Return the scored versions in the second half of the job up to `record`."""
-    count = math.ceil((record.version - archive.get_job(record.job_id).start_version) / 2)
+    round_count = record.version - archive.get_job(record.job_id).start_version
+    count = min(math.ceil(round_count / 2), max(round_count - NOISY_ROUND_COUNT, 1))
     return list_scored_versions(record, archive)[:count] or [record]
 
 
@@ -402,10 +446,23 @@ def _bound_separation(auc: float, fraud_row_count: int, direction: int) -> float
     return NormalDist().inv_cdf(np.clip(auc + 2 * direction * math.sqrt(variance), 1e-6, 1 - 1e-6))
 
 
+def _describe_lost_share(name: str, earlier_share: float, share: float) -> str:
+    """A member that takes part in full also loses its share if other members add rows."""
+    if share:
+        return (
+            f"{name} took part, but its share of the fraud rows fell from {earlier_share:.1%} in "
+            f"the promoted version to {share:.1%} (if that is expected, run `fedauc promote`)"
+        )
+    return (
+        f"the job lacks {name}, which held {earlier_share:.0%} of the promoted version's fraud "
+        "rows (if it has left, run `fedauc revoke`)"
+    )
+
+
 def _find_absent_holders(
     record: VersionCommitted, job: JobStarted, state: ReplicatedState, archive: Archive
-) -> dict[str, float]:
-    """Return the earlier share of each large holder that this job lacks, and that may return."""
+) -> dict[str, tuple[float, float]]:
+    """Return the earlier and current share of each large holder that has lost most of it."""
     if not state.promoted_version:
         return {}
     promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
@@ -427,7 +484,7 @@ def _find_absent_holders(
         return len(table_digests - {job.table_digests.get("holdout")}) >= MAX_ABSENT_TABLE_COUNT
 
     return {
-        name: share
+        name: (share, shares[members[name]])
         for name, share in holders.items()
         if name in members
         and shares[members[name]] < DEPLETED_SHARE * share
