@@ -8,3 +8,8 @@
   optional columns are accepted.
 - **Test:** `tests/rounds/test_promotion_alerts.py`.
 - **Cost:** an optional field in the record, and up to 16 more scoring passes per job (not measured).
+
+**An acceptance that nobody gave.** The columns of a model of 0.3.0 stayed accepted for all its successors, because an empty
+`unneeded_columns` was stored like an unmeasured one. It is now stored as a list, and an unmeasured acceptance ends with the first model
+that does not need the column (`test_optional_column_that_no_model_since_0_3_needed_is_checked`). That can cost one manual promotion.
+The direct successor of a model of 0.3.0 is still unchecked (`tests/known_issues/test_old_optional_columns.py`).

@@ -5,4 +5,3 @@
 | Where | Symptom |
 |---|---|
 | A submission of 16.7 million rows, on overloaded cores | The client's event loop stalled, so a status poll took 20 s despite its timeout of 2 s. The submission succeeded |
-| `tests/coordinator/test_table_corruptions.py`, case `9-empty_for_fraud`, once | A harmful model was promoted |

@@ -2,7 +2,8 @@
 
 AUC is the mean, over either class, of each row's placement: the share of the other class that the
 row is ranked correctly against. Its variance is the sum over the classes of var(placement) / count
-(DeLong, DeLong and Clarke-Pearson, Biometrics 44, 1988). Rows are assumed to be independent.
+(DeLong, DeLong and Clarke-Pearson, Biometrics 44, 1988). Rows count as independent, unless the
+caller knows their clusters, such as cards.
 
 Few rows often lack the rare, badly ranked ones, so that variance is then too small. Both intervals
 allow for that, and tend to DeLong's with more rows. See journal/auc-intervals.md.
@@ -20,6 +21,7 @@ _PRIOR_DISPERSION, _PRIOR_ROW_COUNT = 0.6, 10
 
 ClassScores = tuple[NDArray[np.float32], NDArray[np.float32]]  # Positive, negative.
 Placements = NDArray[np.float64]
+ClusterIds = NDArray[np.uint64]  # Of the positive rows, and then of the negative ones.
 
 
 class Estimate(msgspec.Struct, frozen=True):
@@ -31,10 +33,18 @@ class Estimate(msgspec.Struct, frozen=True):
     high: float
 
 
-def estimate_auc(positive: NDArray[np.float32], negative: NDArray[np.float32]) -> Estimate:
+def estimate_auc(
+    positive: NDArray[np.float32],
+    negative: NDArray[np.float32],
+    cluster_ids: ClusterIds | None = None,
+) -> Estimate:
     """The interval is Wilson's score interval, for the row count that gives the same variance."""
     placements = _compute_placements(positive, negative)
-    auc, error = float(placements[0].mean()), _compute_standard_error(placements)
+    auc, design_effect = (
+        float(placements[0].mean()),
+        _compute_design_effect(placements, cluster_ids),
+    )
+    error = _compute_standard_error(placements) * math.sqrt(design_effect)
     if min(len(positive), len(negative)) == 1:
         return Estimate(auc, error, 0.0, 1.0)
     ratio = 0.0  # NORMAL_QUANTILE**2 divided by that row count.
@@ -43,18 +53,21 @@ def estimate_auc(positive: NDArray[np.float32], negative: NDArray[np.float32]) -
         # Rows without any misranked pair say nothing about the dispersion.
         degrees = (len(rows) - 1) * (0 < auc < 1) + _PRIOR_ROW_COUNT
         dispersion = (squares + _PRIOR_ROW_COUNT * _PRIOR_DISPERSION) / degrees
-        ratio += NORMAL_QUANTILE**2 * dispersion / len(rows)
+        ratio += NORMAL_QUANTILE**2 * design_effect * dispersion / len(rows)
     center = (auc + ratio / 2) / (1 + ratio)
     margin = math.sqrt(ratio * auc * (1 - auc) + ratio**2 / 4) / (1 + ratio)
     return Estimate(auc, error, max(center - margin, 0.0), min(center + margin, 1.0))
 
 
-def compare_auc(first: ClassScores, second: ClassScores) -> Estimate:
+def compare_auc(
+    first: ClassScores, second: ClassScores, cluster_ids: ClusterIds | None = None
+) -> Estimate:
     """Return AUC(`second`) - AUC(`first`). Both score the same rows in the same order."""
     first_positive, first_negative = _compute_placements(*first)
     positive, negative = _compute_placements(*second)
     differences = positive - first_positive, negative - first_negative
     value, error = float(differences[0].mean()), _compute_standard_error(differences)
+    error *= math.sqrt(_compute_design_effect(differences, cluster_ids))
     # One more row could move the difference this far, unless the models have the same scores.
     row_effect = 0.0 if all(map(np.array_equal, first, second)) else 1 / min(map(len, differences))
     inner_margin = math.hypot(NORMAL_QUANTILE * error, row_effect)
@@ -76,6 +89,17 @@ def compute_shares_below(scores: NDArray[np.float32], others: NDArray[np.float32
     others = np.sort(others)
     ranks = np.searchsorted(others, scores, "left") + np.searchsorted(others, scores, "right")
     return np.asarray(ranks / (2 * len(others)))
+
+
+def _compute_design_effect(
+    classes: tuple[Placements, Placements], cluster_ids: ClusterIds | None
+) -> float:
+    """Return the factor of at least 1 by which correlation within clusters raises the variance."""
+    if cluster_ids is None:
+        return 1.0
+    terms = np.concatenate([(rows - rows.mean()) / len(rows) for rows in classes])
+    sums = np.bincount(np.unique(cluster_ids, return_inverse=True)[1], terms)
+    return max(float(sums @ sums) / (float(terms @ terms) or 1), 1.0)
 
 
 def _compute_standard_error(classes: tuple[Placements, Placements]) -> float:

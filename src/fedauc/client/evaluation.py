@@ -9,7 +9,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc, estimate_auc
+from fedauc.algorithms.comparison import (
+    ClassScores,
+    ClusterIds,
+    Estimate,
+    compare_auc,
+    estimate_auc,
+)
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
@@ -60,10 +66,10 @@ def evaluate_model(
 ) -> Evaluation:
     """`label` defaults to the model's label column. `all_rows` includes its reference rows."""
     label_values = model.feature_spec.labels
-    (scores,), excluded_count = _score_classes(
+    (scores,), excluded_count, cluster_ids = _score_classes(
         [model], table, allowed_modules, label or model.label, label_values, all_rows
     )
-    return _evaluate_scores(model, scores, excluded_count)
+    return _evaluate_scores(model, scores, excluded_count, cluster_ids)
 
 
 def compare_models(
@@ -82,7 +88,7 @@ def compare_models(
             "select one with --label"
         )
     label_values = max(second, first, key=lambda model: model.version).feature_spec.labels
-    (first_scores, second_scores), excluded_count = _score_classes(
+    (first_scores, second_scores), excluded_count, cluster_ids = _score_classes(
         [first, second], table, allowed_modules, label or first.label, label_values, all_rows
     )
     if not all(row_counts := list(map(len, first_scores))):
@@ -90,10 +96,10 @@ def compare_models(
             f"the table has {row_counts[0]} fraud and {row_counts[1]} legitimate rows; "
             "AUC needs both classes"
         )
-    difference = compare_auc(first_scores, second_scores)
+    difference = compare_auc(first_scores, second_scores, cluster_ids)
     return Comparison(
-        _evaluate_scores(first, first_scores, excluded_count),
-        _evaluate_scores(second, second_scores, excluded_count),
+        _evaluate_scores(first, first_scores, excluded_count, cluster_ids),
+        _evaluate_scores(second, second_scores, excluded_count, cluster_ids),
         difference,
         "second" if difference.low > 0 else "first" if difference.high < 0 else None,
     )
@@ -106,8 +112,11 @@ def _score_classes(
     label: str,
     label_values: LabelValues,
     all_rows: bool,
-) -> tuple[list[ClassScores], int]:
-    """Return each model's scores of the same rows, and the count of the rows left out."""
+) -> tuple[list[ClassScores], int, ClusterIds | None]:
+    """Return each model's scores of the same rows, the count of the rows left out, and clusters.
+
+    Rows with the same value in a `split_column` form a cluster.
+    """
     results = [
         _score_rows(model, table, allowed_modules, label, label_values, all_rows)
         for model in models
@@ -121,7 +130,10 @@ def _score_classes(
             reason = f"version {model.version}: {error}; --all-rows measures on them too"
             raise DataError(reason) from error
     scores = [(r.scores[is_kept & labels], r.scores[is_kept & ~labels]) for r in results]
-    return scores, int(np.count_nonzero(~is_kept))
+    hashes = (h for r in results for rule, h in r.tracer.row_hashes.items() if rule.split_column)
+    if (cluster_ids := next(hashes, None)) is not None:
+        cluster_ids = np.r_[cluster_ids[is_kept & labels], cluster_ids[is_kept & ~labels]]
+    return scores, int(np.count_nonzero(~is_kept)), cluster_ids
 
 
 class _ScoredRows(NamedTuple):
@@ -139,7 +151,9 @@ def _score_rows(
     label_values: LabelValues,
     all_rows: bool,
 ) -> _ScoredRows:
-    split = Split() if all_rows else get_split(model.feature_spec, None, DEFAULT_REFERENCE_FRACTION)
+    split = get_split(model.feature_spec, None, DEFAULT_REFERENCE_FRACTION)
+    if all_rows:  # No row is excluded, so only the rules that identify clusters are needed.
+        split = Split(tuple(rule for rule in split.rules if rule.split_column))
     columns = split.list_columns(), split.list_identifier_columns()
     source = PredictionInput(table, model.feature_spec, [label], *columns)
     scorer, tracer = Scorer(model, allowed_modules), RowTracer([split], source.column_names)
@@ -152,10 +166,13 @@ def _score_rows(
         hashes.append(tracer.hash_batch(labelled_batch, batch_labels))
     label_reader.check_spellings()
     tracer.set_hashes(hashes, np.concatenate(labels))
-    return _ScoredRows(np.concatenate(scores), np.concatenate(labels), split, tracer)
+    excluded_split = Split() if all_rows else split
+    return _ScoredRows(np.concatenate(scores), np.concatenate(labels), excluded_split, tracer)
 
 
-def _evaluate_scores(model: TrainedModel, scores: ClassScores, excluded_count: int) -> Evaluation:
+def _evaluate_scores(
+    model: TrainedModel, scores: ClassScores, excluded_count: int, cluster_ids: ClusterIds | None
+) -> Evaluation:
     outcomes = [
         ThresholdOutcome(
             threshold.false_positive_rate,
@@ -170,7 +187,7 @@ def _evaluate_scores(model: TrainedModel, scores: ClassScores, excluded_count: i
         len(scores[0]),
         len(scores[1]),
         outcomes,
-        estimate_auc(*scores) if has_both_classes else None,
+        estimate_auc(*scores, cluster_ids) if has_both_classes else None,
         compute_metrics(*scores) if has_both_classes else None,
         excluded_count,
     )
