@@ -25,3 +25,6 @@ unusable had no previous credentials, so it served a certificate that was not ye
 the credentials in use, and TLS contexts are made from the checked contents instead of a second read of the files.
 `test_new_worker_uses_the_certificate_of_its_replica` shows it. Only the first certificate of `ca.pem` is trusted now.
 Loading one set of credentials takes 2.9 ms instead of 2.6.
+
+The availability test made workers crash by exposing `key.pem`, which no longer affects them. It now lowers the fork server's limit of
+open files. Its assertions are unchanged.

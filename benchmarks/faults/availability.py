@@ -120,22 +120,28 @@ def add_unknown_key(deployment: LinkedDeployment, target: ReplicaStatus) -> Iter
     path.write_text(text)
 
 
+def find_fork_server(deployment: LinkedDeployment, target: ReplicaStatus) -> psutil.Process:
+    replica = psutil.Process(deployment.cluster.groups[target.replica_id].process.pid)
+    return max(replica.children(), key=psutil.Process.create_time)
+
+
 @contextmanager
-def expose_key(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[None]:
-    """Each new worker refuses the key and exits."""
-    path = deployment.cluster.get_replica_directory(target.replica_id) / "key.pem"
-    path.chmod(0o644)
+def limit_descriptors(deployment: LinkedDeployment, target: ReplicaStatus) -> Iterator[None]:
+    """Each new worker gets its two descriptors, has too few to load its key, and exits."""
+    fork_server = find_fork_server(deployment, target)
+    limits = fork_server.rlimit(psutil.RLIMIT_NOFILE)
+    fork_server.rlimit(psutil.RLIMIT_NOFILE, (fork_server.num_fds() + 2, limits[1]))
     os.kill(target.worker_pids[0], signal.SIGKILL)
     yield
-    path.chmod(0o600)
+    with suppress(psutil.NoSuchProcess):
+        fork_server.rlimit(psutil.RLIMIT_NOFILE, limits)
 
 
 @contextmanager
 def signal_fork_server(
     signal_number: int, deployment: LinkedDeployment, target: ReplicaStatus
 ) -> Iterator[None]:
-    replica = psutil.Process(deployment.cluster.groups[target.replica_id].process.pid)
-    fork_server = max(replica.children(), key=psutil.Process.create_time)
+    fork_server = find_fork_server(deployment, target)
     fork_server.send_signal(signal_number)
     os.kill(target.worker_pids[0], signal.SIGKILL)
     yield
@@ -198,8 +204,8 @@ FAULTS = {
     "peer_downstream_loss": partial(drop_peer_bytes, "downstream"),
     "total_loss": drop_all_bytes,
     "helper_spinning_worker": partial(signal_worker, signal.SIGUSR1),
-    "helper_crash_loop": expose_key,
-    "worker_crash_loop": expose_key,
+    "helper_crash_loop": limit_descriptors,
+    "worker_crash_loop": limit_descriptors,
 }
 
 
