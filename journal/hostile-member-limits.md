@@ -1,7 +1,7 @@
 # Attacks that screening only limits (open)
 
 **Found by** the project's attack grid and reviews. [noise-screen.md](noise-screen.md), [honest-members.md](honest-members.md)
-and [masking.md](masking.md) have the measurements and the earlier attempts. No further fix was tried for 0.4.0.
+and [masking.md](masking.md) have the measurements and the earlier attempts.
 
 | Symptom | Cause |
 |---|---|
@@ -11,5 +11,18 @@ and [masking.md](masking.md) have the measurements and the earlier attempts. No 
 | Colluding members with about four rows each lose their weight, but are not named | Not traced |
 | A member with under 32 rows voids its group's scores unnamed | A masked histogram cannot be checked by itself |
 | An honest holder of a pattern that the reference lacks falls to 1/16 of its weight, also if it is slow | Such a pattern resembles an attack |
+
+**Regained weight (partly fixed).** Two changes judge a penalty by more than the sum that it has already cleaned.
+
+| Change | Result |
+|---|---|
+| A penalty rises while the sum with all removed weights would have twice the squared discrepancy, in that member's direction | A constant offset regains at most 1/16 in 60 rounds. `input_injection@1` is unchanged, because its members' cosines are about 0.4 |
+| A penalty above the first limit can rise again without an outlying z-score | `input_injection@1` on regional-300, seeds 401-406: mean AUC .9678 before, .9689 after. Those seeds chose it |
+
+A second pass with the exact discrepancy was not tried: it needs another exchange with the screener in each round.
+
+**An honest holder of a pattern that the reference lacks.** A hostile member can invent the same rows and run the honest code on them. The coordinators then
+receive the same messages in both cases, so no screen can keep the weight of one and remove that of the other. Only a reference with the pattern separates them.
+The slow holders of regional-300 kept pattern AUCs of at least .978 on seeds 401-405 before these changes, where 0.3.0 has .941 on seed 402.
 
 **Tests.** Expected failures in `tests/known_issues/test_hostile_members.py` and `test_small_members.py`.

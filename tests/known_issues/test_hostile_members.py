@@ -15,7 +15,6 @@ from tests.rounds.test_quorum import create_quorum
 from tests.rounds.test_voided_scores import falsify_histogram
 from tests.screening.support import SETTINGS, SmallConsortium
 from tests.screening.test_margin import FALSE_PATTERNS, GOAL, SHARED_NOISE
-from tests.screening.test_screens import OFFSET, Rounds
 from tests.training.support import Job, create_consortium
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -50,13 +49,6 @@ def test_members_that_offset_the_honest_total_are_named_within_five_rounds(conso
     results = consortium.run_job(["ipm_offset@2"], rounds=5)
     named = {finding.member_index for result in results for finding in result.snapshot.findings}
     assert named == set(consortium.hostile)
-
-
-@expect_failure(reason="lowering a weight also removes the evidence for it")
-def test_members_regain_no_weight_while_their_attack_lasts():
-    rounds = Rounds()
-    multipliers = np.array([rounds.run_round(OFFSET).multipliers[:3] for _ in range(60)])
-    assert (multipliers - np.minimum.accumulate(multipliers)).max() <= 1 / 16
 
 
 @expect_failure(reason="sum noise hides the bias of false patterns")

@@ -11,13 +11,14 @@ sampling error is the same in every round, and would hide the noise. See journal
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.screening.cohort import RANDOM, Cohort, Vector
+from fedauc.screening.cohort import RANDOM, Cohort, Vector, find_persistent_offsets
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
 MAX_PENALTY = 38
 PENALTY_GAIN = 16.0
 LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
+LARGE_MEMBER_EVIDENCE = 1.0  # The log likelihood ratio that such a member has by chance.
 
 
 class NoiseScreen:
@@ -37,13 +38,18 @@ class NoiseScreen:
             ratio = variance / float(reference.max_noise_norm**2 + TINY)
             severity = np.log2(max(min(ratio, reference.missed_ratio), 1))
             offsets = contributions[:, RANDOM] @ null_space
+            is_persistent = find_persistent_offsets(
+                noise, offsets, earlier - multipliers, reference.max_noise_norm
+            )
             offsets *= (multipliers * counted_norms / norms)[:, None]
             evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
             if reference.has_sum_noise:
                 # A large honest member's required noise is evidence too. While the excess is
                 # slight, one round must not remove a weight that takes 30 rounds to recover.
                 is_large = cohort.shares.max(axis=1) > LARGE_SHARE
+                evidence[is_large] -= evidence[is_large].clip(0, LARGE_MEMBER_EVIDENCE)
                 evidence[is_large] = evidence[is_large].clip(max=severity**2 / 2)
             changes = np.rint(PENALTY_GAIN * severity * evidence - 1)
+            changes[is_persistent] = changes[is_persistent].clip(min=1)
             penalties[:] = (penalties + changes * cohort.has_rows).clip(0, MAX_PENALTY)
         return np.asarray(PENALTY_FACTOR**penalties)

@@ -1,0 +1,35 @@
+"""Partly false labels that bias the sum too little for a small reference to show."""
+
+import numpy as np
+import pytest
+
+from tests.screening.test_screens import (
+    MEMBER_COUNT,
+    OFFSET,
+    PARAMETER_COUNT,
+    SHIFT_DIRECTION,
+    Rounds,
+)
+
+
+def compute_first_weight(seed, legitimate_mass, first_score):
+    """The first member's fraud rows have a mass of 1.5, which is far below the largest one."""
+    rounds = Rounds()
+    rounds.generator, rounds.reference_factor = np.random.default_rng(seed), 1 / 8
+    rounds.class_weights[:3], rounds.fraud_score = ((600,), (100,), (100,)), 1
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    offsets[0] = 0.5 * OFFSET + np.outer((-0.5, legitimate_mass - 1), SHIFT_DIRECTION)
+    arguments = {"common_offset": offsets, "first_score": first_score}
+    rounds.compute_mean_multipliers(20, **arguments)
+    return rounds.compute_mean_multipliers(10, **arguments)[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_member_with_overlapping_classes_and_high_loss_in_both_loses_weight(seed):
+    assert compute_first_weight(seed, 1.8, (0, 0)) < 0.6
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("legitimate_mass", "first_score"), [(1, (0, 0)), (1.8, (1, 0))])
+def test_new_pattern_or_separated_classes_keep_their_weight(seed, legitimate_mass, first_score):
+    assert compute_first_weight(seed, legitimate_mass, first_score) > 0.8

@@ -1,0 +1,57 @@
+"""A penalty removes its own evidence from the sum, but must last as long as the attack does."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedauc.screening.discrepancy import PENALTY_LIMITS
+from fedauc.screening.leader import ScreeningState
+from fedauc.screening.noise import MAX_PENALTY
+from tests.screening.test_screens import MEMBER_COUNT, OFFSET, PARAMETER_COUNT, Rounds
+
+
+def create_rounds(seed, **settings):
+    rounds = Rounds(**settings)
+    rounds.generator = np.random.default_rng(seed)
+    return rounds
+
+
+def draw_noise(rounds):
+    return 2 * OFFSET * rounds.generator.choice([-1, 1], PARAMETER_COUNT)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_members_regain_no_weight_while_their_attack_lasts(seed):
+    rounds = create_rounds(seed)
+    multipliers = np.array([rounds.run_round(OFFSET).multipliers[:3] for _ in range(60)])
+    assert (multipliers - np.minimum.accumulate(multipliers)).max() <= 1 / 16
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_noise_penalty_lasts_until_the_noise_ends(seed):
+    rounds = create_rounds(seed, gradients=False, reference=False)
+    penalties = bytes([MAX_PENALTY] * 3).ljust(MEMBER_COUNT, b"\0")
+    rounds.restore_state(msgspec.msgpack.encode(ScreeningState(penalties={"noise": penalties})))
+    assert max(rounds.run_round(draw_noise(rounds)).multipliers[0] for _ in range(40)) <= 1 / 16
+    rounds.compute_mean_multipliers(2 * MAX_PENALTY)
+    assert rounds.run_round().multipliers[:3].min() == 1
+
+
+def test_noise_of_the_second_round_is_evidence():
+    rounds = create_rounds(0, gradients=False)
+    rounds.run_round()
+    rounds.leader._state.bias_z_score = 0  # The reference screen then leaves the weights.
+    rounds.run_round(draw_noise(rounds))
+    assert rounds.leader._state.missed_ratio > 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_penalty_above_the_first_limit_rises_again_without_an_outlying_norm(seed):
+    rounds, initial_penalty = create_rounds(seed), PENALTY_LIMITS[0] + 2
+    rounds.class_weights[3] = 30
+    penalties = bytes([0, 0, 0, initial_penalty]).ljust(MEMBER_COUNT, b"\0")
+    rounds.restore_state(msgspec.msgpack.encode(ScreeningState(penalties={"reference": penalties})))
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    offsets[3:20, 0] = OFFSET
+    rounds.compute_mean_multipliers(4, common_offset=offsets)
+    assert rounds.leader._penalties["reference"][3] > initial_penalty
