@@ -17,8 +17,9 @@ and [masking.md](masking.md) have the measurements and the earlier attempts.
 | Change | Result |
 |---|---|
 | A penalty rises while the sum with all removed weights would have twice the squared discrepancy, in that member's direction | A constant offset regains at most 1/16 in 60 rounds. `input_injection@1` is unchanged, because its members' cosines are about 0.4 |
-| A penalty above the first limit can rise again without an outlying z-score | `input_injection@1` on regional-300, seeds 401-406: mean AUC .9678 before, .9689 after. Those seeds chose it |
+| A penalty above the first limit can rise again without an outlying norm | `input_injection@1` on regional-300, seeds 401-406: mean AUC .9678 before, .9689 after. Those seeds chose it |
 
+The second rule now needs a z-score above 4. Without that, as it was measured, a repaired member recovered too slowly.
 A second pass with the exact discrepancy was not tried: it needs another exchange with the screener in each round.
 
 **An honest holder of a pattern that the reference lacks.** A hostile member can invent the same rows and run the honest code on them. The coordinators then

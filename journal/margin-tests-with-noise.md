@@ -14,3 +14,7 @@ raised margin from the source and omitted shared noise, and the goal of 0.005 pe
 
 With the noise, the limits of 0.010 per job and 0.005 on average held for shared noise with two of three BLAS kernels, so they would fail by chance.
 No change of the screens was tried for them.
+
+**Since [the rule for overlapping scores](margins-on-fresh-seeds.md),** false patterns keep under half of their weight with the default noise and 6,000 fraud rows, and that test
+is an ordinary one. With batches of 6,000 they keep 0.64, which is an expected failure. The goal of 0.005 per job stays an expected failure. With 6,000 fraud rows, the three members' absence alone costs 0.0025 to 0.0047 on seeds 0-3.
+The norm screen lowers their shared noise until the sum stays under the noise screen's threshold, so the changes to that screen leave those runs as they were.

@@ -51,11 +51,11 @@ def test_members_that_offset_the_honest_total_are_named_within_five_rounds(conso
     assert named == set(consortium.hostile)
 
 
-@expect_failure(reason="sum noise hides the bias of false patterns")
-def test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise(noisy_consortium):
-    results = noisy_consortium.run_job(FALSE_PATTERNS)[8:]
+@expect_failure(reason="the sum noise of small batches hides the bias of false patterns")
+def test_members_with_false_patterns_lose_most_of_their_weight_with_small_batches(consortium):
+    results = consortium.run_job(FALSE_PATTERNS)[8:]
     weights = np.mean([list(result.snapshot.multipliers) for result in results], axis=0) / 16
-    assert weights[noisy_consortium.hostile].mean() < 0.5
+    assert weights[consortium.hostile].mean() < 0.5
 
 
 @expect_failure(reason="screening and validation protect only the AUC")

@@ -3,9 +3,11 @@
 from contextlib import suppress
 
 import numpy as np
+import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.training.interface import TrainingError
+from fedauc.training.local import MemberTrainer
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import Consortium, run_rounds
 
@@ -40,3 +42,20 @@ def test_holder_is_excluded_if_the_other_members_suffice_for_a_sum():
         for result in results
         if not result.snapshot.multipliers[0]
     )
+
+
+def test_impossible_gradients_of_a_dominant_holder_fail_the_job_with_that_cause():
+    class ReversingTrainer(MemberTrainer):
+        def compute_update(self, broadcast, base_version):
+            update = super().compute_update(broadcast, base_version)
+            update.gradients *= -1
+            return update
+
+    def create_trainer(plan, rows):
+        trainer_class = MemberTrainer if plan.member_index else ReversingTrainer
+        return trainer_class(plan, rows, 1, noise_seed=0)
+
+    consortium, settings = create_dominant_consortium(), TrainingSettings(rounds=4)
+    with pytest.raises(TrainingError) as error:
+        list(run_rounds(consortium, settings, create_trainer=create_trainer))
+    assert "excluded by screening" in str(error.value)

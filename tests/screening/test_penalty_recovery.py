@@ -52,6 +52,6 @@ def test_penalty_above_the_first_limit_rises_again_without_an_outlying_norm(seed
     penalties = bytes([0, 0, 0, initial_penalty]).ljust(MEMBER_COUNT, b"\0")
     rounds.restore_state(msgspec.msgpack.encode(ScreeningState(penalties={"reference": penalties})))
     offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
-    offsets[3:20, 0] = OFFSET
+    offsets[3:12, 0] = 2 * OFFSET
     rounds.compute_mean_multipliers(4, common_offset=offsets)
     assert rounds.leader._penalties["reference"][3] > initial_penalty
