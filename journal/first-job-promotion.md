@@ -17,4 +17,9 @@ The rule would catch two of the six, but it refused the last, correct table, so 
 inputs is the likely cause; that was not traced. The other four tables give weaker models whose recorded metrics are true.
 Refusing every empty column or small table would also refuse ordinary first jobs.
 
+**Second failed attempt.** A member that repeats its legitimate rows within eight rounds clamps their scores at the 99% quantile, so a
+threshold for 0.5% can lie above them. That may also explain the refusal. The threshold for 2% lies below the clamp, but it does not
+separate the tables (seed 6, and 14 corruptions of seed 5). Correct tables gave the ratios 1.16 and 1.18, and unreported fraud or labels from a column, where harmful,
+gave 0.76, 0.42 and 0.83. Harmless tables reached 0.98. One filtered table gave 15, but noise on the scores also raises the ratio, so no upper limit was set.
+
 **Test.** `tests/known_issues/test_promotion.py`.

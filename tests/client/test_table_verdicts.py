@@ -10,6 +10,7 @@ import torch
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, JobSpec, TrainedModel, predict_table
+from fedauc.client.holdout_checks import list_column_findings
 from fedauc.client.job_check import check_job
 from fedauc.client.submission import read_job_holdout
 from testing.table_corruptions import CORRUPTIONS, corrupt_table
@@ -111,6 +112,26 @@ def test_replaced_column_has_one_verdict(models, tmp_path, column, values, is_re
     table = create_table(1)
     table = table.drop(column).append_column(column, [np.resize(values, len(table))])
     assert list_verdicts(models, table, tmp_path) == [is_refused] * 3
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("column", ["balance", "velocity"])
+def test_table_that_was_filtered_by_a_column_is_refused(models, tmp_path, column, sign):
+    table = create_table(1, 1200, 8000)
+    values = sign * table[column].to_numpy()
+    assert list_verdicts(models, table.filter(values > np.median(values)), tmp_path) == [True] * 3
+
+
+@pytest.mark.parametrize(("start", "stop"), [(450, 1450), (0, 1500), (100, 1000)])
+def test_drifting_counter_is_not_taken_for_a_filter(tmp_path, start, stop):
+    def add_counter(table, start, stop):
+        values = np.random.default_rng(stop).uniform(start, stop, len(table))
+        return table.append_column("account_age", [values])
+
+    models = create_models(add_counter(create_table(0), 0, 1000), tmp_path / "first.parquet")
+    pq.write_table(add_counter(create_table(1), start, stop), path := tmp_path / "next.parquet")
+    holdout = read_job_holdout(JobSpec(holdout=str(path)), None)
+    assert not any(item.is_fault for item in list_column_findings(models[0], holdout, ()))
 
 
 def test_members_get_the_statistics_of_the_jobs_own_table(models, tmp_path):

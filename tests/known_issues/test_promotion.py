@@ -33,10 +33,12 @@ def test_first_model_whose_alerts_need_an_optional_column_is_not_promoted():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter looks like drift")
-def test_table_that_was_filtered_by_a_column_is_refused(tmp_path):
+def test_table_that_lacks_a_quarter_of_a_columns_range_is_refused(tmp_path):
     models = create_models(create_table(0, 800, 21_000), tmp_path / "first.parquet")
     table = create_table(1, 1600, 42_000)
-    table = table.filter(table["balance"].to_numpy() > np.median(table["balance"].to_numpy()))
+    table = table.filter(
+        table["balance"].to_numpy() > np.quantile(table["balance"].to_numpy(), 0.25)
+    )
     assert list_verdicts(models, table, tmp_path) == [True] * 3
 
 

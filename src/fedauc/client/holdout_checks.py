@@ -26,7 +26,9 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.data.column_statistics import (
     MIN_CONTINUOUS_DISTINCT_COUNT,
     MIN_STANDARD_ERRORS,
+    ColumnStatistics,
     TableStatistics,
+    decode_values,
     find_shifts,
 )
 from fedauc.data.inference import MIN_CATEGORY_ROWS, Column, count_inherited_categories
@@ -45,6 +47,8 @@ COPY_SAMPLE_SIZE = 10_000
 MIN_SINGLE_ROW_SHARE = 0.1  # Of the distinct rows. Recurring payments leave more without a copy.
 UNIQUE_SHARE = 0.98  # Of the distinct rows: a column with that many values tells them apart.
 MIN_RECALL_STANDARD_ERRORS = 3.0  # Of a rise of the alert rate that costs recall.
+MIN_LOST_QUANTILE_COUNT = 6  # Of 16: about a third of the earlier values.
+MAX_CALENDAR_VALUE_COUNT = 366  # A shorter period lacks a range of such a column's values.
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
 
@@ -74,6 +78,15 @@ def list_column_findings(
         normalize_column_name(name): reason for name, reason in holdout.spec.ignored_columns.items()
     }
     for key in sorted(current.columns.keys() & earlier.columns.keys()):
+        direction = _find_truncation(current.columns[key], earlier.columns[key])
+        if direction and not (key in findings and findings[key].is_fault):
+            text = (
+                f"column {key!r:.200}: the {'lowest' if direction > 0 else 'highest'} third of its "
+                f"values in the table of version {model.version} is absent, as after a filter"
+            )
+            findings[key] = DataFinding(
+                kind="truncated", column=key, text=text, is_fault=True, direction=direction
+            )
         # Such a column may also be constant in one table.
         is_fault = earlier.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
         if is_fault and (count := current.columns[key].distinct_count) < 2:
@@ -85,6 +98,23 @@ def list_column_findings(
             is_fault |= key in findings and findings[key].is_fault
             findings[key] = DataFinding(kind="unusable", column=key, text=text, is_fault=is_fault)
     return list(findings.values())
+
+
+def _find_truncation(current: ColumnStatistics, earlier: ColumnStatistics) -> int:
+    """Return 1 if the low values are gone, -1 if the high ones are, and otherwise 0.
+
+    A drift, as of a counter, also moves the other end of the range, and is no truncation.
+    """
+    if not all(
+        item.magnitudes and item.quantiles and item.distinct_count > MAX_CALENDAR_VALUE_COUNT
+        for item in (current, earlier)
+    ):
+        return 0
+    for direction in 1, -1:
+        new, old = (np.sort(direction * decode_values(c.quantiles)) for c in (current, earlier))
+        if len(np.unique(old[old < new[0]])) >= MIN_LOST_QUANTILE_COUNT and new[-3] <= old[-1]:
+            return direction
+    return 0
 
 
 def _has_rare_values(holdout: Holdout, column_key: str) -> bool:
