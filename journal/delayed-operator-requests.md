@@ -16,3 +16,8 @@ A revocation is monotonic, so it needs no condition. After a timeout, the error 
 **Test.** `tests/coordinator/test_delayed_requests.py` delivers every earlier request again after each of 30 random ones.
 
 **Cost.** One more linearizable read per change; not measured. A client of 0.3.0 sends no index, but is refused for its protocol version.
+
+**An independent model tester's check of this fix.** A `job submit` that waited on a cut link undid a later `enroll`, and a
+job ran with the old ceilings. The client read `roster.json` once, and renewed only the index. It now reads the roster after each
+read of the index (`test_delayed_roster_does_not_undo_a_later_enrollment`). Ignoring a member's earlier serials at the leader was
+rejected, because the delayed roster may never have been published. The cost is one more read of that file per stale answer.

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from fedauc.client.async_cluster import AsyncCluster
 from fedauc.client.connection import ClusterConnection, RequestError
 from fedauc.coordinator.operator_api import OperatorApi
 from fedauc.pki.identity import Enrollment, Identity
@@ -115,5 +116,33 @@ def test_unanswered_promotion_does_not_undo_a_later_one(is_concurrent):
         for copies in [[second, first]] if is_concurrent else [[second], [first]]:
             await client.deliver_copies(copies)
         assert [item.version for item in client.state.manual_promotions] == [2]
+
+    asyncio.run(run_requests())
+
+
+@pytest.mark.parametrize("delayed_type", [api.GetAppliedIndex, api.Enroll])
+@pytest.mark.parametrize("delayed_ceilings", [(50, 200), (300, 3000)])
+def test_delayed_roster_does_not_undo_a_later_enrollment(tmp_path, delayed_type, delayed_ceilings):
+    async def run_requests():
+        client, cluster = RecordingClient(), AsyncCluster.__new__(AsyncCluster)
+        roster, send_to_leader = (
+            [Enrollment("bank_0", 100, delayed_ceilings)],
+            client._send_to_leader,
+        )
+        if delayed_ceilings == (50, 200):  # The other roster has never been published.
+            await client.call_leader(api.Enroll(list(roster)), object)
+        client.config.directory, client.config.read_roster = tmp_path, roster.copy
+        cluster._connection = client
+
+        async def send_after_enrollment(request, result_type):
+            if isinstance(request, delayed_type):
+                client._send_to_leader = send_to_leader
+                roster[0] = Enrollment("bank_0", 101, (10, 100))
+                await cluster.publish_roster()
+            return await send_to_leader(request, result_type)
+
+        client._send_to_leader = send_after_enrollment
+        await cluster.publish_roster()
+        assert client.state.roster[0] == Enrollment("bank_0", 101, (10, 100))
 
     asyncio.run(run_requests())

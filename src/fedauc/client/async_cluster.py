@@ -57,7 +57,11 @@ class AsyncCluster:
         # The cluster lacks a revocation that was not confirmed, or that a restore discarded.
         if serials := load_roster(self._connection.config.directory).list_revoked_serials():
             await self._call_leader(api.Revoke(serials), NoneType)
-        await self._call_leader(api.Enroll(self._connection.config.read_roster()), NoneType)
+        # Another command may enroll and publish a newer roster while this one waits for a leader.
+        read_roster = self._connection.config.read_roster
+        await self._connection.call_conditionally(
+            lambda: _validate_request(api.Enroll(read_roster())), NoneType
+        )
 
     async def revoke(self, serials: list[int]) -> None:
         """Return once `serials` are revoked in the log, and at every replica that responds."""
@@ -186,18 +190,21 @@ class AsyncCluster:
         return await self.get_model(version) if version else None, promoted
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
-        """A replica closes the connection on an oversized message, so the client refuses it."""
-        try:
-            request = _convert_integers(request)
-            byte_count = len(msgspec.msgpack.encode(api.Call(sys.maxsize, request)))
-        except (OverflowError, UnicodeEncodeError) as error:
-            raise RequestError(f"invalid request: {error}") from error
-        if byte_count > api.MAX_CONTROL_MESSAGE_BYTES:
-            raise RequestError(
-                f"the request has {byte_count:,} bytes; "
-                f"the limit is {api.MAX_CONTROL_MESSAGE_BYTES:,}"
-            )
-        return await self._connection.call_leader(request, result_type)
+        return await self._connection.call_leader(_validate_request(request), result_type)
+
+
+def _validate_request(request: api.OperatorRequest) -> api.OperatorRequest:
+    """A replica closes the connection on an oversized message, so the client refuses it."""
+    try:
+        request = _convert_integers(request)
+        byte_count = len(msgspec.msgpack.encode(api.Call(sys.maxsize, request)))
+    except (OverflowError, UnicodeEncodeError) as error:
+        raise RequestError(f"invalid request: {error}") from error
+    if byte_count > api.MAX_CONTROL_MESSAGE_BYTES:
+        raise RequestError(
+            f"the request has {byte_count:,} bytes; the limit is {api.MAX_CONTROL_MESSAGE_BYTES:,}"
+        )
+    return request
 
 
 def _convert_integers(request: api.OperatorRequest) -> api.OperatorRequest:

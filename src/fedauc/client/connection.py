@@ -8,6 +8,7 @@ certificate is revoked.
 import asyncio
 import itertools
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -83,10 +84,18 @@ class ClusterConnection:
         """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
         if not isinstance(request, api.ConditionalRequest):
             return await self._send_to_leader(request, result_type)
+        return await self.call_conditionally(lambda: request, result_type)
+
+    async def call_conditionally(
+        self, create_request: Callable[[], api.OperatorRequest], result_type: type[Result]
+    ) -> Result:
+        """Call `create_request` after each read of the index, so its inputs are at least as new."""
         is_sent = False
         try:
             while True:
                 read_index = await self._send_to_leader(api.GetAppliedIndex(), int)
+                request = create_request()
+                assert isinstance(request, api.ConditionalRequest)
                 request, is_sent = msgspec.structs.replace(request, read_index=read_index), True
                 with suppress(StaleRequestError):
                     return await self._send_to_leader(request, result_type)
