@@ -31,6 +31,7 @@ class Environment:
     # Whether the peer's heartbeats arrive. Its role messages may still wait behind a transfer.
     is_peer_responsive: Callable[[int], bool] = lambda peer_id: False
     has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
+    get_certificate_serial: Callable[[], int] = lambda: 0  # Of the one that `sign_key` would use.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)
 

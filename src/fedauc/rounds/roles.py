@@ -69,6 +69,7 @@ class _Epoch:
         self._leader_id = leader_id
         self._secret = environment.draw_secret(KEY_BYTES)
         self._public_key = KeyPair(self._secret).public_key
+        self._certificate_serial = environment.get_certificate_serial()
         self._signature = environment.sign_key(self._public_key)
         self._noise_seed = b""
         self._helper: Helper | None = None
@@ -116,6 +117,9 @@ class _Epoch:
         self._is_intact &= ping.sent_count == self._received_count
         is_helper = ping.helper_id == environment.replica_id
         self._is_intact &= not is_helper or ping.helper_key == self._public_key
+        # Members refuse `_signature` once its certificate has expired, so a renewal ends the epoch.
+        if is_helper and environment.get_certificate_serial() != self._certificate_serial:
+            self._is_intact = False
         if self._is_intact and is_helper:
             if self._helper is None:
                 self._noise_seed = environment.draw_secret(KEY_BYTES)
