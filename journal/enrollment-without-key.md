@@ -27,3 +27,8 @@ before its job.
 **An independent model tester's check of this fix.** It found two regressions. A copy of another member's directory kept
 that member's key, and an interrupted `--output` was refused as not empty. A key that the roster has for another name is
 now replaced, and an unfinished output directory is completed. Each has a test in the same file.
+
+**A later independent model tester** killed the command at each write. A temporary file, or the files of a `--request`, still made
+`--output` "not empty". Temporary names are now ignored, and a directory without a key is completed if each file belongs to that request
+(`test_output_can_be_repeated_after_a_kill_at_any_write`). After the last file is in place, the repetition is still refused, because it
+cannot be told from a request for a new key. The message now says that the enrollment is finished.

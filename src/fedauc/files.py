@@ -6,6 +6,7 @@ A reader sees a file's old or new content, also after a failure.
 import errno
 import fcntl
 import os
+import re
 import secrets
 import stat
 from collections.abc import Iterator
@@ -40,6 +41,11 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
                 sync_path(entry.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def is_temporary_file(path: Path) -> bool:
+    """Return whether `replace_file` chose this name. A killed process leaves such a file."""
+    return re.fullmatch(r"\..+\.[0-9a-f]{8}\.tmp", path.name) is not None
 
 
 def _copy_permissions(status: os.stat_result, path: Path) -> None:

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.init import init_deployment
-from fedauc.deployment.provisioning import ProvisioningError, enroll_members
+from fedauc.deployment.provisioning import ProvisioningError, create_request, enroll_members
 from fedauc.deployment.roster import load_roster, mark_revoked
 from fedauc.pki.authority import decode_key, encode_key
 from fedauc.pki.certificates import read_certificate
@@ -160,3 +160,43 @@ def test_output_directory_with_an_unrelated_key_is_refused(deployment, curve, mo
     path.chmod(mode)
     with pytest.raises(ProvisioningError, match="not empty"):
         enroll_identity(deployment, "bank", output=output_directory)
+
+
+@pytest.mark.parametrize(("role", "name"), [("member", "bank"), ("replica", "0")])
+@pytest.mark.parametrize("has_request", [False, True])
+def test_output_can_be_repeated_after_a_kill_at_any_write(
+    deployment, monkeypatch, role, name, has_request
+):
+    replace_path, request = Path.replace, create_request(deployment.parent / "request")
+    options = {"request": request} if has_request else {}
+    for write_count in count():
+        output_directory = deployment.parent / f"new-{write_count}"
+        remaining_writes = iter(range(write_count))
+
+        def replace_or_interrupt(path, target, remaining_writes=remaining_writes):
+            if next(remaining_writes, None) is None:
+                raise KeyboardInterrupt
+            return replace_path(path, target)
+
+        with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+            patch.setattr(Path, "replace", replace_or_interrupt)
+            patch.setattr(
+                Path, "unlink", lambda *_, **__: None
+            )  # A killed process runs no cleanup.
+            enroll_identity(deployment, name, role, output=output_directory, **options)
+            break
+        with suppress(ProvisioningError):
+            enroll_identity(deployment, name, role, output=output_directory, **options)
+        assert (output_directory / f"{role}.toml").exists()
+        key_directory = request.parent if has_request else output_directory
+        assert is_key_certified(key_directory, output_directory)
+    assert write_count >= 4
+
+
+@pytest.mark.parametrize("file_name", ["ca.pem", "certificate.pem", "revocations.json", "notes"])
+def test_request_does_not_overwrite_an_unrelated_file(deployment, file_name):
+    request = create_request(deployment.parent / "request")
+    (output_directory := deployment.parent / "new").mkdir()
+    shutil.copy(deployment / "operator" / "certificate.pem", output_directory / file_name)
+    with pytest.raises(ProvisioningError, match="not empty"):
+        enroll_identity(deployment, "bank", output=output_directory, request=request)

@@ -35,7 +35,7 @@ from fedauc.deployment.config import (
 )
 from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster
 from fedauc.errors import FedaucError
-from fedauc.files import write_private_file
+from fedauc.files import is_temporary_file, write_private_file
 from fedauc.pki.authority import (
     DEFAULT_LIFETIME,
     Authority,
@@ -140,7 +140,7 @@ def enroll_applicants(
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
             public_key, changes = _select_key(
-                applicant, key_path, previous, revoked_keys, key_owners
+                applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
             key_changes.update(changes)
             host, files = None, {}
@@ -195,6 +195,7 @@ def _select_key(
     previous: IssuedCertificate | None,
     revoked_keys: set[bytes],
     key_owners: Mapping[bytes, set[tuple[Role, str]]],
+    operator_directory: Path,
 ) -> tuple[PublicKey, dict[Path, bytes | None]]:
     """Return the key to certify, and any change of `key_path`: its content, or None to delete."""
     public_key = applicant.public_key
@@ -208,10 +209,19 @@ def _select_key(
     is_usable = encoded_key not in revoked_keys and (is_own or encoded_key not in key_owners)
     if (directory := applicant.output_directory) is not None:
         # An interrupted command leaves only the key, or an enrolled key without its configuration.
-        is_lone_key = list(directory.glob("*")) == [key_path]
+        is_lone_key = _list_files(directory) == [key_path]
         is_unfinished = (is_lone_key and not key_path.lstat().st_mode & 0o077) or (
             is_own and not (directory / f"{applicant.role}.toml").exists()
         )
+        if applicant.public_key is not None and stored_key is None:
+            is_unfinished = _is_unfinished_output(
+                directory, applicant.public_key, operator_directory
+            )
+        if is_own and is_usable and not is_unfinished:
+            raise ProvisioningError(
+                f"{directory} is not empty: it holds a finished enrollment of {applicant.role} "
+                f"{applicant.name!r}; use that, or name a new directory for a new key"
+            )
         if not (is_usable and is_unfinished):
             _check_empty(directory)
     if stored_key is not None and is_usable:
@@ -225,6 +235,24 @@ def _select_key(
         return public_key, {} if stored_key is None else {key_path: None}
     key = generate_key()
     return key.public_key(), {key_path: encode_key(key)}
+
+
+def _is_unfinished_output(directory: Path, public_key: PublicKey, operator_directory: Path) -> bool:
+    """Return whether each file is from an enrollment of the signing request for `public_key`."""
+
+    def is_expected(path: Path) -> bool:
+        if path.name in (AUTHORITY_FILE, DASHBOARD_PASSWORD_FILE):
+            return path.read_bytes() == (operator_directory / path.name).read_bytes()
+        if path.name == CERTIFICATE_FILE:
+            return read_certificate(path).public_key() == public_key
+        return path.name == REVOCATION_FILE and (directory / CERTIFICATE_FILE).exists()
+
+    return all(map(is_expected, _list_files(directory)))
+
+
+def _list_files(directory: Path) -> list[Path]:
+    paths = directory.iterdir() if directory.exists() else ()
+    return [path for path in paths if not is_temporary_file(path)]
 
 
 def _read_public_key(key_path: Path) -> PublicKey | None:
@@ -253,7 +281,7 @@ def _record_certificate(
 
 
 def _check_empty(directory: Path) -> None:
-    if directory.exists() and any(directory.iterdir()):
+    if _list_files(directory):
         raise ProvisioningError(f"{directory} is not empty; expected a new directory")
 
 
