@@ -18,3 +18,8 @@ closes its members' connections. Lists signed by the authority were rejected, be
 **Cost.** Members and statuses receive the revoked serials, in optional fields. A client's first request waits for a
 majority's statuses, for 2 s at most. If a replica is revoked while the others are no majority, the command reports "not
 confirmed"; before, it succeeded, and commits stopped all the same. Speed was not measured.
+
+**A later independent model tester** cut off a replica during `revoke`. It never learned its revocation, so its worker host stayed with it.
+A replica now adds its own serial once a majority has refused that certificate as revoked
+(`test_replica_learns_its_revocation_from_a_majority_of_refusals`). One peer's refusal does not suffice, because that key may be stolen.
+So a machine that reaches no majority keeps its hosts until it does, or is stopped.

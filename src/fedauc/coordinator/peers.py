@@ -19,6 +19,7 @@ from fedauc.coordinator.peer_protocol import (
     confirm_protocol,
 )
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.pki.revocation_list import RevocationReports
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Accept, Connection, Limits, RefusedError, maintain_connection
 from fedauc.transport.link import Link
@@ -54,6 +55,12 @@ class Peers:
     async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
         """Dial every peer until cancelled. `accept` authorizes, then adds the connection."""
         config = self._config
+        # A revoked replica receives no peer's list, so it learns its revocation from the refusals.
+        reports = RevocationReports(config.credentials.revocations, len(config.replicas))
+
+        def report_revocation(peer_id: int, serial: int) -> None:
+            reports.add_report(peer_id, [serial])
+
         await asyncio.gather(
             *(
                 maintain_connection(
@@ -66,6 +73,7 @@ class Peers:
                     on_error=partial(self._log_error, peer_id),
                     link=link,
                     path=path,
+                    on_revocation=partial(report_revocation, peer_id),
                 )
                 for peer_id in self.peer_ids
                 for path in (LOG_PATH, MESSAGE_PATH)

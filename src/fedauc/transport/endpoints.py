@@ -24,7 +24,7 @@ from functools import partial
 
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.identity import parse_replica_id
+from fedauc.pki.identity import Identity, parse_replica_id
 from fedauc.pki.revocation_list import RevocationList
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.connection import Connection, Limits
@@ -69,6 +69,14 @@ class TransportError(FedaucError):
 
 class CredentialsRejectedError(TransportError):
     """The client's certificate has expired, or the server's `accept` refused it."""
+
+
+class CertificateRevokedError(CredentialsRejectedError):
+    """The server has refused the client's certificate, which has `serial`, as revoked."""
+
+    def __init__(self, message: str, serial: int) -> None:
+        super().__init__(message)
+        self.serial = serial
 
 
 class RefusedError(FedaucError):
@@ -197,7 +205,8 @@ async def connect(
         link,
         f"wss://{address}{path}",
     )
-    connection.own_serial = credentials.identity.serial
+    own_identity = credentials.identity
+    connection.own_serial = own_identity.serial
     try:
         async with asyncio.timeout(TIMEOUTS.handshake_seconds):
             await open_tls_stream(connection, host, port, credentials.get_client_context(), proxy)
@@ -207,6 +216,8 @@ async def connect(
         if isinstance(error, OSError):
             raise TransportError(f"{prefix} {_describe_failure(error)}") from error
         raise
+    if failure == _REFUSAL_PREFIX + _describe_revocation(own_identity):
+        raise CertificateRevokedError(f"{prefix} {failure}", own_identity.serial)
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
         raise CredentialsRejectedError(f"{prefix} {failure}")
     if failure is not None:
@@ -226,8 +237,12 @@ async def maintain_connection(
     host_serial: int | None = None,
     link: Link | None = None,
     path: str = "/",
+    on_revocation: Callable[[int], None] = lambda serial: None,
 ) -> None:
-    """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
+    """Reconnect until cancelled, which closes the connection. `on_error` gets each failure.
+
+    `on_revocation` gets the serial of the client's certificate if the server refuses it as revoked.
+    """
     current: Connection | None = None
     changed = asyncio.Event()
 
@@ -265,6 +280,8 @@ async def maintain_connection(
                     path,
                 )
             except TransportError as error:
+                if isinstance(error, CertificateRevokedError):
+                    on_revocation(error.serial)
                 if on_error is not None and not is_connected():
                     on_error(str(error))
             start_time = time.monotonic()
@@ -280,10 +297,14 @@ async def maintain_connection(
             current.close("the client is shutting down")
 
 
+def _describe_revocation(identity: Identity) -> str:
+    return f"the certificate of {identity.role} {identity.name!r} is revoked"
+
+
 def _enforce_revocations(revocations: RevocationList, connection: Connection) -> None:
     """Raise `RefusedError` if the peer is revoked, and close `connection` if it is later."""
     identity, loop = connection.identity, asyncio.get_running_loop()
-    reason = f"the certificate of {identity.role} {identity.name!r} is revoked"
+    reason = _describe_revocation(identity)
 
     def close_if_revoked() -> None:
         if identity.serial in revocations.serials:
