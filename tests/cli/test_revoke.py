@@ -1,5 +1,6 @@
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -14,7 +15,7 @@ from fedauc.deployment.provisioning import (
     enroll_applicants,
     enroll_members,
 )
-from fedauc.deployment.roster import RosterError, mark_revoked
+from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import RevocationList
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
@@ -106,3 +107,29 @@ def test_revocation_must_leave_a_majority_of_the_replicas(tmp_path):
         mark_revoked(tmp_path / "operator", "replica", "2")
     enroll_applicants(tmp_path, [Applicant("replica", "1")])
     assert mark_revoked(tmp_path / "operator", "replica", "2")
+
+
+@pytest.mark.parametrize(("role", "name"), [("replica", "1"), ("member", "bank")])
+@pytest.mark.parametrize("first_error", [None, FedaucError("no leader"), KeyboardInterrupt()])
+@pytest.mark.parametrize("second_error", [None, FedaucError("no leader")])
+def test_repetition_of_an_unconfirmed_revocation_keeps_the_replacement(
+    tmp_path, monkeypatch, role, name, first_error, second_error
+):
+    def run_revoke(error):
+        monkeypatch.setattr(Cluster, "revoke", revoke := Mock(side_effect=error))
+        is_successful = False
+        with suppress(FedaucError, KeyboardInterrupt):
+            revoke_identity(tmp_path, name, role)
+            is_successful = True
+        serials = load_roster(tmp_path / "operator").list_revoked_serials()
+        revoke.assert_called_once_with(serials)
+        return len(serials), is_successful
+
+    monkeypatch.setattr(Cluster, "list_serials", Mock(return_value=[]))
+    create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])
+    enroll_members(tmp_path, [("bank", None)])
+    run_revoke(first_error)
+    enroll_applicants(tmp_path, [Applicant(role, name)])
+    if first_error:
+        assert run_revoke(second_error) == (1, False)
+    assert run_revoke(None) == (2, True)

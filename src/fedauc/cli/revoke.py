@@ -11,6 +11,7 @@ from fedauc.pki.identity import Role
 ONLY_REPLICA_ADVICE = (
     "the only replica serves nobody until it has a new key from `fedauc enroll --role replica`"
 )
+REPLICA_ADVICE = "repeat the command, or enroll and start the replacement, which delivers it"
 
 
 def revoke_identity(
@@ -23,13 +24,29 @@ def revoke_identity(
     """Revoke every certificate issued to NAME and close its connections. Safe to repeat."""
     from fedauc.client.cluster import Cluster
     from fedauc.deployment.config import load_operator_config
-    from fedauc.deployment.roster import mark_revoked
+    from fedauc.deployment.roster import (
+        clear_pending_revocations,
+        list_superseded_revocations,
+        mark_revoked,
+    )
     from fedauc.transport.endpoints import CredentialsRejectedError
 
     config = load_operator_config(directory / "operator")
     is_only_replica = role == "replica" and len(config.replicas) == 1
     # The client reads the roster before its change, so that it still informs a revoked replica.
     with Cluster(config.directory) as cluster:
+        if serials := list_superseded_revocations(config.directory, role, name):
+            # This may repeat the unconfirmed command, or aim at the new key. The operator decides.
+            try:
+                cluster.revoke(serials)
+                outcome = "is now confirmed"
+            except FedaucError as error:
+                outcome = f"is still not confirmed ({error})"
+            clear_pending_revocations(config.directory, serials)
+            raise FedaucError(
+                f"the earlier revocation of {role} {name} {outcome}. The certificate that was "
+                "enrolled after it is NOT revoked; run the command again only to revoke that too"
+            )
         serials = mark_revoked(config.directory, role, name)
         try:
             cluster.revoke(serials)
@@ -41,8 +58,10 @@ def revoke_identity(
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
             # An operator who repeats its own revocation is confirmed by the refusal.
             if not (is_refused and serials[-1] == config.credentials.identity.serial):
-                advice = ONLY_REPLICA_ADVICE if is_only_replica else "repeat the command"
+                advice = REPLICA_ADVICE if role == "replica" else "repeat the command"
+                advice = ONLY_REPLICA_ADVICE if is_only_replica else advice
                 raise FedaucError(f"the revocation is not confirmed; {advice}: {error}") from error
+    clear_pending_revocations(config.directory, serials)
     print(f"revoked {role} {name}: {len(serials)} certificate(s)")
     if is_only_replica:
         print(ONLY_REPLICA_ADVICE)

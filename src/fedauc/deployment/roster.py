@@ -27,6 +27,7 @@ class IssuedCertificate(msgspec.Struct):
     identity: Identity
     public_key: bytes
     is_revoked: bool = False
+    is_revocation_pending: bool = False  # From `mark_revoked` until the cluster's confirmation.
 
 
 class Roster(msgspec.Struct, kw_only=True):
@@ -36,6 +37,13 @@ class Roster(msgspec.Struct, kw_only=True):
 
     def list_revoked_serials(self) -> list[int]:
         return [item.identity.serial for item in self.certificates if item.is_revoked]
+
+    def list_certificates(self, role: Role, name: str) -> list[IssuedCertificate]:
+        return [
+            item
+            for item in self.certificates
+            if (item.identity.role, item.identity.name) == (role, name)
+        ]
 
 
 def load_roster(operator_directory: Path) -> Roster:
@@ -64,20 +72,31 @@ def edit_roster(operator_directory: Path) -> Iterator[Roster]:
 def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
     """Remove a name from the roster. Return every serial issued to it, for the cluster."""
     with edit_roster(operator_directory) as roster:
-        certificates = [
-            certificate
-            for certificate in roster.certificates
-            if (certificate.identity.role, certificate.identity.name) == (role, name)
-        ]
+        certificates = roster.list_certificates(role, name)
         if not certificates:
             raise RosterError(f"{operator_directory / ROSTER_FILE} has no {role} named {name!r}")
         if role == "replica":
             _require_remaining_majority(roster, name)
         for certificate in certificates:
-            certificate.is_revoked = True
+            certificate.is_revoked = certificate.is_revocation_pending = True
         if role == "member":
             roster.members.pop(name, None)
     return [certificate.identity.serial for certificate in certificates]
+
+
+def list_superseded_revocations(operator_directory: Path, role: Role, name: str) -> list[int]:
+    """Return the serials of a pending revocation, if the name has been enrolled again since."""
+    certificates = load_roster(operator_directory).list_certificates(role, name)
+    if all(item.is_revoked for item in certificates):
+        return []
+    return [item.identity.serial for item in certificates if item.is_revocation_pending]
+
+
+def clear_pending_revocations(operator_directory: Path, serials: list[int]) -> None:
+    with edit_roster(operator_directory) as roster:
+        for certificate in roster.certificates:
+            if certificate.identity.serial in serials:
+                certificate.is_revocation_pending = False
 
 
 def _require_remaining_majority(roster: Roster, revoked_name: str) -> None:
