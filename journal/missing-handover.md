@@ -21,3 +21,8 @@ silent.
 **An independent model tester's check of this fix.** A member that had declined the job still counted towards the
 quorum, so the leader kept its role. The leader now leaves those out
 (`test_member_that_has_declined_does_not_complete_the_leaders_quorum`). Followers do not know the declines.
+
+**Open: the successor needs a direct link.** An independent model tester let a large holder reach only replica B, and cut the link
+between B and the leader. Nothing committed for 60 s. The leader gets no health report from B, and resigns only to a direct peer
+that is not impaired. No fix was built. The next attempt: an unreachable replica forwards its peers' reports for one hop, and an impaired
+leader without a successor resigns to a peer that has one. tests/known_issues/test_indirect_handover.py shows the second part.
