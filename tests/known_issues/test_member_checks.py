@@ -3,12 +3,14 @@
 journal/member-check-limits.md describes the attempted fixes.
 """
 
+import shutil
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.member.support import ROW_COUNT, WindowBank
+from tests.member.support import ROW_COUNT, WindowBank, replace_column
 
 
 def mark_known_issue(reason):
@@ -65,3 +67,56 @@ def test_findings_do_not_separate_two_shares_within_one_quarter(tmp_path):
         return bank.report.findings
 
     assert report_findings(75) == report_findings(95)
+
+
+def count_excluded_rows(directory, create_name):
+    """The newest of six days has no labels yet. The second export loses those of day 2."""
+    bank = WindowBank(directory, day_count=0)
+    tables = [bank.draw_table(row_count=ROW_COUNT + day, fraud_count=60) for day in range(6)]
+    for export_index, unlabelled_days in enumerate([{5}, {2, 5}]):
+        shutil.rmtree(directory / "data", ignore_errors=True)
+        (directory / "data").mkdir()
+        for day, table in enumerate(tables):
+            labels = table["label"].to_numpy() & (day not in unlabelled_days)
+            path = directory / "data" / f"{create_name(day, export_index)}.parquet"
+            pq.write_table(replace_column(table, "label", labels), path)
+        bank.run_job()
+    return sum(map(len, tables)) - bank.row_count
+
+
+@pytest.mark.parametrize(
+    "has_day_prefix",
+    [True, pytest.param(False, marks=mark_known_issue("a random name has no predecessor"))],
+)
+def test_renamed_file_that_loses_its_labels_is_not_used(tmp_path, has_day_prefix):
+    def create_name(day, export_index):
+        return (
+            f"day{day}-" * has_day_prefix
+            + np.random.default_rng([day, export_index]).bytes(8).hex()
+        )
+
+    assert count_excluded_rows(tmp_path, create_name) == ROW_COUNT + 2
+
+
+@mark_known_issue("an attack gives the same excess of fraud labels")
+def test_file_with_far_too_many_fraud_labels_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=5)
+    bank.run_job()
+    bank.add_day(lambda columns: {"label": columns["label"] | (columns["velocity"] >= 3)})
+    bank.run_job()
+    assert bank.row_count == 5 * ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "had_excess", [False, pytest.param(True, marks=mark_known_issue("it looks like lost labels"))]
+)
+def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path, had_excess):
+    bank = WindowBank(tmp_path, day_count=5)
+    bank.add_day(fraud_count=0)  # The bank has days without fraud.
+    bank.run_job()
+    table = bank.draw_table(fraud_count=0)
+    bank.add_day()
+    for labels in (table["velocity"].to_numpy() >= 3) & had_excess, table["label"].to_numpy():
+        pq.write_table(replace_column(table, "label", labels), bank.paths[-1])
+        bank.run_job()
+    assert bank.row_count == 7 * ROW_COUNT

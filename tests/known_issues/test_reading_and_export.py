@@ -9,6 +9,7 @@ from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout
+from tests.data.test_csv_confirmation import read_columns, write_rows
 from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
 SHOPS = [f"Café Straße {index}" for index in range(200)]
@@ -75,3 +76,25 @@ def test_scores_correspond_to_the_lines_above_a_total(tmp_path, text, expected_c
     model = fit_model(tmp_path, "amount", [1.5, 2.5, 3.5])
     (tmp_path / "rows.csv").write_text(text)
     assert len(predict_table(model, tmp_path / "rows.csv")) == expected_count
+
+
+@expect_failure("a word above decimals is also what a valid header has")
+def test_first_row_with_a_word_as_its_amount_is_not_published_as_column_names(tmp_path):
+    columns = [["Bo", "Cy"], ["1.5", "2.5"]]
+    result = read_columns(write_rows(tmp_path / "rows.csv", ["Ada", "pending", "fraud"], columns))
+    assert "CSV header" in result, f"the column names are {result}"
+
+
+@expect_failure("-1 is also a code for unknown, and encodes as the lowest knot")
+def test_true_that_is_written_as_minus_one_scores_as_true(tmp_path):
+    model = fit_model(tmp_path, "is_foreign", [0, 0, 0, 0, 1])
+    scores = predict_table(model, pa.table({"is_foreign": [1, -1]}))
+    assert scores[1] == pytest.approx(scores[0], abs=1e-5)
+
+
+@expect_failure("the check reads the lowest of 16 quantiles")
+def test_predict_warns_of_a_rare_true_that_is_written_as_minus_one(tmp_path, caplog):
+    flags = (np.arange(1000) % 100 == 0).astype(int)
+    model = fit_model(tmp_path, "is_foreign", flags.tolist())
+    predict_table(model, pa.table({"is_foreign": -flags}))
+    assert "if -1 means true" in caplog.text

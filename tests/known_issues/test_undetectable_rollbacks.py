@@ -52,3 +52,20 @@ def test_replica_that_resumes_from_a_memory_snapshot_elects_no_stale_log():
     cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
     cluster.scheduler.run_for(5)
     assert cluster.find_leader() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the missing replicas held it")
+def test_recover_names_a_committed_entry_that_no_survivor_has_heard_of():
+    cluster = ScriptedCluster(3)
+    missing_id, wiped_id, stale_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(2)
+    cluster.stop_replica(stale_id)
+    index = cluster.commit_entry(b"confirmed")
+    cluster.stop_replica(missing_id)
+    cluster.replace_disk(wiped_id, {})
+    cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
+    for replica_id in (stale_id, wiped_id):
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(3)
+    results = [cluster.override_recovery(replica_id) for replica_id in (stale_id, wiped_id)]
+    assert any(item.required_index == index or index in item.discarded_indexes for item in results)
