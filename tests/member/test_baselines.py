@@ -327,6 +327,19 @@ def test_late_label_does_not_end_a_fault_of_few_offset_labels(tmp_path):
         assert bank.row_count == day_count * ROW_COUNT
 
 
+def test_rewrite_with_nine_offset_labels_stays_a_fault(tmp_path):
+    bank = WindowBank(tmp_path, day_count=5)
+    bank.run_job()
+    bank.add_day(offset_labels)
+    assert bank.run_job()["label_signal"]
+    table = bank.draw_table(fraud_count=9)
+    offset = replace_column(table, "label", np.roll(table["label"].to_numpy(), 1))
+    for version, day_count in (offset, 5), (table, 6):
+        pq.write_table(version, bank.paths[-1])
+        bank.run_job()
+        assert bank.row_count == day_count * ROW_COUNT
+
+
 @pytest.mark.parametrize("delay_days", [1, 3])
 def test_reused_names_are_no_fault_with_late_labels(tmp_path, delay_days):
     bank = WindowBank(tmp_path, day_count=7)

@@ -118,6 +118,12 @@ def test_minority_of_extreme_amounts_is_a_finding_and_no_fault(bank, share, fact
     assert bank.run_day(amount=lambda values: values * factors) == {"scale": False}
 
 
+def test_minority_of_amounts_in_cents_is_a_fault(bank):
+    bank.run_day()
+    factors = np.where(np.arange(2000) < 700, 100, 1)[::-1]
+    assert bank.run_day(amount=lambda values: values * factors) == {"scale": True}
+
+
 def test_truncated_file_is_named(bank):
     bank.run_day()
     assert bank.run_day(200, 4) == {"volume": False}

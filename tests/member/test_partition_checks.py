@@ -253,13 +253,14 @@ def test_added_file_of_fraud_cases_is_no_fault(bank):
     assert not any(bank.run_day(row_count=50, fraud_count=50).values())
 
 
-def test_fault_in_the_last_day_of_a_single_file_is_a_finding(tmp_path):
+@pytest.mark.parametrize(("factor", "is_fault"), [(99, False), (100, True), (1000, False)])
+def test_fault_in_the_last_day_of_a_single_file_is_a_finding(tmp_path, factor, is_fault):
     bank = WindowBank(tmp_path, day_count=1)
     days = [bank.draw_table(row_count=200, fraud_count=9) for _ in range(30)]
-    for change in None, None, *[lambda c: {"amount": c["amount"] * 1000}] * 2:
+    for change in None, None, *[lambda c: {"amount": c["amount"] * factor}] * 2:
         days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
         pq.write_table(pa.concat_tables(days), bank.paths[0])
-        assert bank.run_job() == ({"scale:amount": False} if change else {})
+        assert bank.run_job() == ({"scale:amount": is_fault} if change else {})
 
 
 def test_unit_change_of_all_tables_leaves_out_the_old_unit(bank):
