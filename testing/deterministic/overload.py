@@ -179,8 +179,16 @@ class _LimitedMember(MemberHost):
         connection._link.send = partial(_send_message, end.peer, connection.inbound.send)
 
 
+class ElectionError(Exception):
+    """A job with `raises_on_election` had an election."""
+
+
 def run_overload_job(
-    seed: int, megabits_per_second: float, member_count: int = 60, round_count: int = 4
+    seed: int,
+    megabits_per_second: float,
+    member_count: int = 60,
+    round_count: int = 4,
+    raises_on_election: bool = False,
 ) -> OverloadResult:
     """Even seeds run three replicas and odd seeds five."""
     scheduler = Scheduler(seed)
@@ -195,7 +203,13 @@ def run_overload_job(
     initial_term = leader.store.metadata.term
     _submit_job(cluster.hosts[leader.replica_id], consortium, round_count)
     states = [host.coordinator.state for host in cluster.hosts.values()]
-    scheduler.run_until(lambda: all(item.version == round_count for item in states), "the job", 3e3)
+
+    def has_job_ended() -> bool:
+        if raises_on_election and max(cluster.checker.leader_logs) > initial_term:
+            raise ElectionError(f"a new leader after {scheduler.now - start_time:.1f} s")
+        return all(item.version == round_count for item in states)
+
+    scheduler.run_until(has_job_ended, "the job", 3e3)
     job_seconds = scheduler.now - start_time
     term = max(process.store.metadata.term for process in cluster.processes.values())
     records = [decode_record(entry.data) for entry in cluster.checker.committed]

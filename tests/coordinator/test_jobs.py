@@ -1,5 +1,7 @@
 """Request IDs, limits, promotion and reports, on a running cluster."""
 
+import asyncio
+import gc
 import hashlib
 import json
 from concurrent.futures import ThreadPoolExecutor
@@ -7,20 +9,23 @@ from pathlib import Path
 from types import NoneType
 
 import numpy as np
+import psutil
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 import uvloop
 
 from fedauc import __version__
-from fedauc.api import FedaucError, JobError, JobSpec, load_model
+from fedauc.api import Cluster, FedaucError, JobError, JobSpec, load_model
 from fedauc.client.connection import ClusterConnection
+from fedauc.client.job_upload import JobUpload
 from fedauc.client.submission import read_job_holdout
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -98,6 +103,42 @@ def test_submission_uses_a_version_that_is_promoted_meanwhile(cluster, monkeypat
         result = executor.submit(run_job, cluster, warm_start_version="latest")
     assert result.exception() is None
     assert result.result().parent_version == result.result().promotion.baseline_version == 3
+
+
+def test_submission_survives_a_promotion_just_before_each_of_three_attempts(cluster, monkeypatch):
+    async def prepare_before_promotion(upload, request_id):
+        request = await prepare_request(upload, request_id)
+        if versions:
+            await asyncio.to_thread(cluster.client.promote_version, versions.pop())
+        return request
+
+    prepare_request, versions = JobUpload._prepare_request, [4, 5, 6]
+    monkeypatch.setattr(JobUpload, "_prepare_request", prepare_before_promotion)
+    job_count = len(cluster.client.list_jobs())
+    job = run_job(cluster, warm_start_version="latest")
+    assert (job.job_id, job.parent_version, job.promotion.baseline_version) == (job_count + 1, 4, 4)
+
+
+def test_closed_client_leaves_no_socket_open(cluster):
+    """Only control ports count, because the members' thread opens other sockets at any time."""
+
+    def list_sockets():
+        connections = psutil.Process().net_connections("tcp")
+        return {item.laddr for item in connections if item.raddr and item.raddr.port in ports}
+
+    def are_sockets_closed():
+        gc.collect()  # It closes an attempt that was cancelled between its two handshakes.
+        return list_sockets() <= previous_sockets
+
+    directory = cluster.directory / "operator"
+    ports = {address.control_port for address in load_operator_config(directory).replicas}
+    previous_sockets = list_sockets()
+    with Cluster(directory, TIMEOUT_SECONDS) as client:
+        client.get_replica_statuses()
+        spec = JobSpec(holdout=cluster.holdout, connect_timeout_seconds=0, rounds=1)
+        client.wait_for_job(client.submit_job(spec).job_id)
+        assert list_sockets() - previous_sockets
+    wait_until(are_sockets_closed)
 
 
 def test_request_id_of_a_failed_job_starts_a_new_job(cluster):

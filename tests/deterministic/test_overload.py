@@ -1,7 +1,7 @@
 import pytest
 
 from fedauc.transport.link_rate import LinkRate
-from testing.deterministic.overload import run_overload_job
+from testing.deterministic.overload import ElectionError, run_overload_job
 
 
 @pytest.mark.parametrize(("seed", "megabits_per_second"), [(0, 1000), (1, 100), (2, 10), (4, 1)])
@@ -20,3 +20,10 @@ def test_large_job_loses_members_and_time_without_flow_control(monkeypatch):
     uncontrolled = run_overload_job(2, 20, member_count=200, round_count=2)
     assert uncontrolled.min_participant_count < 180
     assert uncontrolled.round_seconds > 1.5 * controlled.round_seconds
+
+
+def test_job_on_a_slow_link_keeps_its_leader_only_with_flow_control(monkeypatch):
+    assert run_overload_job(2, 2, round_count=1).election_count == 0
+    monkeypatch.setattr(LinkRate, "get_rate", lambda rate: 1e12)
+    with pytest.raises(ElectionError):
+        run_overload_job(2, 2, round_count=1, raises_on_election=True)
