@@ -19,6 +19,7 @@ from fedauc.deployment.roster import load_roster
 from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster
 from tests.coordinator.test_runbook import Runbook
+from tests.support import wait_until
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
@@ -80,15 +81,18 @@ class Procedures(Runbook):
         script = find_command("operations.md", "--output replacement")
         self.run_script(script.replace(" 1 ", f" {replica_id} "))
         self.kill_replica(replica_id)
-        config = load_replica_config(self.directories[replica_id])
+        self.start_old_machine(replica_id, self.directories[replica_id])
+        self.install_directory(replica_id)
+        self.start_replica(replica_id)
+
+    def start_old_machine(self, replica_id, directory):
+        config = load_replica_config(directory)
         ports = [reserve_port(self.stack) for _ in range(3)]
         config.replicas[replica_id] = ReplicaAddress("127.0.0.1", *ports)
         config.directory = config.directory.rename(mkdtemp(dir=self.root))
         save_config(config)
         (config.directory / "revocations.json").unlink()  # As if it had missed its revocation.
         self.start_process(config.directory)
-        self.install_directory(replica_id)
-        self.start_replica(replica_id)
 
     def replace_leader(self):
         self.replace_replica(self.cluster.get_leader().replica_id)
@@ -125,16 +129,20 @@ class Procedures(Runbook):
             command = find_command("operations.md", "--output DIRECTORY")
             self.run_script(command, ID=replica_id, DIRECTORY="replacement")
             self.install_directory(replica_id)
-        for directory in lost_directories:
-            shutil.rmtree(directory)
+        shutil.rmtree(lost_directories[0])
         command = find_command("operations.md", "DIRECTORY/revocations.json")
         new_directory, self.directories[0] = self.directories[0], self.backup
+        (self.backup / "dashboard-password").write_text("an outdated password")
         self.run_script(command, DIRECTORY=new_directory.name)
+        assert len({(item / "dashboard-password").read_text() for item in self.directories}) == 1
         for replica_id in (0, 1):
             self.run_script(find_command("operations.md", "fedauc recover /var"), replica_id)
             self.start_replica(replica_id)
         self.wait_for_version([0, 1], sum(map(len, self.digests)))
         self.start_replica(2)
+        self.check_cluster()
+        for replica_id in (1, 2):
+            self.start_old_machine(replica_id, lost_directories[replica_id])
 
     def run_next_job(self):
         self.digests.append(self.run_job())
@@ -143,9 +151,18 @@ class Procedures(Runbook):
         self.wait_until_ready()
         for job_id, digests in enumerate(self.digests, 1):
             assert [summary.digest for summary in self.client.list_versions(job_id)] == digests
-        expected = set(load_roster(self.cluster.directory / "operator").list_revoked_serials())
-        for directory in self.directories:
-            assert load_replica_config(directory).credentials.revocations.serials == expected
+        certificates = load_roster(self.cluster.directory / "operator").certificates
+        keys = {
+            item.identity.serial: item.public_key
+            for item in certificates
+            if item.identity.role == "replica"
+        }
+        current_keys = [keys[item.identity.serial] for item in self.read_credentials()]
+        expected = [{serial for serial, key in keys.items() if key not in current_keys}] * 3
+        wait_until(lambda: [c.revocations.serials for c in self.read_credentials()] == expected)
+
+    def read_credentials(self):
+        return [load_replica_config(directory).credentials for directory in self.directories]
 
 
 def test_each_procedure_twice_keeps_the_versions_and_the_revocations(tmp_path):

@@ -1,3 +1,4 @@
+import random
 import shutil
 
 import pytest
@@ -12,10 +13,18 @@ from fedauc.deployment.config import (
     load_operator_config,
     load_replica_config,
 )
-from fedauc.deployment.provisioning import ProvisioningError, create_deployment, enroll_members
-from fedauc.deployment.roster import RosterError, mark_revoked
+from fedauc.deployment.provisioning import (
+    Applicant,
+    ProvisioningError,
+    create_deployment,
+    enroll_applicants,
+    enroll_members,
+    get_output_directory,
+)
+from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
+from fedauc.pki.revocation_list import RevocationList
 
 HEADER = "name,max_fraud_rows,max_legitimate_rows\n"
 
@@ -46,6 +55,24 @@ def test_each_directory_works_after_it_is_moved(deployment, tmp_path):
         assert not (config.directory / "ca-key.pem").exists()
         assert config.directory.stat().st_mode & 0o077 == 0
     assert load_operator_config(tmp_path / "operator").read_roster() == []
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, tmp_path, seed):
+    generator = random.Random(seed)
+    shutil.rmtree(deployment / "replicas")
+    for step in range(12):
+        name, output_directory = generator.choice("012"), tmp_path / str(step)
+        applicant = Applicant(
+            "replica", name, output_directory=generator.choice([None, output_directory])
+        )
+        enroll_applicants(deployment, [applicant])
+        *earlier, newest = load_roster(deployment / "operator").list_certificates("replica", name)
+        expected = {c.identity.serial for c in earlier if c.public_key != newest.public_key}
+        assert RevocationList(get_output_directory(deployment, applicant)).serials == expected
+    # A directory that never starts has no effect.
+    assert not load_operator_config(deployment / "operator").credentials.revocations.serials
+    assert not load_roster(deployment / "operator").list_revoked_serials()
 
 
 def test_init_never_overwrites_a_deployment(deployment):

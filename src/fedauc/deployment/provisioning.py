@@ -8,6 +8,7 @@
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
   changes. A revoked key is never certified again.
 - A directory starts with the operator's revocation list, so its machine never admits those.
+  A replica's list adds the other keys of its ID: two machines with one ID could both vote.
 - Only `create_deployment` bootstraps logs. A replica directory issued later starts by recovering.
 """
 
@@ -153,7 +154,14 @@ def enroll_applicants(
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
-            if revoked_serials or applicant.role == "replica":
+            if applicant.role == "replica":
+                replaced_serials = {
+                    item.identity.serial
+                    for item in roster.list_certificates("replica", applicant.name)
+                    if item.public_key != encode_public_key(public_key)
+                }
+                files[REVOCATION_FILE] = encode_serials(revoked_serials | replaced_serials)
+            elif revoked_serials:
                 files[REVOCATION_FILE] = encoded_serials
             outputs.append((config, files))
             issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
