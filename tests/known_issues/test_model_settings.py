@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from fedauc.algorithms.factory import create_spec_model
+from fedauc.algorithms.factory import add_square_terms, create_spec_model
 from fedauc.algorithms.model import ModelSettings
-from tests.data.support import fit_holdout
+from fedauc.data.spec import FeatureSpec, NumericFeature
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an embedding has 2,048 terms")
-def test_table_of_over_1024_numeric_columns_has_squares(tmp_path):
-    numbers = np.random.default_rng(0).normal(size=(1025, 60))
-    table = {f"x{index}": values for index, values in enumerate(numbers)}
-    spec = fit_holdout(tmp_path, table | {"label": np.arange(60) % 2}).spec
-    assert np.sum(create_spec_model(ModelSettings(), spec).term_orders == 1) == 1025
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they exceed MAX_PARAMETER_COUNT")
+def test_table_of_2048_numeric_columns_has_all_squares():
+    knots, settings = (-1.0, 0.0, 1.0), ModelSettings()
+    spec = FeatureSpec(tuple(NumericFeature(f"x{index}", knots, knots) for index in range(2048)))
+    model = create_spec_model(settings, add_square_terms(settings, spec))
+    assert np.sum(model.term_orders == 1) == 2048

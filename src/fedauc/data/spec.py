@@ -56,7 +56,7 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
     outputs: tuple[float, ...]
     levels: tuple[float, ...] = ()
     has_missing_indicator: bool = False
-    min_basis_count: int = 0  # Keeps a parent's basis functions; see `inherit_basis_counts`.
+    min_basis_count: int = 0  # Overrides a lower result of `compute_basis_count`.
 
     def __post_init__(self) -> None:
         if not 0 <= self.min_basis_count <= MAX_BASIS_COUNT:
@@ -246,6 +246,14 @@ def get_continuous_feature(feature: Feature) -> NumericFeature | None:
     return numeric if numeric and len(numeric.knots) > 2 else None
 
 
+def set_min_basis_count(feature: Feature, count: int) -> Feature:
+    """Return `feature` unchanged unless it has a continuous input."""
+    if (numeric := get_continuous_feature(feature)) is None:
+        return feature
+    numeric = replace(numeric, min_basis_count=count)
+    return numeric if isinstance(feature, NumericFeature) else replace(feature, quantity=numeric)
+
+
 def inherit_basis_counts(spec: FeatureSpec, parent: FeatureSpec) -> FeatureSpec:
     """Set `min_basis_count` wherever `spec` would omit a basis function that `parent` has."""
     old_features, new_features = (
@@ -260,12 +268,7 @@ def inherit_basis_counts(spec: FeatureSpec, parent: FeatureSpec) -> FeatureSpec:
 
     def update_feature(feature: Feature) -> Feature:
         count = counts.get(normalize_column_name(feature.column), 0)
-        if count <= new_count or (numeric := get_continuous_feature(feature)) is None:
-            return feature
-        numeric = replace(numeric, min_basis_count=count)
-        return (
-            numeric if isinstance(feature, NumericFeature) else replace(feature, quantity=numeric)
-        )
+        return set_min_basis_count(feature, count) if count > new_count else feature
 
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 
