@@ -77,3 +77,10 @@ def test_earlier_model_confirms_a_header(tmp_path, argument):
 def test_row_that_is_invalid_as_data_needs_no_confirmation(tmp_path, label, cells):
     path = write_rows(tmp_path / "rows.csv", ["V1", label], [cells])
     assert read_columns(path, label) == ["V1"]
+
+
+@pytest.mark.parametrize("cell", ["AT", "ID", "booked", "part-time"])
+def test_cell_that_is_spelled_like_an_identifier_column_confirms_no_header(tmp_path, cell):
+    columns = [["Bo", "Cy"], ["FR", "IT", "ES"]]
+    path = write_rows(tmp_path / "rows.csv", ["Ada", cell, "fraud"], columns)
+    assert "CSV header" in read_columns(path)
