@@ -46,3 +46,22 @@ def test_zeroed_sector_is_refused_at_every_offset(tmp_path):
 def test_cells_with_nul_padding_are_read(tmp_path):
     text = "".join([HEADER, *ROWS]).replace("purchase", "\0" * 255)
     assert count_rows(tmp_path, text) == len(ROWS)
+
+
+def test_padding_may_exceed_a_sector(tmp_path):
+    text = "".join([HEADER, *ROWS]).replace("purchase", "\0" * 1000)
+    assert count_rows(tmp_path, text) == len(ROWS)
+
+
+@pytest.mark.parametrize(
+    ("first_row", "is_title"),
+    [("2024-01-31,Daily export,1", True), ("2024-01-31,Export,1,,", True), ("7.5,,atm,0,", False)],
+)
+def test_sparse_row_matches_only_a_row_with_the_same_empty_cells(tmp_path, first_row, is_title):
+    result = count_rows(tmp_path, "".join([first_row, "\n", HEADER, "2.5,,chip,1,\n", *ROWS]))
+    assert (result == len(ROWS) + 1) if is_title else ("precedes the header" in result)
+
+
+def test_final_backslash_before_an_unquoted_quote_is_no_escape(tmp_path):
+    text = "".join([HEADER, '2.5,1,"C:\\",1,TV 32"\n', *ROWS])
+    assert count_rows(tmp_path, text) == len(ROWS) + 1

@@ -10,6 +10,7 @@ result before a job publishes it.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from statistics import median_high
 from typing import NamedTuple
 
 from fedauc.data.spec import normalize_column_name
@@ -77,18 +78,27 @@ def select_header(
 def find_data_row(title_rows: Sequence[Sequence[str]], rows: Sequence[Sequence[str]]) -> int | None:
     """Return the index of the first title that has the numbers and words of one of `rows`.
 
-    It may lack a quarter of that row's cells, as a row of an older export does.
+    It may lack a quarter of that row's cells, as a row of an older export does. A row with more
+    empty cells than usual is like many titles, so a title must also have its empty cells.
     """
-    patterns = set(map(_list_cell_kinds, rows))
+    row_kinds = {(_list_cell_kinds(row), _list_filled_cells(row)) for row in rows}
+    usual_count = median_high([len(_list_cell_kinds(row)) for row in rows if any(row)] or [0])
     for index, title in enumerate(title_rows):
         kinds, cells = _list_cell_kinds(title), list(filter(None, title))
         is_numbering = any(cells == [str(start + n) for n in range(len(cells))] for start in (0, 1))
         if len(kinds) >= _MIN_DATA_CELL_COUNT and any(kinds) and not is_numbering:
-            for pattern in patterns:
+            filled_cells = _list_filled_cells(title)
+            for pattern, row_filled_cells in row_kinds:
+                if 4 * len(kinds) < 3 * usual_count and filled_cells != row_filled_cells:
+                    continue
                 remaining = iter(pattern)
                 if 4 * len(kinds) >= 3 * len(pattern) and all(kind in remaining for kind in kinds):
                     return index
     return None
+
+
+def _list_filled_cells(row: Sequence[str]) -> tuple[bool, ...]:
+    return tuple(bool(_normalize_cell(cell)) for cell in row)
 
 
 def _list_cell_kinds(row: Sequence[str]) -> tuple[bool, ...]:

@@ -10,6 +10,7 @@ chunks are parsed concurrently. A line end may be inside a quoted cell, so that 
 The values and the errors therefore do not depend on the chunk size or the thread count.
 """
 
+import re
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -32,7 +33,7 @@ CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
 BLOCK_BYTES = 1 << 19
 MAX_QUOTED_ROW_BYTES = 1 << 22
-_ZEROED_SECTOR = bytes(512)  # Fewer NUL bytes may be the padding of a cell.
+_ZEROED_SECTOR = bytes(512)
 
 _ParsedCells = tuple[pa.RecordBatch, list[pyarrow.csv.InvalidRow]]
 
@@ -102,8 +103,12 @@ class CsvParser:
 
     def _parse_unclosed_row(self, data: bytes) -> _ParsedChunk:
         """No quote closes the cell under RFC 4180, so it may end in a quote that Spark escaped."""
-        data = convert_backslash_escapes(data, self.layout.delimiter.encode())
+        data = self._convert_escapes(data)
         return self._parse_chunk(data + f"{self._sentinel}\n".encode())
+
+    def _convert_escapes(self, data: bytes) -> bytes:
+        layout = self.layout
+        return convert_backslash_escapes(data, layout.delimiter.encode(), len(layout.column_names))
 
     def _read_chunks(self, chunk_bytes: int) -> Iterator[bytes]:
         """Yield consecutive whole lines, followed by the sentinel row."""
@@ -133,14 +138,14 @@ class CsvParser:
                 raise DataError(reason, self.path, row=last_row + row.number, detail=detail)
 
     def _parse_chunk(self, data: bytes) -> _ParsedChunk:
-        if b"\0" in data and _ZEROED_SECTOR in data:
+        if b"\0" in data and _has_zeroed_sector(data, self.layout.delimiter.encode()):
             reason = (
                 f"{len(_ZEROED_SECTOR)} or more consecutive bytes are NUL, so the file is damaged"
             )
             raise DataError(f"{reason}; export it again", self.path)
         if not data.isascii():
             data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
-        data = convert_backslash_escapes(data, self.layout.delimiter.encode())
+        data = self._convert_escapes(data)
         offsets = _find_line_starts(data)
         line_count = len(offsets) - 1  # The last line is the sentinel.
         # Most rows of a small file are sampled, and would be parsed twice.
@@ -199,6 +204,15 @@ class CsvParser:
         )
         columns = [column.combine_chunks() for column in cells]
         return pa.record_batch(columns, cells.column_names), invalid_rows
+
+
+def _has_zeroed_sector(data: bytes, delimiter: bytes) -> bool:
+    """NUL bytes are the padding of a fixed-width column if they end a cell in most lines."""
+    if _ZEROED_SECTOR not in data:
+        return False
+    lines = data.splitlines()
+    has_padded_column = 2 * sum(b"\0" in line for line in lines) >= len(lines)
+    return not has_padded_column or bool(re.search(rb'\0[^\0"\r\n%b]' % re.escape(delimiter), data))
 
 
 def _find_line_starts(data: bytes) -> NDArray[np.int64]:

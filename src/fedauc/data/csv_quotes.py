@@ -5,12 +5,13 @@ then reads up to the next quote as one cell. If that quote is in the same column
 the joined row has the expected length, and the rows between are lost without an error.
 """
 
+import csv
 import re
 
 _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
 
 
-def convert_backslash_escapes(data: bytes, delimiter: bytes) -> bytes:
+def convert_backslash_escapes(data: bytes, delimiter: bytes, column_count: int) -> bytes:
     """Double the quotes in each cell that escapes them with a backslash, as Spark does.
 
     Such a cell has one reading: under RFC 4180, text would follow its closing quote, or the rest
@@ -32,8 +33,19 @@ def convert_backslash_escapes(data: bytes, delimiter: bytes) -> bytes:
         rb'|[^"]*(?:""[^"]*)*")'
     ) % parts
 
+    lines = data.replace(b"\r", b"\n")
+
+    def is_in_complete_row(offset: int) -> bool:
+        """Unlike `pattern`, this accepts a quote inside an unquoted cell, as the parser does."""
+        line = lines[lines.rfind(b"\n", 0, offset) + 1 : lines.find(b"\n", offset)].decode()
+        try:
+            cells = next(csv.reader([line], delimiter=delimiter.decode(), strict=True))
+        except csv.Error:
+            return False
+        return len(cells) == column_count
+
     def convert_cell(match: re.Match[bytes]) -> bytes:
-        if match["text"] is None:
+        if match["text"] is None or is_in_complete_row(match.start()):
             return match[0]
         return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", match["text"]).replace(b'"', b'""')
 
