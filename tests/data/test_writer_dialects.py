@@ -124,3 +124,13 @@ def test_codes_beside_points_stay_categories(tmp_path):
     codes = [*(f"{index:04d}" for index in range(40)), "."] * 6
     table = {"region": codes, "label": [index % 7 == 0 for index in range(len(codes))]}
     assert len(fit_holdout(tmp_path, table).spec.features[0].categories) == 41
+
+
+@pytest.mark.parametrize("value_count", [2, 10, 100])
+def test_text_cell_in_an_inherited_numeric_column_is_refused(tmp_path, value_count):
+    lines = [f"{index % value_count},{index % 7 == 0}\n" for index in range(600)]
+    (path := tmp_path / "rows.csv").write_text("count,label\n" + "".join(lines))
+    parent = read_holdout(path, "label", FeatureSettings()).spec
+    path.write_text(path.read_text() + "#VALUE!,False\n")
+    with pytest.raises(DataError, match=r"row 602, column 'count'.*warm start"):
+        read_holdout(path, "label", FeatureSettings(), parent_spec=parent)

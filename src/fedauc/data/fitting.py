@@ -91,6 +91,8 @@ def fit_spec(
         try:
             if key in numeric_keys or (old and not column.count_text_cells()):
                 return _fit_numeric(name, column.require_numbers())
+            if old and np.isfinite(column.numbers).sum() > column.count_text_cells():
+                column.require_numbers("; a warm start keeps the column numeric")
             values = infer_column(column)
             if not isinstance(values, Counter):
                 return _fit_numeric(name, values)
