@@ -29,6 +29,7 @@ from fedauc.data.spellings import (
     build_padded_pattern,
     build_pattern,
     compute_key,
+    parse_code,
 )
 
 _CASE_CHANGES = str, str.lower, str.upper, str.title
@@ -71,10 +72,12 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
 
 
 def _add_texts(builder: GraphBuilder, feature: CategoricalFeature) -> str:
-    """Indicators need no rewritten codes, because their patterns accept every spelling."""
-    if feature.quantity or feature.lookup_values or feature.get_matcher().indexes_by_digest:
-        listed = [v for v in feature.categories + feature.lookup_values if isinstance(v, str)]
-        return add_plain_codes(builder, feature.column, listed)
+    """The patterns of indicators accept every spelling but Java's of a long code."""
+    matcher = feature.get_matcher()
+    listed = [v for v in feature.categories + feature.lookup_values if isinstance(v, str)]
+    has_long_codes = any(abs(parse_code(value)) >= 1e7 for value in listed)
+    if feature.quantity or feature.lookup_values or matcher.indexes_by_digest or has_long_codes:
+        return add_plain_codes(builder, feature.column, listed, matcher.expands_java_codes)
     return feature.column
 
 

@@ -6,7 +6,7 @@ from functools import partial, reduce
 from onnx import TensorProto
 
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
-from fedauc.data.spellings import compute_key
+from fedauc.data.spellings import JAVA_CODE, compute_key
 
 _MAX_GROUP_COUNT = 5  # A float64 holds every integer of 15 digits.
 _GROUP_SEPARATORS = ",' "
@@ -21,10 +21,13 @@ _EXPONENT_CODE = "|".join(
 )
 
 
-def add_plain_codes(builder: GraphBuilder, text: str, listed_values: Iterable[str]) -> str:
+def add_plain_codes(
+    builder: GraphBuilder, text: str, listed_values: Iterable[str], expands_java_codes: bool
+) -> str:
     """Rewrite the integers that have digit groups or an exponent, unless they are listed so."""
     add_node = builder.add_node
-    pattern = f"{_SPACES}(?:{_GROUPED_CODE}|{_EXPONENT_CODE}){_SPACES}"
+    forms = "|".join([_GROUPED_CODE, _EXPONENT_CODE, *[JAVA_CODE] * expands_java_codes])
+    pattern = f"{_SPACES}(?:{forms}){_SPACES}"
     is_code = add_node("RegexFullMatch", text, pattern=pattern)
 
     def rewrite_codes() -> str:

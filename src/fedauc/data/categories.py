@@ -19,6 +19,7 @@ from fedauc.data.spellings import (
     TRUE_SPELLINGS,
     compute_canonical_key,
     compute_key,
+    expand_java_code,
 )
 from fedauc.data.value_digests import Value, assign_digests, hash_value
 
@@ -31,6 +32,7 @@ MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
 UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
 _UNUSED_VALUE = re.compile(rf"{UNUSED_VALUE_PREFIX}\d+")
+_LONG_CODE = re.compile(r"-?\d{8,15}")
 _BOOLEAN_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS}
 
 
@@ -44,6 +46,10 @@ class CategoricalColumn:
     def __init__(
         self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
     ) -> None:
+        self._has_long_codes = bool(parent and parent.has_long_codes)
+        if not (parent and _has_java_spellings(parent, counts)):
+            counts = _expand_java_codes(counts)
+            self._has_long_codes |= any(map(_LONG_CODE.fullmatch, counts))
         self._counts, self._parent = counts, parent
         # `counts` is empty for a column of identifiers, whose inherited texts must all be hidden.
         self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total() or 1)
@@ -87,10 +93,10 @@ class CategoricalColumn:
         )
         width = len(parent.categories)
         feature = replace(parent, categories=updated[:width], lookup_values=updated[width:])
-        return self.mark_point_codes(feature)
+        return self.mark_hidden_codes(feature)
 
-    def mark_point_codes(self, feature: CategoricalFeature) -> CategoricalFeature:
-        """Set `has_hidden_point_codes`, which the digests do not show."""
+    def mark_hidden_codes(self, feature: CategoricalFeature) -> CategoricalFeature:
+        """Set `has_hidden_point_codes` and `has_long_codes`, which the digests do not show."""
         matcher = feature.get_matcher()
         has_codes = any(
             re.match(POINT_GROUPED_CODE, text) and matcher.find_digest(text)
@@ -98,7 +104,11 @@ class CategoricalColumn:
             if isinstance(text, str)
         )
         is_inherited = bool(self._parent and self._parent.has_hidden_point_codes)
-        return replace(feature, has_hidden_point_codes=has_codes or is_inherited)
+        return replace(
+            feature,
+            has_hidden_point_codes=has_codes or is_inherited,
+            has_long_codes=self._has_long_codes and bool(matcher.indexes_by_digest),
+        )
 
     def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
         inherited = {*self.parent_categories, *self.parent_lookup_values}
@@ -155,8 +165,23 @@ def create_categorical_features(
                 for part in (values[:width], values[width:])
             )
             feature = CategoricalFeature(name, categories, lookup_values)
-            features.append(column.mark_point_codes(feature))
+            features.append(column.mark_hidden_codes(feature))
     return features
+
+
+def _has_java_spellings(parent: CategoricalFeature, counts: Counter[str]) -> bool:
+    """Whether an earlier release fitted `parent` on codes such as `1.0082099E7`, as texts."""
+    find_index = parent.get_matcher().find_index
+    texts = [text for text in counts if expand_java_code(text) != text]
+    expanded_count = sum(find_index(expand_java_code(text)) >= 0 for text in texts)
+    return sum(find_index(text) >= 0 for text in texts) > expanded_count
+
+
+def _expand_java_codes(counts: Counter[str]) -> Counter[str]:
+    expanded: Counter[str] = Counter()
+    for text, count in counts.items():
+        expanded[expand_java_code(text)] += count
+    return expanded
 
 
 def _truncate_lists(lists: list[list[Value]], limit: int) -> list[list[Value]]:

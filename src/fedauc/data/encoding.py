@@ -96,7 +96,7 @@ def _encode_categories(
 
     spellings, spelling_indexes = batch.read_categories(feature.column, keeps_point)
     if quantity := feature.quantity:
-        codes = np.fromiter(map(parse_code, spellings), np.float32)
+        codes = np.fromiter(map(parse_code, map(matcher.expand_code, spellings)), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)
         output[0] = np.nan_to_num(values)[spelling_indexes]
     indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]

@@ -37,6 +37,9 @@ _NUMBER = re.compile(
     rf"{POINT_NUMBER}|(?P<comma>{COMMA_NUMBER})|-?(?:[1-9](?:\.\d+)?|0)e[+-]0*\d\d?",
     re.ASCII,
 )
+# Java writes a double from 1e7 on as `1.0082099E7`. Only integers of up to 15 digits match.
+JAVA_CODE = "|".join(rf"-?[1-9]\.\d{{1,{exponent}}}E{exponent}" for exponent in range(7, 15))
+_JAVA_CODE = re.compile(JAVA_CODE, re.ASCII)
 
 
 class CategoryMatcher:
@@ -78,6 +81,12 @@ def compute_key(text: str) -> str:
         return key
     key = format(Decimal(re.sub("[,' ]", "." if match["comma"] else "", key)), "f")
     return key.rstrip("0").rstrip(".") if "." in key else key
+
+
+def expand_java_code(text: str) -> str:
+    """This is not part of `compute_key`, because stored digests and splits depend on the keys."""
+    is_code = "E" in text and _JAVA_CODE.fullmatch(text.strip(" \t\r\n"))
+    return str(int(Decimal(text))) if is_code else text
 
 
 def parse_code(text: str) -> float:

@@ -15,7 +15,13 @@ from functools import cache, lru_cache
 
 import mmh3
 
-from fedauc.data.spellings import MISSING_SPELLINGS, CategoryMatcher, compute_key, fold_text
+from fedauc.data.spellings import (
+    MISSING_SPELLINGS,
+    CategoryMatcher,
+    compute_key,
+    expand_java_code,
+    fold_text,
+)
 
 CHANCE_MATCH_RATIO = 64
 HASH_MODULUS = 2**31 - 1
@@ -27,13 +33,21 @@ Value = str | int  # A listed text, or the digest of a hidden one.
 class ValueMatcher:
     """Finds the listed value that a text spells, or else the hidden one with its digest."""
 
-    def __init__(self, values: Sequence[Value]) -> None:
+    def __init__(self, values: Sequence[Value], has_long_codes: bool = False) -> None:
         self.listed = CategoryMatcher(values)
         self.indexes_by_digest = {v: index for index, v in enumerate(values) if isinstance(v, int)}
         self._bit_counts = list_bit_counts(self.indexes_by_digest)
+        # A spec of an earlier release may hold `1.0082099E7` as text, or as that text's digest.
+        self.expands_java_codes = has_long_codes or all(
+            isinstance(value, str) and expand_java_code(value) == value for value in values
+        )
+
+    def expand_code(self, text: str) -> str:
+        return expand_java_code(text) if self.expands_java_codes else text
 
     def find_index(self, text: str) -> int:
         """Return -1 if no value matches."""
+        text = self.expand_code(text)
         index = self.listed.find_index(text)
         if index < 0 and self._bit_counts and (digest := self.find_digest(text)):
             return self.indexes_by_digest[digest]
