@@ -96,27 +96,3 @@ def test_renamed_file_that_loses_its_labels_is_not_used(tmp_path, has_day_prefix
         )
 
     assert count_excluded_rows(tmp_path, create_name) == ROW_COUNT + 2
-
-
-@mark_known_issue("an attack gives the same excess of fraud labels")
-def test_file_with_far_too_many_fraud_labels_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=5)
-    bank.run_job()
-    bank.add_day(lambda columns: {"label": columns["label"] | (columns["velocity"] >= 3)})
-    bank.run_job()
-    assert bank.row_count == 5 * ROW_COUNT
-
-
-@pytest.mark.parametrize(
-    "had_excess", [False, pytest.param(True, marks=mark_known_issue("it looks like lost labels"))]
-)
-def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path, had_excess):
-    bank = WindowBank(tmp_path, day_count=5)
-    bank.add_day(fraud_count=0)  # The bank has days without fraud.
-    bank.run_job()
-    table = bank.draw_table(fraud_count=0)
-    bank.add_day()
-    for labels in (table["velocity"].to_numpy() >= 3) & had_excess, table["label"].to_numpy():
-        pq.write_table(replace_column(table, "label", labels), bank.paths[-1])
-        bank.run_job()
-    assert bank.row_count == 7 * ROW_COUNT

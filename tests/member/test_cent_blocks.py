@@ -1,5 +1,7 @@
 """Days in cents leave a single file out. Other blocks of large amounts do not."""
 
+from pathlib import Path
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -49,3 +51,29 @@ def test_steady_or_waived_block_is_no_fault(tmp_path, is_waived):
         run_window(bank)
         extend_consent(tmp_path, findings=["scale:amount"])
     assert [run_window(bank, convert_to_cents, [5, 6]) for _ in range(3)] == [6000] * 3
+
+
+@pytest.mark.parametrize(("factor", "block_row_count"), [(161.3, 90), (316.2, 600)])
+@pytest.mark.parametrize("seed", range(4))
+def test_steady_block_near_a_limit_is_no_fault(
+    tmp_path, monkeypatch, seed, factor, block_row_count
+):
+    def convert_block(columns):
+        amounts = columns["amount"]
+        is_converted = np.arange(len(amounts)) < block_row_count
+        return {"amount": np.where(is_converted, (factor * amounts).round(), amounts)}
+
+    monkeypatch.chdir(tmp_path)  # A file's sample depends on its path.
+    bank = WindowBank(Path(), seed, day_count=1)
+    for _ in range(5):
+        pq.write_table(bank.draw_table(convert_block, 6000, 300), bank.paths[0])
+        assert not any(bank.run_job().values())
+
+
+def test_added_file_does_not_end_the_fault(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    run_window(bank)
+    assert run_window(bank, convert_to_cents, [27, 28, 29]) == 0
+    bank.add_day(row_count=40, fraud_count=40)
+    assert run_window(bank, convert_to_cents, [26, 27, 28]) == 40
+    assert run_window(bank) == 6040

@@ -191,7 +191,7 @@ class LabelSequence:
             self.bank.restart()
         self.bank.run_job()
         paths = (item.path.rpartition(b"/")[2] for item in self.bank.checked.job.partitions)
-        faults = "lost", "inverted", "offset"
+        faults = "lost", "inverted", "offset", "excessive"
         return (
             {day for day, state in self.states.items() if state not in faults},
             {int(path.split(b"-")[1]) for path in paths if path.startswith(b"day")},

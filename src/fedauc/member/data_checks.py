@@ -20,7 +20,7 @@ from fedauc.data.partitions import Partition, sum_row_counts
 from fedauc.data.spec import FeatureSpec
 from fedauc.member import label_checks
 from fedauc.member.baselines import Baselines
-from fedauc.member.cent_block_check import check_cent_blocks, list_cent_block_columns
+from fedauc.member.cent_block_check import check_cent_blocks
 from fedauc.member.column_checks import HoldoutComparison, check_columns
 from fedauc.member.consent import Consent
 from fedauc.member.data_history import (
@@ -79,9 +79,7 @@ def check_partitions(
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
     results = list(_run_checks(entries, window, baselines, spec, comparison, consent))
-    cent_columns = list_cent_block_columns(entries[0].partition) if len(entries) == 1 else None
-    if cent_columns:
-        results = check_cent_blocks(cent_columns, window, baselines.all_jobs, results)
+    results, cent_block_sizes = check_cent_blocks(window, baselines.all_jobs, results)
     for message, profiles in results:
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
@@ -152,7 +150,7 @@ def check_partitions(
             passed, baselines, comparison, is_aging=bool(checked) and not left_out_paths
         ),
         end_profile=_encode_profile(file_end, baselines) if file_end else None,
-        cent_block_columns=cent_columns,
+        cent_block_sizes=cent_block_sizes,
     )
     faults = _merge_faults(baselines, faults, used, faulty)
     return CheckResult(used, findings, job, has_new_data, faults)

@@ -124,7 +124,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     # One of each kind of partition, such as a region or a file of fraud cases. By checksum.
     other_profiles: dict[str, ProfileRecord] = {}
     end_profile: ProfileRecord | None = None  # Of the last rows, if the source is a single file.
-    cent_block_columns: frozenset[str] | None = None  # None unless the source is a single file.
+    cent_block_sizes: dict[str, int] | None = None  # None unless the source is a single file.
 
 
 class DataHistory(msgspec.Struct, kw_only=True):

@@ -31,6 +31,7 @@ WARNING_STANDARD_ERRORS = 3.5
 FAULT_STANDARD_ERRORS = 5.0
 SIGNAL_WARNING_STANDARD_ERRORS = 4.0
 REWRITE_STANDARD_ERRORS = 2.5  # A rewrite with this loss keeps a `label_signal` fault.
+MIN_RELABELLED_SHARE = 0.25
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 
@@ -82,7 +83,7 @@ def check_volume(window: PartitionWindow, previous_total: int | None) -> Iterato
 
 
 def check_label_rates(window: PartitionWindow, baselines: Baselines) -> Iterator[PartitionFinding]:
-    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack."""
+    """A class that nearly vanishes is a fault. So is a rise of fraud that adds no rows."""
     faulty, candidates = _split_known_faults(window, "label_rate")
     share = _compute_usual_fraud_share(baselines)
     previous = _map_previous_counts(window, baselines, share)
@@ -107,6 +108,7 @@ def check_label_rates(window: PartitionWindow, baselines: Baselines) -> Iterator
             if has_vanished([item], index)
             or (is_general and LABEL_RATE_FACTOR * item.row_counts[index] < minima[item][index])
         ]
+    faulty += [item for item in candidates if _has_relabelled_rows(item, comparable[item])]
     faulty = list(dict.fromkeys(faulty))
     unusual = [
         profile
@@ -346,7 +348,9 @@ def _compute_min_counts(
     total = sum(profile.row_counts)
     if previous:
         # A rewrite has at least the labels that it had, unless it corrects an excess of fraud.
-        max_fraud_count = usual_fraud_share * total if profile.row_counts[0] else math.inf
+        # With another row count, it may instead hold the day after an attack.
+        has_lost_labels = not profile.row_counts[0] and sum(previous) == total
+        max_fraud_count = math.inf if has_lost_labels else usual_fraud_share * total
         own_counts = min(previous[0], max_fraud_count), previous[1]
         if sum(previous) == total:
             return own_counts
@@ -363,6 +367,24 @@ def _compute_min_counts(
         )
         for index, own_count in enumerate(own_counts)
     ]
+
+
+def _has_relabelled_rows(profile: PartitionProfile, baselines: list[PartitionProfile]) -> bool:
+    """An attack adds fraud rows to the usual legitimate ones. Wrong labels replace those."""
+    total = sum(profile.row_counts)
+    share = profile.row_counts[0] / total
+    if share < MIN_RELABELLED_SHARE or not all(
+        share >= LABEL_RATE_FACTOR * old.row_counts[0] / sum(old.row_counts) for old in baselines
+    ):
+        return False
+    if "label_rate" in profile.state.inherited_faults:
+        return True
+    count, min_count = profile.row_counts[1], min(old.row_counts[1] for old in baselines)
+    usual_count = median_low(old.row_counts[1] for old in baselines)
+    # A much smaller partition may be a file of investigated cases.
+    has_usual_size = total >= (1 - MIN_RELABELLED_SHARE) * min_count
+    is_significant = _has_changed(count, usual_count, 1, REWRITE_STANDARD_ERRORS)
+    return has_usual_size and count < min_count and is_significant
 
 
 def _list_unlabelled_profiles(window: PartitionWindow) -> list[PartitionProfile]:
