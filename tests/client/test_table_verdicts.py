@@ -42,12 +42,16 @@ def create_table(seed, fraud_count=600, legitimate_count=4000):
     )
 
 
-def create_models(table, path):
-    """Return a built-in model and a module. Each scores the sum of the continuous inputs."""
+def create_models(table, path, **column_weights):
+    """Return a built-in model and a module. Each scores a weighted sum of the continuous inputs."""
+    column_weights["channel"] = 0
     pq.write_table(table, path)
     holdout, models = read_job_holdout(JobSpec(holdout=str(path)), None), []
     weights = np.concatenate(
-        [np.eye(item.width)[0] * (item.column != "channel") for item in holdout.spec.features]
+        [
+            np.eye(item.width)[0] * column_weights.get(item.column, 1)
+            for item in holdout.spec.features
+        ]
     )
     for settings in BUILT_IN, MODULE:
         model = TrainedModel(
@@ -132,6 +136,25 @@ def test_drifting_counter_is_not_taken_for_a_filter(tmp_path, start, stop):
     pq.write_table(add_counter(create_table(1), start, stop), path := tmp_path / "next.parquet")
     holdout = read_job_holdout(JobSpec(holdout=str(path)), None)
     assert not any(item.is_fault for item in list_column_findings(models[0], holdout, ()))
+
+
+@pytest.mark.parametrize(
+    "compute_values",
+    [
+        lambda days, generator: np.cos(2 * np.pi * days / 7),
+        lambda days, generator: generator.uniform(0, 40, len(days)) * ((days + 24) % 30 + 1),
+    ],
+    ids=["weekly_cycle", "month_to_date"],
+)
+def test_sliding_window_with_a_periodic_column_is_accepted(tmp_path, compute_values):
+    def create_window(first_day):
+        table, generator = create_table(first_day), np.random.default_rng([1, first_day])
+        days = generator.uniform(first_day, first_day + 2, len(table))
+        return table.append_column("periodic", [compute_values(days, generator)])
+
+    for day in range(7):
+        models = create_models(create_window(day), tmp_path / "first.parquet", periodic=0.1)
+        assert list_verdicts(models, create_window(day + 1), tmp_path) == [False] * 3, day
 
 
 def test_members_get_the_statistics_of_the_jobs_own_table(models, tmp_path):

@@ -12,7 +12,11 @@ from fedauc.algorithms.comparison import ClassScores
 from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.algorithms.thresholds import has_alert_threshold
-from fedauc.client.holdout_checks import list_column_findings, list_score_findings
+from fedauc.client.holdout_checks import (
+    classify_truncations,
+    list_column_findings,
+    list_score_findings,
+)
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.errors import DataError
 from fedauc.data.rows import Holdout
@@ -41,6 +45,7 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> Scor
     try:
         findings += list_column_findings(model, holdout, spec.features.ignore)
         scores = _score_report_rows(spec, model, holdout)
+        findings = classify_truncations(findings, model, scores)
         findings += list_score_findings(model, scores)
     except DataError as data_error:
         error = data_error.anonymous_summary  # The log must not hold a cell of the table.

@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.algorithms.comparison import ClassScores, estimate_auc
@@ -18,6 +19,7 @@ from fedauc.algorithms.thresholds import (
     COMPARED_RATES,
     MAX_ALERT_RATE_FACTOR,
     MIN_KEPT_FALSE_POSITIVE_COUNT,
+    Threshold,
     compute_recall,
     has_alert_threshold,
     is_recall_lost,
@@ -40,7 +42,7 @@ from fedauc.errors import FedaucError
 from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
 
-INVERTED_LABELS = "inverted_labels"
+INVERTED_LABELS, TRUNCATED = "inverted_labels", "truncated"
 RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
 MAX_SIZE_FACTOR = 4.0
 COPY_SAMPLE_SIZE = 10_000
@@ -49,6 +51,7 @@ UNIQUE_SHARE = 0.98  # Of the distinct rows: a column with that many values tell
 MIN_RECALL_STANDARD_ERRORS = 3.0  # Of a rise of the alert rate that costs recall.
 MIN_LOST_QUANTILE_COUNT = 6  # Of 16: about a third of the earlier values.
 MAX_CALENDAR_VALUE_COUNT = 366  # A shorter period lacks a range of such a column's values.
+MIN_TRUNCATION_EFFECT = 0.05  # The change of the promoted model's alert rate at some threshold.
 MAX_AUC_LOSS_SHARE = 0.25  # Of the recorded AUC's distance from 0.5.
 
 
@@ -85,7 +88,7 @@ def list_column_findings(
                 f"values in the table of version {model.version} is absent, as after a filter"
             )
             findings[key] = DataFinding(
-                kind="truncated", column=key, text=text, is_fault=True, direction=direction
+                kind=TRUNCATED, column=key, text=text, is_fault=True, direction=direction
             )
         # Such a column may also be constant in one table.
         is_fault = earlier.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
@@ -148,6 +151,22 @@ def list_score_findings(model: TrainedModel, scores: ClassScores) -> list[DataFi
     arguments = scores, model.metrics, model.version
     results = [*_check_auc(*arguments), *_check_size(*arguments), *_check_alert_rates(*arguments)]
     return [DataFinding(kind=kind, text=text, is_fault=True) for kind, text in results]
+
+
+def classify_truncations(
+    findings: list[DataFinding], model: TrainedModel, scores: ClassScores
+) -> list[DataFinding]:
+    """A truncation is no fault unless the distribution of the legitimate `scores` has changed too.
+
+    A sliding window also truncates a periodic column, such as a month's running total.
+    """
+    assert model.metrics is not None
+    changes = [
+        abs(_measure_alert_rate(scores[1], threshold) - threshold.false_positive_rate)
+        for threshold in model.metrics.thresholds
+    ]
+    is_fault = max(changes, default=1) >= MIN_TRUNCATION_EFFECT
+    return [replace(f, is_fault=is_fault) if f.kind == TRUNCATED else f for f in findings]
 
 
 def list_copy_findings(holdout: Holdout) -> list[DataFinding]:
@@ -227,6 +246,15 @@ def _check_size(scores: ClassScores, recorded: Metrics, version: int) -> Iterato
             yield "size", text
 
 
+def _measure_alert_rate(negative: NDArray[np.float32], threshold: Threshold) -> float:
+    rate = float((negative > threshold.score).mean())
+    # Rows that tie just below the threshold raised no alert in the earlier table either.
+    if (below := negative[negative <= threshold.score]).size:
+        tied_rate = float((negative >= below.max()).mean())
+        rate = max(rate, min(tied_rate, threshold.false_positive_rate))
+    return rate
+
+
 def _check_alert_rates(
     scores: ClassScores, recorded: Metrics, version: int
 ) -> Iterator[tuple[str, str]]:
@@ -234,11 +262,7 @@ def _check_alert_rates(
     # The square root of a Poisson count has a variance of about 1/4.
     standard_error = math.sqrt(1 / len(negative) + 1 / earlier_count) / 2
     for threshold in recorded.thresholds:
-        rate = float((negative > threshold.score).mean())
-        # Rows that tie just below the threshold raised no alert in the earlier table either.
-        if (below := negative[negative <= threshold.score]).size:
-            tied_rate = float((negative >= below.max()).mean())
-            rate = max(rate, min(tied_rate, threshold.false_positive_rate))
+        rate = _measure_alert_rate(negative, threshold)
         low, high = sorted((rate, threshold.false_positive_rate))
         error_count = (math.sqrt(high) - math.sqrt(low)) / standard_error
         text = (
