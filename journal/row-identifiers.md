@@ -15,8 +15,8 @@
 | No identifier recurs | Equal values are recurring transactions, unless most fraud rows match. With one identifier, a quarter of them suffices, or a match in both classes |
 | Identifiers recur in other rows, as row numbers do, or there are none | The values decide, as before |
 
-The sample of identifiers is independent of the labels. A tag depends on 24 bits that its digest omits, so trying all serial IDs
-does not link one to a fraud digest.
+The sample of identifiers is independent of the labels. A tag depends on 24 bits that its digest omits, so one tag does not link a
+serial ID to a fraud digest. Two tags do, so [members get none](lineage-digests-reveal-rows.md).
 
 ## Designs that were not built
 | Design | Why not |

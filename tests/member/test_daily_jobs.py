@@ -10,6 +10,7 @@ import pytest
 from fedauc.api import JobError, JobSpec, load_model
 from fedauc.data.loading import count_member_rows, list_member_files
 from tests.coordinator.live_cluster import run_cluster
+from tests.member.test_model_file_faults import get_member_model
 from tests.support import wait_until
 
 
@@ -65,7 +66,7 @@ def test_bad_uploads_are_named_and_members_follow_the_promoted_model(tmp_path):
 
         cluster.client.promote_version(2)
         wait_until(
-            lambda: load_model(directory / "model.safetensors") == cluster.client.get_model(2)
+            lambda: load_model(directory / "model.safetensors") == get_member_model(cluster, 2)
         )
         result = cluster.run_command("compare", 2, directory / "model.safetensors", cluster.holdout)
         assert "+0.0000" in result.stdout

@@ -10,6 +10,7 @@ import pytest
 
 from fedauc.api import FedaucError, load_model
 from fedauc.deployment.config import load_member_config, save_config
+from fedauc.protocol.stored_model import create_member_spec
 from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster, run_members
 from tests.support import wait_until
@@ -25,9 +26,14 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+def get_member_model(cluster, version):
+    model = cluster.client.get_model(version)
+    return msgspec.structs.replace(model, feature_spec=create_member_spec(model.feature_spec))
+
+
 def wait_for_model(cluster, version):
     path = cluster.directory / "members" / MEMBER_NAME / "model.safetensors"
-    expected = cluster.client.get_model(version)
+    expected = get_member_model(cluster, version)
 
     def has_model():
         with suppress(FedaucError):
@@ -41,7 +47,7 @@ def test_running_member_repairs_a_zeroed_sector(cluster):
     cluster.client.promote_version(2)
     path = wait_for_model(cluster, 2)
     path.write_bytes(path.read_bytes()[:-512] + bytes(512))
-    assert load_model(path) != cluster.client.get_model(2)
+    assert load_model(path) != get_member_model(cluster, 2)
     wait_for_model(cluster, 2)
 
 

@@ -52,10 +52,7 @@ def hash_whole_rows(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes
 
 
 def compute_tags(hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.uint16]:
-    """Bind the hashes of rows or keys to the rows' identifiers.
-
-    A digest omits 24 bits of its hash, so a tag does not link a guessed identifier to a digest.
-    """
+    """Bind the hashes of rows or keys to the rows' identifiers."""
     return _mix_bits(hashes + identifier_hashes).astype("<u2")
 
 

@@ -104,6 +104,10 @@ class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
     rule_indexes: tuple[int, ...] = ()  # Into `Split.rules`.
     identifiers: tuple[IdentifierSketch, ...] = ()
 
+    def remove_partial_digests(self) -> "TableSketch":
+        classes = tuple(replace(item, keys=(), tags=()) for item in self.classes)
+        return replace(self, classes=classes, identifiers=())
+
     def is_recognizable(self) -> bool:
         digest_counts = [len(sketch.digests) // DIGEST_SIZE for sketch in self.classes]
         return bool(self.sketches) or max(digest_counts, default=0) >= MIN_DIGEST_COUNT

@@ -7,9 +7,12 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import msgspec
+
 from fedauc.protocol.member_messages import Decline, RoundModel, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
+from fedauc.protocol.stored_model import create_member_spec
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.archive import MAX_READ_BYTES, Archive
 from fedauc.rounds.environment import Environment
@@ -193,7 +196,9 @@ class WorkerDirectory:
         if self._promoted and not self._promoted.data:
             # An old version that waits for a repair must not stop the running job.
             with suppress(EntryUnavailableError):
-                data = encode_stored_model(self._archive.read_model(self._state.promoted_version))
+                model = self._archive.read_model(self._state.promoted_version)
+                spec = create_member_spec(model.feature_spec)
+                data = encode_stored_model(msgspec.structs.replace(model, feature_spec=spec))
                 self._promoted = PromotedModel(log_index, compute_model_digest(data), data)
         return self._promoted
 

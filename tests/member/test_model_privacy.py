@@ -1,0 +1,44 @@
+"""Every member gets the promoted model, so its digests must not be open to enumeration."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedauc.api import JobSpec, evaluate_model, load_model
+from fedauc.data.holdout import read_holdout
+from fedauc.data.row_hashes import hash_keys
+from fedauc.data.spec import FeatureSettings
+from fedauc.data.split import DIGEST_MODULUS, RowKey, decode_digests
+from tests.coordinator.live_cluster import run_cluster
+from tests.support import wait_until
+
+
+def count_partial_digests(model, path):
+    """Return the count of stored digests that an ID or a subset of a row's columns reproduces."""
+    batches, count = read_holdout(path, "label", FeatureSettings()).batches, 0
+    for rules, sketch in model.feature_spec.split.list_tables():
+        items = [(RowKey((), item.column), item) for item in sketch.identifiers]
+        items += [(key.get_row_key(rules[0]), key) for item in sketch.classes for key in item.keys]
+        for key, item in items:
+            hashes = np.concatenate([hash_keys(batch, [key])[0] for batch in batches])
+            count += np.isin(decode_digests(item.digests), hashes % DIGEST_MODULUS).sum()
+    return count
+
+
+def test_members_model_recognizes_its_table_without_digests_of_partial_rows(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        rows, path = pq.read_table(cluster.holdout), tmp_path / "holdout.parquet"
+        rows = rows.append_column("txn_id", pa.array(10**10 + np.arange(len(rows))))
+        old, new = rows[: len(rows) // 2], rows[len(rows) // 2 :]
+        pq.write_table(old, path)
+        spec = JobSpec(holdout=path, rounds=2, promote=False)
+        cluster.client.wait_for_job(cluster.client.submit_job(spec).job_id)
+        cluster.client.promote_version(2)
+        model_path = min((cluster.directory / "members").glob("*/")) / "model.safetensors"
+        wait_until(model_path.exists)
+        delivered, exported = load_model(model_path), cluster.client.get_model()
+    assert count_partial_digests(delivered, path) == 0 < count_partial_digests(exported, path)
+    assert not any(item.tags for item in delivered.feature_spec.split.tables[0].classes)
+    assert evaluate_model(delivered, old) == evaluate_model(exported, old)
+    assert evaluate_model(delivered, old).excluded_row_count > 0
+    assert evaluate_model(delivered, new).excluded_row_count == 0
