@@ -21,6 +21,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import find_shifts
 from fedauc.data.profiling import PROFILE_ROW_COUNT, list_negative_flags, profile_sample
 from fedauc.data.read_ahead import Result
+from fedauc.data.released_statistics import complete_statistics
 from fedauc.data.sampling import RowSampler
 
 logger = logging.getLogger(__name__)
@@ -75,7 +76,7 @@ class Scorer:
                 "table has only 0 and 1; if -1 means true, export it as 1",
                 *(source.path, column),
             )
-        shifts = find_shifts(statistics, self.spec.statistics)
+        shifts = find_shifts(statistics, complete_statistics(self.spec))
         for (_, column), shift in shifts.items():
             logger.warning(
                 "%s: column %r: %s the model's held-out table",
