@@ -141,6 +141,19 @@ def test_many_copies_of_each_row_stay_together(tmp_path):
     assert (hashes.reshape(100, 50) == hashes[:50]).all()
 
 
+@pytest.mark.parametrize("equal_fraud_count", [0, 10])
+@pytest.mark.parametrize("burst_size", [33, 120, 2000])
+def test_burst_of_equal_fraud_rows_moves_no_other_row(tmp_path, equal_fraud_count, burst_size):
+    labels = TABLE["label"].to_numpy()
+    indexes = np.r_[np.arange(len(TABLE)), [labels.argmin()] * 600, [labels.argmax()] * burst_size]
+    labels = labels[indexes]
+    labels[len(TABLE) : len(TABLE) + equal_fraud_count] = True
+    table = replace_column(TABLE.take(indexes), "label", labels)
+    expected, hashes = (read_table(tmp_path, t).row_hashes for t in (table[:-burst_size], table))
+    assert np.array_equal(hashes[:-burst_size], expected)
+    assert len(set(hashes[-burst_size:])) == 1
+
+
 def test_evaluate_and_compare_leave_out_reference_rows(parent):
     model = create_basis_model(parent.spec)
     expected = evaluate_model(model, TABLE.take(sorted(list_report_rows(TABLE, parent))))

@@ -74,14 +74,17 @@ def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:
     """Give each row of a frequent pattern its own hash, from its class and its rank in that class.
 
     Such rows are different transactions, and both parts of the table need their share of them.
-    But if frequent fraud rows equal no legitimate row, they are copies, as after a faulty join.
+    But if frequent fraud rows equal no legitimate row, they may be copies, and stay together.
+    If most distinct fraud rows are frequent too, as after a faulty join, all equal rows do.
     """
     ordered = np.sort(hashes)
     frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]
     rows = np.flatnonzero(np.isin(hashes, np.unique(frequent)))
     fraud_hashes, legitimate_hashes = hashes[rows[labels[rows]]], hashes[rows[~labels[rows]]]
     if 2 * np.isin(fraud_hashes, legitimate_hashes).sum() < len(fraud_hashes):
-        return hashes
+        if 2 * len(np.unique(fraud_hashes)) > len(np.unique(hashes[labels])):
+            return hashes
+        rows = rows[np.isin(hashes[rows], legitimate_hashes)]
     patterns = _mix_bits(hashes[rows] + labels[rows])
     order = np.argsort(patterns, kind="stable")
     patterns, hashes = patterns[order], hashes.copy()
