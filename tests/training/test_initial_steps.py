@@ -1,11 +1,14 @@
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
 from fedauc.algorithms.factory import create_model
 from fedauc.algorithms.model import ModelSettings
 from fedauc.training import initial_steps
+from fedauc.training.learner import create_learner_state
+from fedauc.training.reference import decode_coordinator_rows
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.sum_noise import SumNoise
 from testing.in_process import run_rounds
@@ -54,19 +57,52 @@ def test_small_reference_other_model_and_warm_start_take_no_initial_step(
     assert job.snapshots[0].weights == weights
 
 
-def test_initial_steps_have_noise_that_members_cannot_reproduce(monkeypatch):
+@pytest.fixture
+def noisy_steps(monkeypatch):
+    """Each initial step's clipped gradients and their noise."""
     add_noise, samples = SumNoise.add_noise, []
 
     def record_noise(sum_noise, gradients, row_counts, generator):
         clipped = gradients.copy()
         add_noise(sum_noise, gradients, row_counts, generator)
-        samples.append(gradients - clipped)
+        samples.append((clipped, gradients - clipped))
 
     monkeypatch.setattr(SumNoise, "add_noise", record_noise)
+    return samples
+
+
+def assert_independent_noise(noisy_steps):
+    assert len(noisy_steps) == 2
+    for first, second in zip(noisy_steps[0][1], noisy_steps[1][1], strict=True):
+        assert first.any() and abs(np.corrcoef(first, second)[0, 1]) < 0.3
+
+
+def test_initial_steps_have_noise_that_members_cannot_reproduce(noisy_steps):
     consortium = create_consortium_with_holdout(4000)
     for _ in range(2):
         Job(consortium, SETTINGS)
         consortium.holdout_features[:20, 2] += 0.001
-    assert len(samples) == 2
-    for first, second in zip(*samples, strict=True):
-        assert first.any() and abs(np.corrcoef(first, second)[0, 1]) < 0.3
+    assert_independent_noise(noisy_steps)
+
+
+@pytest.mark.parametrize(("class_index", "value"), [(0, -30), (1, 30)])
+def test_copies_of_a_step_row_share_one_norm_limit(class_index, value, noisy_steps):
+    """The copied row is misranked, and is the only one whose last input is not 0."""
+    consortium = replace(create_consortium_with_holdout(4000), continuous_inputs=(0, 1, 2, 3, 4))
+    job = Job(consortium, msgspec.structs.replace(SETTINGS, regularization=0.0))
+    model = create_model(SETTINGS.model, INPUT_WIDTH, consortium.continuous_inputs)
+    state = create_learner_state(SETTINGS, model, model.initialize_weights(0), False)
+    rows, ratios = decode_coordinator_rows(job.plan, job.chunks), []
+    for copy_count in (3, 15):
+        step_rows = tuple(item * np.float32([1, 1, 1, 1, 1, 0]) for item in rows.step)
+        step_rows[class_index][:copy_count] = [0, 0, 0, 0, 0, value]
+        initial_steps.take_initial_steps(job.plan, model, rows._replace(step=step_rows), state)
+        signal, noise = (item[class_index, model.input_indexes == 5] for item in noisy_steps[-1])
+        ratios.append(np.linalg.norm(signal) / np.linalg.norm(noise))
+    assert ratios[1] < 2 * ratios[0]
+
+
+def test_copies_of_few_fraud_rows_give_no_initial_step():
+    rows = draw_rows(np.random.default_rng(0), 100, True).repeat(30, axis=0)
+    model = create_model(SETTINGS.model, INPUT_WIDTH)
+    assert initial_steps.count_initial_steps(model, (rows, rows)) == 0
