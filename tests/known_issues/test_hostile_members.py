@@ -76,7 +76,7 @@ def test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight(distance, slow_
     rows = members.members[20].positive
     rows[:] = np.random.default_rng(0).standard_normal(rows.shape)
     rows[:, 4] = distance + 0.2 * rows[:, 4]
-    settings = TrainingSettings(model=SETTINGS["model"], rounds=18)
+    settings = TrainingSettings(model=SETTINGS["model"], rounds=18, sum_noise=0)
     *_, result = run_rounds(members, settings, slow_members=slow_members)
     assert result.snapshot.multipliers[20] >= 8
 

@@ -47,13 +47,13 @@ def run_checked_round(job, member_indexes, monkeypatch):
     coefficients = np.frombuffer(job.apply_updates(updates).coefficients, np.float32).reshape(-1, 2)
     noise = decode_broadcast(broadcast).sum_noise
     for index, weights in enumerate(coefficients.T):
-        if 0 < (row_count := distinct_counts[weights > 0, index].sum()) < 24_000:
+        if 0 < (row_count := distinct_counts[weights > 0, index].sum()) < 32_000:
             assert noise and noise.classes[index], f"a sum of {row_count} rows has no noise"
             max_coefficient, row_deviation = noise.classes[index]
             max_norm = noise.loss_scale * noise.typical_norm * max_coefficient
             max_norm *= (weights / distinct_counts[:, index]).max()
             deviation = row_deviation * np.linalg.norm(weights / declared_counts[:, index] ** 0.5)
-            assert deviation / max_norm > 0.3599 * (1 - (row_count / 24_000) ** 2) ** 0.5
+            assert deviation / max_norm > 0.3599 * max(1 - (row_count / 24_000) ** 2, 9 / 16) ** 0.5
     return coefficients.any(axis=0)
 
 
@@ -245,3 +245,10 @@ def test_rows_of_an_absent_member_do_not_weaken_the_regularization(sum_noise):
             job.apply_updates(dict(islice(job.compute_updates().items(), 5)))
         row_counts.append(job.trainer.create_problem().local.rare_row_count)
     assert row_counts == pytest.approx([300, 300], rel=0.01)
+
+
+@pytest.mark.parametrize("row_count", [23_920, 24_480, 31_992])
+def test_sum_of_under_32000_rows_has_three_quarters_of_the_noise(row_count, monkeypatch):
+    job = Job(create_consortium([(row_count // 8,) * 2] * 8), UNSCREENED)
+    for _ in range(2):
+        assert run_checked_round(job, range(8), monkeypatch).all()

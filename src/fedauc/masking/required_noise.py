@@ -2,9 +2,10 @@
 
 A member that declares h rows adds noise of deviation `row_deviation / sqrt(h)` to its mean
 gradient. If rows are clipped to the norm C, and the heaviest has the weight w, the noise of a mean
-of n distinct rows must have at least the deviation
+of n < sum_noise NOISELESS_ROW_COUNT distinct rows must have at least the deviation
 
-    NOISE_MULTIPLIER C w sqrt(sum_noise^2 - (n / NOISELESS_ROW_COUNT)^2)
+    NOISE_MULTIPLIER C w sqrt(max(sum_noise^2 - (n / DECAY_ROW_COUNT)^2,
+                                  (MIN_NOISE_RATIO sum_noise)^2))
 """
 
 from typing import NamedTuple
@@ -13,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 NOISE_MULTIPLIER = 0.36
-NOISELESS_ROW_COUNT = 24_000
+DECAY_ROW_COUNT, MIN_NOISE_RATIO = 24_000, 0.75
+NOISELESS_ROW_COUNT = 32_000
 
 Floats = NDArray[np.float64]
 
@@ -27,7 +29,9 @@ class SumRows(NamedTuple):
 
     def compute_required_deviations(self, strength: float) -> Floats:
         """Return the lowest `row_deviation` for a norm limit of 1. `strength` is `sum_noise`."""
-        variances = (strength**2 - np.square(self.row_counts / NOISELESS_ROW_COUNT)).clip(0)
+        variances = strength**2 - np.square(self.row_counts / DECAY_ROW_COUNT)
+        variances = variances.clip((MIN_NOISE_RATIO * strength) ** 2)
+        variances *= self.row_counts < strength * NOISELESS_ROW_COUNT
         deviations = NOISE_MULTIPLIER * np.sqrt(variances * self.held_row_counts)
         return np.asarray(deviations * _invert_nonzero(self.effective_row_counts))
 

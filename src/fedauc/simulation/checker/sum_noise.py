@@ -12,7 +12,8 @@ from fedauc.simulation.checker.masked_sum import MIN_GROUP_ROWS
 MAX_BATCH_ROWS = 4096
 BROADCAST_HEADER = struct.Struct("<II2df")
 NOISE_MULTIPLIER = 0.36
-NOISELESS_ROW_COUNT = 24_000
+DECAY_ROW_COUNT, MIN_NOISE_RATIO = 24_000, 0.75
+NOISELESS_ROW_COUNT = 32_000
 NOISE_TOLERANCE = 1e-4
 
 
@@ -63,9 +64,12 @@ class ClassNoise:
     def compute_noise_ratio(self, coefficients: NDArray[np.float64]) -> float:
         """Return the deviation of the sum's noise over the deviation that its rows require."""
         row_count = np.minimum(self.batch_sizes, np.ceil(self.class_weights)) @ (coefficients > 0)
-        required_variance = self.strength**2 - (row_count / NOISELESS_ROW_COUNT) ** 2
-        if required_variance <= 0 or not row_count:
+        if not 0 < row_count < self.strength * NOISELESS_ROW_COUNT:
             return np.inf
+        required_variance = max(
+            self.strength**2 - (row_count / DECAY_ROW_COUNT) ** 2,
+            (MIN_NOISE_RATIO * self.strength) ** 2,
+        )
         max_row_weight = (coefficients / self.batch_sizes.clip(1)).max()
         deviations = self.row_deviation * coefficients / np.sqrt(self.declared_row_counts.clip(1))
         required_deviation = NOISE_MULTIPLIER * required_variance**0.5 * max_row_weight
