@@ -23,7 +23,8 @@ least 90% of the rows remain. The predecessor's counts and faults, also those of
 `monday.csv` hold another day each week, so a loss is excused if no path is new and as many files gain labels; counting an
 excess of fraud as such a gain missed lost labels in 5 of 60 random sequences.
 
-**Limits.** Names that are random throughout have no predecessor. An excess of fraud has [its own rule](excess-of-fraud-labels.md).
+**Limits.** Names that are random throughout are matched by unique row counts, if most files have such a match
+(`tests/member/test_renamed_files.py`). One that also gains a row has no predecessor. An excess of fraud has [its own rule](excess-of-fraud-labels.md).
 
 **Test.** `test_label_fault_lasts_until_the_labels_are_repaired`, and the last three tests of `tests/member/test_baselines.py`.
 

@@ -3,14 +3,13 @@
 journal/member-check-limits.md describes the attempted fixes.
 """
 
-import shutil
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.member.support import ROW_COUNT, WindowBank, replace_column
+from tests.member.support import ROW_COUNT, WindowBank
+from tests.member.test_renamed_files import count_excluded_rows
 
 
 def mark_known_issue(reason):
@@ -69,30 +68,6 @@ def test_findings_do_not_separate_two_shares_within_one_quarter(tmp_path):
     assert report_findings(75) == report_findings(95)
 
 
-def count_excluded_rows(directory, create_name):
-    """The newest of six days has no labels yet. The second export loses those of day 2."""
-    bank = WindowBank(directory, day_count=0)
-    tables = [bank.draw_table(row_count=ROW_COUNT + day, fraud_count=60) for day in range(6)]
-    for export_index, unlabelled_days in enumerate([{5}, {2, 5}]):
-        shutil.rmtree(directory / "data", ignore_errors=True)
-        (directory / "data").mkdir()
-        for day, table in enumerate(tables):
-            labels = table["label"].to_numpy() & (day not in unlabelled_days)
-            path = directory / "data" / f"{create_name(day, export_index)}.parquet"
-            pq.write_table(replace_column(table, "label", labels), path)
-        bank.run_job()
-    return sum(map(len, tables)) - bank.row_count
-
-
-@pytest.mark.parametrize(
-    "has_day_prefix",
-    [True, pytest.param(False, marks=mark_known_issue("a random name has no predecessor"))],
-)
-def test_renamed_file_that_loses_its_labels_is_not_used(tmp_path, has_day_prefix):
-    def create_name(day, export_index):
-        return (
-            f"day{day}-" * has_day_prefix
-            + np.random.default_rng([day, export_index]).bytes(8).hex()
-        )
-
-    assert count_excluded_rows(tmp_path, create_name) == ROW_COUNT + 2
+@mark_known_issue("a random name with another row count has no predecessor")
+def test_renamed_file_that_gains_rows_and_loses_its_labels_is_not_used(tmp_path):
+    assert count_excluded_rows(tmp_path, has_day_prefix=False, late_row_count=20) == ROW_COUNT + 22

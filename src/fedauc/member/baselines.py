@@ -23,7 +23,7 @@ from fedauc.member.data_history import (
     ProfileRecord,
 )
 from fedauc.member.partition_profiles import CheckState, FindingKey, PartitionProfile, ShiftSizes
-from fedauc.member.renamed_paths import map_renamed_paths
+from fedauc.member.renamed_paths import map_paths_by_row_count, map_renamed_paths
 
 MIN_REWRITTEN_ROW_SHARE = 0.9  # A file with fewer of its earlier rows may hold other days.
 
@@ -50,15 +50,20 @@ class Baselines:
         # The last version of each file that a job with this label used, also under another name.
         self.previous_records: dict[str, PartitionRecord] = {}
         earlier_paths = {item.path for item in used} | {item.path for item in history.faults}
-        successors = map_renamed_paths(earlier_paths, set(by_path))
+        last_records = [
+            item
+            for job in self.recent_jobs[-1:]
+            for item in job.superseded_partitions + job.partitions
+        ]
+        successors = map_paths_by_row_count(
+            {item.path: sum(item.row_counts) for item in last_records},
+            {path: sum(partition.row_counts) for path, partition in by_path.items()},
+        )
+        successors |= map_renamed_paths(earlier_paths, set(by_path))
         for item in used:
             for path in {item.path, successors.get(item.path, item.path)}:
                 self.previous_records[os.fsdecode(path)] = replace(item, path=path)
-        self._last_checksums = {
-            record.checksum
-            for job in self.recent_jobs[-1:]
-            for record in job.superseded_partitions + job.partitions
-        }
+        self._last_checksums = {record.checksum for record in last_records}
         self.faults = [
             replace(fault, path=successors.get(fault.path, fault.path)) for fault in history.faults
         ]

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 
 def map_renamed_paths(earlier_paths: Collection[bytes], paths: set[bytes]) -> dict[bytes, bytes]:
@@ -24,6 +24,27 @@ def map_renamed_paths(earlier_paths: Collection[bytes], paths: set[bytes]) -> di
         if shared and path_counts[shared[-1]] == 1:
             successors |= dict.fromkeys(by_prefix[shared[-1]], path)
     return successors
+
+
+def map_paths_by_row_count(
+    earlier_counts: Mapping[bytes, int], counts: Mapping[bytes, int]
+) -> dict[bytes, bytes]:
+    """Map the paths of an export with random names by their unique row counts.
+
+    A few counts may be equal by chance, so most files must have such a predecessor.
+    """
+
+    def invert_counts(row_counts: Mapping[bytes, int]) -> dict[int, bytes]:
+        path_counts = Counter(row_counts.values())
+        return {count: path for path, count in row_counts.items() if path_counts[count] == 1}
+
+    old, new = invert_counts(earlier_counts), invert_counts(counts)
+    successors = {
+        old[count]: new[count]
+        for count in old.keys() & new.keys()
+        if old[count] not in counts and new[count] not in earlier_counts
+    }
+    return successors if 2 * len(successors) > max(len(counts), 2) else {}
 
 
 def _list_prefixes(path: bytes) -> list[bytes]:
