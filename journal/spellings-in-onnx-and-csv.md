@@ -17,7 +17,5 @@
     before (three alternating runs, hidden and public).
 - **Not fixed** (`tests/known_issues/test_reading_and_export.py`):
   - Standard ONNX cannot fold letters outside ASCII. Leading punctuation of a code, and text that is neither NFC nor NFD, were not attempted.
-  - A second digest for `SS` beside `ß` would make a guessed name 4,096 times likelier instead of 64. Hashing `ß` as `ss` would
-    invalidate stored digests, and trying both hashes would double the chance matches of texts with `ß`. Neither was built.
   - Parquet declares that its integers are text, and CSV cannot.
   - The manual promises that `predict` skips empty rows and scores a total row, and `Total` is also a merchant.

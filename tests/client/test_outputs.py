@@ -159,15 +159,6 @@ def test_predict_warns_of_a_shifted_column(model, table, caplog, change, message
     assert all("column 'amount'" in text and message in text for text in caplog.messages)
 
 
-@pytest.mark.parametrize("sign", [1, -1])
-def test_predict_warns_of_true_that_is_written_as_minus_one(tmp_path, table, caplog, sign):
-    flags = (np.arange(ROW_COUNT) % 5 == 0).astype(int)
-    spec = fit_holdout(tmp_path, set_column(table, "amount", flags)).spec
-    model = create_basis_model(replace(spec, split=Split()), unit_count=96, head_size=12)
-    predict_table(model, set_column(table, "amount", sign * flags))
-    assert ("if -1 means true" in caplog.text) == (sign < 0)
-
-
 def test_evaluate_maps_and_skips_labels_as_the_job_did(model, table):
     labels, is_pending = table["label"].to_numpy(), np.arange(ROW_COUNT) % 3 == 0
     texts = np.where(is_pending, "pending", np.where(labels, "fraud", "legit"))

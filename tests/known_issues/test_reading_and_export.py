@@ -7,8 +7,8 @@ import pytest
 from fedauc.api import export_onnx, predict_table
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
-from tests.client.support import create_basis_model, run_onnx_outputs
-from tests.data.support import fit_holdout
+from tests.client.support import run_onnx_outputs
+from tests.client.test_cell_readings import fit_model
 from tests.data.test_csv_confirmation import read_columns, write_rows
 from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
@@ -17,11 +17,6 @@ SHOPS = [f"Café Straße {index}" for index in range(200)]
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def fit_model(directory, column, values, **settings):
-    table = pa.table({column: values * 6, "label": np.arange(6 * len(values)) % 7 == 0})
-    return create_basis_model(fit_holdout(directory, table, **settings).spec)
 
 
 def fit_csv_feature(directory, cells):
@@ -37,6 +32,7 @@ def fit_csv_feature(directory, cells):
         ("merchant", SHOPS, True, "CAFÉ straße 99"),
         ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
         ("mcc", list(range(5400, 5440)), True, "'5411"),
+        ("mcc", list(range(5400, 5600)), True, "\t5599"),
     ],
 )
 def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_public, text):
@@ -45,13 +41,6 @@ def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_publi
     table = pa.table({column: [text]})
     actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
     np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5)
-
-
-@expect_failure("a digest has one length of its text")
-def test_hidden_value_matches_its_upper_case(tmp_path):
-    model = fit_model(tmp_path, "merchant", SHOPS)
-    scores = predict_table(model, pa.table({"merchant": [SHOPS[99], SHOPS[99].upper()]}))
-    assert scores[0] == pytest.approx(scores[1], abs=1e-5)
 
 
 @expect_failure("integers that a Parquet file stores as text are codes")
@@ -85,16 +74,8 @@ def test_first_row_with_a_word_as_its_amount_is_not_published_as_column_names(tm
     assert "CSV header" in result, f"the column names are {result}"
 
 
-@expect_failure("-1 is also a code for unknown, and encodes as the lowest knot")
-def test_true_that_is_written_as_minus_one_scores_as_true(tmp_path):
-    model = fit_model(tmp_path, "is_foreign", [0, 0, 0, 0, 1])
-    scores = predict_table(model, pa.table({"is_foreign": [1, -1]}))
+@expect_failure("-1 is also a code for unknown, and a graph cannot refuse a cell")
+def test_onnx_scores_true_that_is_written_as_minus_one_as_true(tmp_path):
+    export_onnx(fit_model(tmp_path, "is_foreign", [0, 0, 0, 0, 1]), tmp_path / "model.onnx")
+    scores = run_onnx_outputs(tmp_path / "model.onnx", pa.table({"is_foreign": [1, -1]}))["score"]
     assert scores[1] == pytest.approx(scores[0], abs=1e-5)
-
-
-@expect_failure("the check reads the lowest of 16 quantiles")
-def test_predict_warns_of_a_rare_true_that_is_written_as_minus_one(tmp_path, caplog):
-    flags = (np.arange(1000) % 100 == 0).astype(int)
-    model = fit_model(tmp_path, "is_foreign", flags.tolist())
-    predict_table(model, pa.table({"is_foreign": -flags}))
-    assert "if -1 means true" in caplog.text

@@ -18,6 +18,7 @@ from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.client.onnx_spellings import (
     add_plain_codes,
     convert_to_lower_case,
+    fold_sharp_s,
     lower_ascii,
     strip_spaces,
 )
@@ -56,14 +57,18 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
             numeric[offset], numbers[offset] = feature.quantity, _add_codes(builder, text)
 
     blocks = _add_numeric_features(builder, numeric, list(numbers.values())) if numeric else {}
-    hashed_columns = [
-        texts[f.column] for f in categorical.values() if f.get_matcher().indexes_by_digest
-    ]
-    hashes = add_value_hashes(builder, hashed_columns) if hashed_columns else {}
+    hashed_texts = {
+        f.column: fold_sharp_s(builder, texts[f.column]) if f.folds_sharp_s else texts[f.column]
+        for f in categorical.values()
+        if f.get_matcher().indexes_by_digest
+    }
+    hashes = add_value_hashes(builder, list(hashed_texts.values())) if hashed_texts else {}
     for offset, feature in categorical.items():
         indexes = _add_listed_indexes(builder, feature, text := texts[feature.column])
         if digests := feature.get_matcher().indexes_by_digest:
-            indexes = add_digest_indexes(builder, indexes, hashes[text], digests)
+            indexes = add_digest_indexes(
+                builder, indexes, hashes[hashed_texts[feature.column]], digests
+            )
         blocks |= _add_categorical_feature(builder, feature, offset, indexes)
     order = np.argsort(np.concatenate(list(blocks.values())))
     matrix = builder.add_node("Concat", *blocks, axis=0)
@@ -224,6 +229,7 @@ def _list_spellings(value: str) -> list[str]:
     if value == MISSING_CATEGORY:
         return [change(text) for text in MISSING_SPELLINGS for change in _CASE_CHANGES]
     if (digits := compute_key(value)).isdecimal():
-        return [value, f"{digits}.0", f"{digits}.00", *map(digits.zfill, range(1, 17))]
+        decimals = (digits + suffix for suffix in (".0", ".00", ",0", ",00"))
+        return [value, *decimals, *map(digits.zfill, range(1, 17))]
     texts = value, value.strip(), normalize("NFC", value.strip()), normalize("NFD", value.strip())
     return [change(text) for text in texts for change in _CASE_CHANGES]

@@ -7,6 +7,7 @@ from onnx import TensorProto
 
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.data.spellings import JAVA_CODE, compute_key
+from fedauc.data.value_digests import MAX_SHARP_S_COUNT
 
 _MAX_GROUP_COUNT = 5  # A float64 holds every integer of 15 digits.
 _GROUP_SEPARATORS = ",' "
@@ -53,6 +54,19 @@ def add_plain_codes(
     code_count = add_node("ReduceSum", builder.add_cast(is_code))
     has_codes = builder.add_cast(code_count, TensorProto.BOOL)
     return builder.replace_if(has_codes, text, rewrite_codes, TensorProto.STRING)
+
+
+def fold_sharp_s(builder: GraphBuilder, text: str) -> str:
+    """Mirror the replacement in `hash_value`."""
+    add_node, count = builder.add_node, MAX_SHARP_S_COUNT
+    parts = _split_texts(builder, text, "ß".join("?" * (count + 1)), delimiter="ß", maxsplit=count)
+    result = add_node("Gather", parts, builder.add_integers(0), axis=1)
+    for index in range(1, count + 1):
+        part = add_node("Gather", parts, builder.add_integers(index), axis=1)
+        part = add_node("StringConcat", builder.add_constant(["ss"], object), part)
+        has_part = add_node("RegexFullMatch", text, pattern=f"(?s)(?:[^ß]*ß){{{index}}}.*")
+        result = add_node("Where", has_part, add_node("StringConcat", result, part), result)
+    return result
 
 
 def strip_spaces(builder: GraphBuilder, text: str) -> str:

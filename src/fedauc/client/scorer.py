@@ -14,12 +14,13 @@ import pyarrow as pa
 
 from fedauc.algorithms.column_effects import compute_column_effects
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
+from fedauc.client.flag_check import FlagCheck
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import find_shifts
-from fedauc.data.profiling import PROFILE_ROW_COUNT, list_negative_flags, profile_sample
+from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
 from fedauc.data.read_ahead import Result
 from fedauc.data.released_statistics import complete_statistics
 from fedauc.data.sampling import RowSampler
@@ -57,6 +58,7 @@ class Scorer:
     ) -> Iterator[tuple[Batch, Result]]:
         """Yield in input order, then log a warning for each shift from the held-out table."""
         sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
+        flag_check = FlagCheck(self.spec)
 
         def process_batch(batch: Batch) -> Result:
             return process_inputs(source.encode_batch(batch))
@@ -68,15 +70,10 @@ class Scorer:
         batches = source.read_batches()
         for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
             sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
+            flag_check.add_batch(batch)
             yield batch, result
-        statistics = profile_sample(sampler, self.spec)
-        for column in list_negative_flags(statistics, self.spec):
-            logger.warning(
-                "%s: column %r has negative values, which score as 0, but the model's held-out "
-                "table has only 0 and 1; if -1 means true, export it as 1",
-                *(source.path, column),
-            )
-        shifts = find_shifts(statistics, complete_statistics(self.spec))
+        flag_check.report_ambiguous_cells()
+        shifts = find_shifts(profile_sample(sampler, self.spec), complete_statistics(self.spec))
         for (_, column), shift in shifts.items():
             logger.warning(
                 "%s: column %r: %s the model's held-out table",

@@ -50,6 +50,9 @@ class CategoricalColumn:
         if not (parent and _has_java_spellings(parent, counts)):
             counts = _expand_java_codes(counts)
             self._has_long_codes |= any(map(_LONG_CODE.fullmatch, counts))
+        self._folds_sharp_s = any("ß" in text or "SS" in text for text in counts)
+        if parent and parent.get_matcher().indexes_by_digest:
+            self._folds_sharp_s = parent.folds_sharp_s
         self._counts, self._parent = counts, parent
         # `counts` is empty for a column of identifiers, whose inherited texts must all be hidden.
         self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total() or 1)
@@ -93,10 +96,10 @@ class CategoricalColumn:
         )
         width = len(parent.categories)
         feature = replace(parent, categories=updated[:width], lookup_values=updated[width:])
-        return self.mark_hidden_codes(feature)
+        return self.mark_hidden_spellings(feature)
 
-    def mark_hidden_codes(self, feature: CategoricalFeature) -> CategoricalFeature:
-        """Set `has_hidden_point_codes` and `has_long_codes`, which the digests do not show."""
+    def mark_hidden_spellings(self, feature: CategoricalFeature) -> CategoricalFeature:
+        """Set the fields that describe the spellings of the hidden values."""
         matcher = feature.get_matcher()
         has_codes = any(
             re.match(POINT_GROUPED_CODE, text) and matcher.find_digest(text)
@@ -107,6 +110,7 @@ class CategoricalColumn:
         return replace(
             feature,
             has_hidden_point_codes=has_codes or is_inherited,
+            folds_sharp_s=self._folds_sharp_s and bool(matcher.indexes_by_digest),
             has_long_codes=self._has_long_codes and bool(matcher.indexes_by_digest),
         )
 
@@ -121,13 +125,13 @@ class CategoricalColumn:
         """None replaces a text that has the digest of an earlier one."""
         row_counts: Counter[int] = Counter()  # By hash: `values` have the parent's spellings.
         for text in self.texts.values():
-            if (text_hash := hash_value(text)) is not None:
+            if (text_hash := hash_value(text, self._folds_sharp_s)) is not None:
                 row_counts[text_hash] += self._counts[text]
         hashes = {
             value: value_hash
             for value in values
             if isinstance(value, str)
-            and (value_hash := hash_value(value)) is not None
+            and (value_hash := hash_value(value, self._folds_sharp_s)) is not None
             and row_counts[value_hash] < self._min_listed_rows
             and compute_key(value) not in _BOOLEAN_KEYS
             and not _UNUSED_VALUE.fullmatch(value)
@@ -165,7 +169,7 @@ def create_categorical_features(
                 for part in (values[:width], values[width:])
             )
             feature = CategoricalFeature(name, categories, lookup_values)
-            features.append(column.mark_hidden_codes(feature))
+            features.append(column.mark_hidden_spellings(feature))
     return features
 
 

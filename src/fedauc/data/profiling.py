@@ -57,20 +57,6 @@ def profile_table(
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 
 
-def list_negative_flags(statistics: TableStatistics, spec: FeatureSpec) -> list[str]:
-    """Return the 0/1 features that have negative values. -1 may mean true, or unknown."""
-    names = [
-        feature.column
-        for feature in spec.features
-        if not isinstance(feature, CategoricalFeature) and feature.knots == (0, 1)
-    ]
-    keys = list(map(normalize_column_name, names))
-    holdout = (spec.statistics or TableStatistics(0, {})).create_profile(keys).values
-    lowest_quantiles = statistics.create_profile(keys).values[:, QUANTILES.start]
-    is_flagged = (holdout[:, DISTINCT] == 2) & (lowest_quantiles < 0)
-    return [name for name, is_selected in zip(names, is_flagged, strict=True) if is_selected]
-
-
 def profile_sample(sampler: RowSampler, spec: FeatureSpec) -> TableStatistics:
     """Drains `sampler`."""
     batches = [batch for batch, _ in sampler.drain_sample()]

@@ -101,6 +101,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     quantity: NumericFeature | None = None
     has_hidden_point_codes: bool = False  # Such as `5.012`, whose point separates no digit groups.
     has_long_codes: bool = False  # Of 8 or more digits, beside digests. See `expand_java_code`.
+    folds_sharp_s: bool = False  # Whether the digests are of texts with `ss` in place of `ß`.
 
     def __post_init__(self) -> None:
         values = self.categories + self.lookup_values
@@ -119,7 +120,9 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
 
     def get_matcher(self) -> ValueMatcher:
         """Its indexes are those of `categories`, followed by those of `lookup_values`."""
-        return _get_matcher(self.categories + self.lookup_values, self.has_long_codes)
+        return _get_matcher(
+            self.categories + self.lookup_values, self.has_long_codes, self.folds_sharp_s
+        )
 
 
 Feature = NumericFeature | CategoricalFeature

@@ -24,6 +24,7 @@ from fedauc.data.spellings import (
 )
 
 CHANCE_MATCH_RATIO = 64
+MAX_SHARP_S_COUNT = 4  # An ONNX graph needs nodes for each one that it replaces in a text.
 HASH_MODULUS = 2**31 - 1
 POSITION_FACTORS = tuple(mmh3.hash(str(index), signed=False) % HASH_MODULUS for index in range(256))
 
@@ -33,7 +34,10 @@ Value = str | int  # A listed text, or the digest of a hidden one.
 class ValueMatcher:
     """Finds the listed value that a text spells, or else the hidden one with its digest."""
 
-    def __init__(self, values: Sequence[Value], has_long_codes: bool = False) -> None:
+    def __init__(
+        self, values: Sequence[Value], has_long_codes: bool = False, folds_sharp_s: bool = False
+    ) -> None:
+        self._folds_sharp_s = folds_sharp_s
         self.listed = CategoryMatcher(values)
         self.indexes_by_digest = {v: index for index, v in enumerate(values) if isinstance(v, int)}
         self._bit_counts = list_bit_counts(self.indexes_by_digest)
@@ -57,7 +61,7 @@ class ValueMatcher:
         """Return the digest that matches a text, or every text of an equal or longer digest."""
         if isinstance(value, int):
             value_hash, max_bit_count = value, value.bit_length() - 1
-        elif (text_hash := hash_value(value)) is not None:
+        elif (text_hash := hash_value(value, self._folds_sharp_s)) is not None:
             value_hash, max_bit_count = text_hash, max(self._bit_counts, default=0)
         else:
             return None
@@ -71,8 +75,10 @@ def hash_character(character: str) -> int:
 
 
 @lru_cache(maxsize=1 << 16)  # Each batch has most of the merchants again.
-def hash_value(text: str) -> int | None:
+def hash_value(text: str, folds_sharp_s: bool = False) -> int | None:
     """Return a hash of the text's key, or None for a missing value."""
+    if folds_sharp_s:
+        text = text.replace("ß", "ss", MAX_SHARP_S_COUNT)
     key = fold_text(unicodedata.normalize("NFC", text))
     if key in MISSING_SPELLINGS:
         return None

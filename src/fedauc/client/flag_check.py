@@ -1,0 +1,51 @@
+"""Finds -1 in a column of 0 and 1, where it would score as 0.
+
+Access and VBA write true as -1, and other exports write an unknown value so.
+"""
+
+import logging
+
+from fedauc.data.batch import Batch
+from fedauc.data.errors import DataError
+from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
+
+logger = logging.getLogger(__name__)
+
+_REASON = (
+    "the model's held-out table has only 0 and 1; if -1 means true, export it as 1, and if it "
+    "means unknown, as an empty cell"
+)
+
+
+class FlagCheck:
+    """Call `report_ambiguous_cells` after a table's last batch."""
+
+    def __init__(self, spec: FeatureSpec) -> None:
+        statistics = spec.statistics.columns if spec.statistics else {}
+        self._columns = [
+            feature.column
+            for feature in spec.features
+            if isinstance(feature, NumericFeature)
+            and feature.knots == (0, 1)
+            and any(feature.outputs)
+            and (column := statistics.get(normalize_column_name(feature.column)))
+            and column.distinct_count <= 2
+        ]
+        self._columns_with_one: set[str] = set()
+        self._errors: dict[str, DataError] = {}  # Each names its column's first -1.
+
+    def add_batch(self, batch: Batch) -> None:
+        for column in self._columns:
+            numbers = batch.read_numbers(column)
+            if (numbers == 1).any():
+                self._columns_with_one.add(column)
+            if column not in self._errors and (is_ambiguous := numbers == -1).any():
+                index = int(is_ambiguous.argmax())
+                self._errors[column] = batch.create_cell_error(_REASON, column, index)
+
+    def report_ambiguous_cells(self) -> None:
+        """Beside 1, -1 is not the table's spelling of true, so it gives only a warning."""
+        for column, error in self._errors.items():
+            if column not in self._columns_with_one:
+                raise error
+            logger.warning("%s; it scores as 0", error)

@@ -1,0 +1,70 @@
+"""A cell in another export's form scores as the held-out table's does, or is refused."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import export_onnx, predict_table
+from fedauc.data.errors import DataError
+from fedauc.data.loading import read_holdout
+from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.value_digests import hash_value, truncate_hash
+from tests.client.support import create_basis_model, run_onnx_outputs
+from tests.data.support import fit_holdout
+
+SHOPS = [name.format(n) for name in ("Straße {}", "{} Große Maß", "Shop {}") for n in range(70)]
+
+
+def fit_model(directory, column, values, **settings):
+    table = pa.table({column: values * 6, "label": np.arange(6 * len(values)) % 7 == 0})
+    return create_basis_model(fit_holdout(directory, table, **settings).spec)
+
+
+def assert_equal_scores(directory, model, cells, other_cells):
+    (column,) = model.feature_spec.column_names
+    export_onnx(model, directory / "model.onnx")
+    expected = predict_table(model, pa.table({column: cells}))
+    assert len(set(expected)) > len(cells) / 2
+    for table in pa.table({column: cells}), pa.table({column: other_cells}):
+        np.testing.assert_array_equal(predict_table(model, table), expected)
+        actual = run_onnx_outputs(directory / "model.onnx", table)["score"]
+        np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("convert_case", [str, str.upper])
+def test_hidden_value_matches_its_upper_case(tmp_path, convert_case):
+    model = fit_model(tmp_path, "merchant", list(map(convert_case, SHOPS)))
+    cells = [*SHOPS, "", "ß", "ßßßß"]
+    assert_equal_scores(tmp_path, model, cells, list(map(str.upper, cells)))
+
+
+def test_warm_start_keeps_digests_of_unfolded_texts(tmp_path):
+    digests = tuple(truncate_hash(hash_value(text), 24) for text in SHOPS)
+    parent = FeatureSpec((CategoricalFeature("merchant", digests),))
+    table = pa.table({"merchant": SHOPS * 6, "label": np.arange(6 * len(SHOPS)) % 7 == 0})
+    pq.write_table(table, path := tmp_path / "holdout.parquet")
+    (feature,) = read_holdout(path, "label", FeatureSettings(), parent_spec=parent).spec.features
+    assert list(map(feature.get_matcher().find_index, SHOPS)) == list(range(len(SHOPS)))
+
+
+def test_public_code_matches_with_a_decimal_comma(tmp_path):
+    codes = list(map(str, range(5400, 5600)))
+    model = fit_model(tmp_path, "mcc", codes, public=("mcc",))
+    assert_equal_scores(tmp_path, model, codes, [f"{code},00" for code in codes])
+
+
+def test_unseen_integers_in_parquet_text_score_by_their_number(tmp_path):
+    model = fit_model(tmp_path, "count", list(map(str, range(0, 80, 2))), public=("count",))
+    assert len(set(predict_table(model, pa.table({"count": ["3", "41", "77"]})))) == 3
+
+
+@pytest.mark.parametrize("period", [5, 100, 900])
+def test_true_that_is_written_as_minus_one_is_refused(tmp_path, caplog, period):
+    flags = (np.arange(1000) % period == 3).astype(int)
+    model = fit_model(tmp_path, "is_foreign", flags.tolist())
+    with pytest.raises(DataError, match=r"row 4, column 'is_foreign'.*if -1 means true"):
+        predict_table(model, pa.table({"is_foreign": -flags}))
+    for last_cell in 0, -1:
+        predict_table(model, pa.table({"is_foreign": [*flags, last_cell]}))
+        assert ("if -1 means true" in caplog.text) == (last_cell < 0)
