@@ -1,6 +1,7 @@
+import asyncio
 import shutil
 import tempfile
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -8,6 +9,7 @@ import pytest
 
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
+from fedauc.client.async_cluster import AsyncCluster
 from fedauc.deployment.config import ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import (
     Applicant,
@@ -18,6 +20,7 @@ from fedauc.deployment.provisioning import (
 from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import RevocationList
+from fedauc.rounds.records import MembersEnrolled, decode_record
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 
 
@@ -51,6 +54,73 @@ def test_stale_roster_revokes_later_certificates_and_keeps_a_replaced_key(cluste
     assert "3 certificate(s)" in cluster.run_command("revoke", cluster.directory, "leaving").stdout
     assert set(cluster.get_leader().revoked_serials) >= set(serials)
     assert {"leaving", "rekeyed"} & set(publish_roster(cluster)) == {"rekeyed"}
+
+
+def test_stale_roster_revokes_later_names_and_keys(cluster, tmp_path):
+    directory = cluster.directory
+    enroll_member(cluster, "early")
+    shutil.copy(directory / "operator" / "roster.json", tmp_path)
+    revoke_identity(directory, "early")
+    serials = {name: enroll_member(cluster, name) for name in ("early", "late")}
+    publish_roster(cluster)
+    shutil.copy(tmp_path / "roster.json", directory / "operator")
+    for name, serial in serials.items():
+        assert cluster.run_command("revoke", directory, name).returncode == 0
+        assert serial in cluster.get_leader().revoked_serials
+        key_path = directory / "members" / name / "key.pem"
+        revoked_key = key_path.read_bytes()
+        enroll_member(cluster, name)
+        assert key_path.read_bytes() != revoked_key
+    assert "no member named 'typo'" in cluster.run_command("revoke", directory, "typo").stderr
+
+
+def test_submission_with_a_stale_roster_keeps_the_newer_ceilings(cluster):
+    async def list_logged_ceilings():
+        with closing(AsyncCluster(cluster.directory / "operator", TIMEOUT_SECONDS)) as client:
+            records = [decode_record(entry) async for entry in client.iterate_records()]
+        members = [
+            m for item in records if isinstance(item, MembersEnrolled) for m in item.enrollments
+        ]
+        return [member.row_ceilings[0] for member in members if member.name == "limited"]
+
+    path, rosters = cluster.directory / "operator" / "roster.json", []
+    for ceiling in (3000, 200, 100):
+        enroll_members(cluster.directory, [("limited", (ceiling, 10))])
+        rosters.append(path.read_bytes())
+        publish_roster(cluster)
+    for roster in rosters:
+        path.write_bytes(roster)
+        assert "limited" in publish_roster(cluster)
+    assert asyncio.run(list_logged_ceilings()) == [3000, 200, 100]
+
+
+@pytest.mark.parametrize(("role", "name"), [("replica", "1"), ("member", "bank")])
+def test_revocation_keeps_a_replacement_that_is_enrolled_while_it_waits(
+    tmp_path, monkeypatch, role, name
+):
+    def enroll_replacement(*_):
+        enroll_applicants(tmp_path, [Applicant(role, name)])
+        certificates = load_roster(tmp_path / "operator").list_certificates(role, name)
+        return [item.identity.serial for item in certificates]
+
+    create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])
+    enroll_members(tmp_path, [("bank", None)])
+    monkeypatch.setattr(Cluster, "revoke", revoke := Mock())
+    monkeypatch.setattr(Cluster, "list_serials", enroll_replacement)
+    revoke_identity(tmp_path, name, role)
+    revoke.assert_called_once_with(load_roster(tmp_path / "operator").list_revoked_serials())
+
+
+def test_repeated_revocation_covers_a_certificate_that_the_roster_lacks(tmp_path, monkeypatch):
+    create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
+    enroll_members(tmp_path, [("bank", None)])
+    mark_revoked(tmp_path / "operator", "member", "bank")
+    enroll_members(tmp_path, [("bank", None)])
+    monkeypatch.setattr(Cluster, "revoke", revoke := Mock())
+    monkeypatch.setattr(Cluster, "list_serials", Mock(return_value=[1000]))
+    with pytest.raises(FedaucError, match="is now confirmed"):
+        revoke_identity(tmp_path, "bank")
+    revoke.assert_called_with([1000])
 
 
 def test_submission_completes_an_unconfirmed_revocation(cluster):

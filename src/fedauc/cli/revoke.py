@@ -27,18 +27,32 @@ def revoke_identity(
     from fedauc.deployment.roster import (
         clear_pending_revocations,
         list_superseded_revocations,
+        load_roster,
         mark_revoked,
     )
     from fedauc.transport.endpoints import CredentialsRejectedError
 
     config = load_operator_config(directory / "operator")
     is_only_replica = role == "replica" and len(config.replicas) == 1
+
+    def list_roster_serials() -> set[int]:
+        certificates = load_roster(config.directory).list_certificates(role, name)
+        return {item.identity.serial for item in certificates}
+
+    def revoke_unknown_serials(cluster: Cluster) -> list[int]:
+        """A roster from a backup lacks the certificates that were issued after it."""
+        # The roster is read last, so that it has a replacement that was enrolled meanwhile.
+        if serials := sorted(set(cluster.list_serials(role, name)) - list_roster_serials()):
+            cluster.revoke(serials)
+        return serials
+
     # The client reads the roster before its change, so that it still informs a revoked replica.
     with Cluster(config.directory) as cluster:
         if serials := list_superseded_revocations(config.directory, role, name):
             # This may repeat the unconfirmed command, or aim at the new key. The operator decides.
             try:
                 cluster.revoke(serials)
+                revoke_unknown_serials(cluster)
                 outcome = "is now confirmed"
             except FedaucError as error:
                 outcome = f"is still not confirmed ({error})"
@@ -47,13 +61,12 @@ def revoke_identity(
                 f"the earlier revocation of {role} {name} {outcome}. The certificate that was "
                 "enrolled after it is NOT revoked; run the command again only to revoke that too"
             )
-        serials = mark_revoked(config.directory, role, name)
+        is_unlisted = role == "member" and not list_roster_serials()
+        serials = revoke_unknown_serials(cluster) if is_unlisted else []
+        serials = serials or mark_revoked(config.directory, role, name)
         try:
             cluster.revoke(serials)
-            # A roster from a backup lacks the certificates that were issued after it.
-            if unknown_serials := sorted(set(cluster.list_serials(role, name)) - set(serials)):
-                cluster.revoke(unknown_serials)
-                serials += unknown_serials
+            serials = serials + revoke_unknown_serials(cluster)
         except FedaucError as error:
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
             # An operator who repeats its own revocation is confirmed by the refusal.

@@ -15,8 +15,10 @@
 import secrets
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
@@ -130,6 +132,7 @@ def enroll_applicants(
             for item in roster.certificates
             if item.identity.serial in revoked_serials
         }
+        unlisted_serials = revoked_serials - {item.identity.serial for item in roster.certificates}
         key_owners = defaultdict(set)
         for item in roster.certificates:
             key_owners[item.public_key].add((item.identity.role, item.identity.name))
@@ -140,6 +143,13 @@ def enroll_applicants(
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
+            # A roster from a backup lacks a later key, whose serial may be revoked.
+            with suppress(OSError, FedaucError):
+                stored_certificate = read_certificate(config.directory / CERTIFICATE_FILE)
+                if stored_certificate.serial_number in unlisted_serials:
+                    revoked_keys.add(
+                        encode_public_key(cast(PublicKey, stored_certificate.public_key()))
+                    )
             public_key, changes = _select_key(
                 applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
