@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 import tarfile
+import time
 import tomllib
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -18,6 +19,16 @@ from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_members
 
 JOB_IDS = 1, 2, 3  # In every fixture. The last one was running.
+OUTAGE_SECONDS = 600  # From a fixture's last version to the start of the upgraded replicas.
+# A job fails after `round_deadline_seconds` by the wall clock, so a replica's clock must not show
+# the fixture's age.
+REPLICA_SCRIPT = """
+import time
+get_time = time.time
+time.time = lambda: get_time() + {clock_offset}
+from fedauc.cli.main import main
+main()
+"""
 
 
 def extract_fixture(release, directory):
@@ -35,6 +46,8 @@ def read_expected(root):
 def run_fixture(root, cancels_job=False):
     """Yield a client, once the job that was running has ended."""
     directory = root / "deployment"
+    start_time = read_expected(root)["versions"][-1]["created_at"] + OUTAGE_SECONDS
+    script = REPLICA_SCRIPT.format(clock_offset=start_time - time.time())
     with ExitStack() as stack:
         port_names = "member_port", "control_port", "dashboard_port"
         ports = [{name: reserve_port(stack) for name in port_names} for _ in range(3)]
@@ -44,7 +57,7 @@ def run_fixture(root, cancels_job=False):
                 address.update(free_ports)
             path.write_text(tomli_w.dumps(fields))
         for replica_directory in (directory / "replicas").iterdir():
-            command = [sys.executable, "-m", "fedauc", "coordinator", replica_directory]
+            command = [sys.executable, "-c", script, "coordinator", replica_directory]
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
         if cancels_job:
