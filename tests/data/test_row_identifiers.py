@@ -101,6 +101,34 @@ def test_renumbered_rows_are_still_recognized(tmp_path, has_timestamps, id_step,
     assert "have changed" in read_table(tmp_path, changed, promoted_spec=spec).baseline_error
 
 
+def rewrite_identifiers(table, id_format):
+    ids = list(map(id_format.format, table[ID_COLUMN].to_pylist()))
+    times = [f"{time:%m/%d/%Y %H:%M:%S}" for time in table["created_at"].to_pylist()]
+    return replace_column(replace_column(table, ID_COLUMN, ids), "created_at", times)
+
+
+def create_overlapping_windows(seed):
+    days = [add_timestamps(create_card_day(seed, day, 400, 1600)) for day in range(1, 6)]
+    return pa.concat_tables(days[:3]), pa.concat_tables(days[2:])
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("id_format", ["{:.5E}", "T-{}"])
+def test_shared_rows_are_recognized_after_both_identifiers_were_rewritten(
+    tmp_path, seed, id_format
+):
+    old, new = create_overlapping_windows(seed)
+    spec, rewritten = read_table(tmp_path, old).spec, rewrite_identifiers(new, id_format)
+    assert count_excluded_rows(spec, rewritten) == count_excluded_rows(spec, new) > 0
+
+
+def test_change_is_detected_after_a_spreadsheet_rounded_the_ids(tmp_path, id_format="{:.5E}"):
+    old, new = create_overlapping_windows(0)
+    spec, changed = read_table(tmp_path, old).spec, scale_columns(new, ["amount"])
+    holdout = read_table(tmp_path, rewrite_identifiers(changed, id_format), promoted_spec=spec)
+    assert "have changed" in holdout.baseline_error
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_row_numbers_do_not_make_a_new_table_shared(tmp_path, seed):
     old, new = (renumber_rows(create_day(seed, day, 700), 0) for day in range(2))

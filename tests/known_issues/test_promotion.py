@@ -1,10 +1,12 @@
 import numpy as np
 import pytest
 
+from fedauc.algorithms.comparison import Estimate
 from fedauc.rounds.member_evidence import estimate_member_auc
 from fedauc.rounds.promotion import MAX_AUC_LOSS
 from fedauc.training.settings import TrainingSettings
 from tests.client.test_table_verdicts import create_models, create_table, list_verdicts
+from tests.rounds import test_promotion
 from tests.rounds.harness import System, generate_rows
 from tests.rounds.test_member_auc import encode_entries
 from tests.rounds.test_promotion_alerts import FEATURES, run_job
@@ -60,3 +62,13 @@ def test_false_scores_of_a_single_clipped_class_within_the_usual_range_are_named
         updates[0].score_codes[0][:] = np.median(updates[1].score_codes[1])
         named.update(finding.member_index for finding in job.apply_updates(updates).findings)
     assert named == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short job has one usable round")
+def test_sampling_error_of_one_round_does_not_prevent_a_promotion(monkeypatch):
+    test_promotion.run_job(system := System(test_promotion.ROW_COUNTS))
+    difference = Estimate(0, 0.001, -0.002, 0.002)
+    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    test_promotion.run_job(system, warm_start_version=4, rounds=3)
+    aucs = (0.83,) * 4 + (0.822, 0.822, 0.819)
+    assert test_promotion.review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedauc.client.evaluation import evaluate_model
 from testing.card_tables import ID_COLUMN
 from tests.client.support import create_basis_model
+from tests.data import test_row_identifiers
 from tests.data.support import replace_column
 from tests.data.test_lineage import NUMBER_COLUMNS, create_table, list_report_rows, read_table
 from tests.data.test_lineage_histories import (
@@ -112,3 +113,19 @@ def test_minority_of_shared_fraud_rows_is_recognized_after_a_renumbering(tmp_pat
     assert evaluate_model(
         create_basis_model(read_table(tmp_path, old).spec), table
     ).excluded_row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all IDs and timestamps look new")
+def test_change_is_detected_after_both_identifiers_were_rewritten(tmp_path):
+    test_row_identifiers.test_change_is_detected_after_a_spreadsheet_rounded_the_ids(
+        tmp_path, "T-{}"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a large burst stays together")
+def test_growth_of_a_burst_of_equal_fraud_rows_moves_none_of_them(tmp_path):
+    labels = (table := create_table(0))["label"].to_numpy()
+    indexes = np.r_[np.arange(len(table)), [labels.argmin()] * 60, [labels.argmax()] * 80]
+    table = replace_column(table.take(indexes), "label", np.r_[labels, [True] * 140])
+    expected, hashes = (read_table(tmp_path, item).row_hashes for item in (table[:-40], table))
+    assert np.array_equal(hashes[:-40], expected)

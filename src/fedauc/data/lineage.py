@@ -41,6 +41,7 @@ from fedauc.data.split import (
     DIGEST_MODULUS,
     DIGEST_SIZE,
     MIN_DIGEST_COUNT,
+    ROW_DIGEST_COUNT,
     ClassSketch,
     IdentifierSketch,
     KeySketch,
@@ -299,10 +300,25 @@ class RowTracer:
             if (rows := self._match_cell_bits(identifier)) is not None:
                 has_hidden_rows = int(np.count_nonzero(~is_trained[rows])) >= MIN_MATCH_COUNT
                 return _Evidence(True, has_hidden_rows), _Recurrence.CONFIRMED
-            is_new.append(not has_matches and not recurring_share)
-        if not is_new or not all(is_new):
+            is_new.append(not (has_matches or recurring_share or _has_few_values(digests)))
+        if not is_new or not all(is_new) or self._resembles_sliding_window(table):
             return evidence, _Recurrence.UNKNOWN
         return evidence, _Recurrence.CONFIRMED if len(is_new) > 1 else _Recurrence.LIKELY
+
+    def _resembles_sliding_window(self, table: TrainedTable) -> bool:
+        """Return whether whole fraud rows match as often as legitimate ones, which recur more.
+
+        New identifiers then prove nothing, because an export may have rewritten all of them.
+        """
+        rates, variance = {}, 0.0
+        for sketch in table.sketch.classes:
+            digests = self._get_class_digests(table.rules[0], sketch.is_fraud)
+            is_match = _mark_members(decode_digests(sketch.digests), digests)
+            collision_rate = min(sketch.collision_rate, MAX_ROW_COLLISION_RATE)
+            if _is_significant(is_match, collision_rate, MIN_MATCH_COUNT):
+                rates[sketch.is_fraud] = is_match.mean()
+                variance += float(is_match.var()) / len(is_match)
+        return len(rates) == 2 and bool(rates[False] - rates[True] <= 2 * np.sqrt(variance))
 
     def _match_cell_bits(self, identifier: IdentifierSketch) -> NDArray[np.intp] | None:
         """Return the rows with a sampled ID, if unchanged columns show that they are shared.
@@ -517,6 +533,12 @@ def _classify_key_match(
     elif not is_fraud:
         return True, False
     return share > min(max_share, MAX_RECURRING_KEY_SHARE), is_fraud and share > max_share
+
+
+def _has_few_values(sorted_digests: Hashes) -> bool:
+    """Return whether an identifier is no longer one, as after a spreadsheet has rounded it."""
+    sample = sorted_digests[:: max(len(sorted_digests) // ROW_DIGEST_COUNT, 1)]
+    return count_distinct(sample) <= MIN_IDENTIFIED_SHARE * len(sample)
 
 
 def _mark_members(digests: Hashes, sorted_digests: Hashes) -> Mask:
