@@ -142,6 +142,7 @@ class AsyncCluster:
         await self._call_leader(api.PromoteVersion(version, uuid.uuid4().hex), NoneType)
 
     async def get_model(self, version: int | None = None) -> TrainedModel:
+        """`version=None` selects the newest version; `Cluster` resolves the promoted one."""
         stored = await self._call_leader(api.GetModel(version), StoredModel)
         return TrainedModel(**msgspec.structs.asdict(stored))
 

@@ -19,6 +19,7 @@ from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import FloatArray, Model, ModelSettings, ModuleSignature
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
+from fedauc.arguments import list_names
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
@@ -75,7 +76,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
 
     def create_network(self, allowed_modules: Collection[str] = ()) -> Model:
         module = self.model_settings.module
-        if module and module not in allowed_modules:
+        if module and module not in list_names(allowed_modules):
             raise ModelFileError(
                 f"the model runs the Python code {module!r}; "
                 f"if you trust it, pass --allow-module {module} (allowed_modules in Python)"
@@ -112,7 +113,7 @@ def save_model(
     is_durable: bool = True,
 ) -> None:
     """Only a module knows its parameter names. If it is not allowed, write one flat tensor."""
-    if model.model_settings.module in (None, *allowed_modules):
+    if model.model_settings.module in (None, *list_names(allowed_modules)):
         tensors = model.split_weights(model.create_network(allowed_modules))
     else:
         tensors = {_FLAT_TENSOR_NAME: model.get_weights()}

@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.arguments import list_names
 from fedauc.client.explanation import Explainer
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
@@ -97,6 +98,7 @@ class Predictor:
         self, table: str | Path | pa.Table, kept_columns: Sequence[str]
     ) -> Iterator[pa.Table]:
         """Yield at least one table."""
+        kept_columns = list_names(kept_columns)
         for name in self._empty_columns.keys() & kept_columns:
             raise DataError(f"the kept column {name!r} has the name of an output column")
         source, is_empty = PredictionInput(table, self._scorer.spec, kept_columns), True

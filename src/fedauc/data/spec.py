@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedauc.arguments import reject_string_fields
 from fedauc.data.column_statistics import TableStatistics
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
 from fedauc.data.split import Split
@@ -136,6 +137,7 @@ class LabelValues(msgspec.Struct, frozen=True, kw_only=True):
     skip: tuple[str | int, ...] = ()  # Rows with these labels are not used.
 
     def __post_init__(self) -> None:
+        reject_string_fields(self)
         if bool(self.positive) != bool(self.negative):
             raise ValueError("labels.positive and labels.negative must be given together")
         keys: set[str] = set()
@@ -204,6 +206,7 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     labels: LabelValues = LabelValues()
 
     def __post_init__(self) -> None:
+        reject_string_fields(self)
         listed_columns = [*self.ignore, *self.numeric, *self.categorical]
         _require_distinct_columns(listed_columns)
         if self.spec:

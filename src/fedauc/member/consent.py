@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 import tomli_w
 
+from fedauc.arguments import list_names
 from fedauc.data.spec import TEMPORARY_REASONS, FeatureSpec, normalize_column_name
 from fedauc.deployment.config import JobMinimums, MemberConfig, load_member_config
 from fedauc.errors import FedaucError
@@ -138,6 +139,7 @@ def extend_consent(
 ) -> Consent:
     """Add to the member's labels, columns and waived findings."""
     directory = load_member_config(Path(directory)).directory
+    columns, findings = list_names(columns), list_names(findings)
     for finding in findings:
         if finding.partition(":")[0] not in WAIVABLE_KINDS:
             raise ConsentError(
