@@ -9,6 +9,7 @@
 | Fraud rows | Noise | Recovered | Within twice the error limit | Lowest error |
 |---|---|---|---|---|
 | 24,500, before | None | 76 | | 0.11 |
+| 24,500, repeated with `--sum-noise 0` | None | 45 | 92 | 0.12 |
 | 24,500 | 0.725 of the full deviation | 0 | 0 | 0.55 |
 | 32,500 | None | 0 | 7 | 0.33 |
 
