@@ -88,7 +88,7 @@ class PayloadChecker:
             class_weights = limit_short_batches(
                 class_weights, batch_sizes, self._broadcast, round_rows, member_count
             )
-            weights = self._check_levels(record, class_weights, batch_sizes, is_dominated)
+            weights = self._check_levels(record, payloads, class_weights, batch_sizes, is_dominated)
             self._check_aggregate(record, payloads, weights, batch_sizes)
             self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
@@ -103,6 +103,7 @@ class PayloadChecker:
     def _check_levels(
         self,
         record: VersionCommitted,
+        payloads: list[Payload],
         class_weights: NDArray[np.float64],
         batch_sizes: NDArray[np.int64],
         is_dominated: NDArray[np.bool_],
@@ -158,7 +159,9 @@ class PayloadChecker:
             if not is_oversized:
                 screened_levels[:, index] = FULL_LEVEL * (full > 0)
         coefficients = planned_weights * np.minimum(batch_sizes / FULL_SCALE_ROWS, 1)
-        if error := find_suspect_violation(record, screened_levels, coefficients, row_counts):
+        if error := find_suspect_violation(
+            record, screened_levels, coefficients, row_counts, payloads
+        ):
             self._add_violation("coefficients", record, error)
         self._suspects.record_version(record)
         return levels * base_weights

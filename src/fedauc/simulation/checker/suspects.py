@@ -8,12 +8,13 @@ from collections import Counter
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.simulation.checker.masked_sum import FULL_LEVEL, MIN_GROUP_ROWS
+from fedauc.simulation.checker.masked_sum import FULL_LEVEL, MIN_GROUP_ROWS, Payload
 from fedauc.simulation.checker.records import VersionCommitted
 
 SUSPECT_ROUND_COUNT = 8
 MIN_VOIDED_SHARE = 1 / 4
 SHARE_TOLERANCE = 1e-6
+SCORE_MARGIN_CODES = 256  # One score unit.
 
 Floats = NDArray[np.float64]
 Mask = NDArray[np.bool_]
@@ -54,7 +55,11 @@ class SuspectTracker:
 
 
 def find_suspect_violation(
-    record: VersionCommitted, levels: NDArray[np.uint8], weights: Floats, row_counts: Floats
+    record: VersionCommitted,
+    levels: NDArray[np.uint8],
+    weights: Floats,
+    row_counts: Floats,
+    payloads: list[Payload],
 ) -> str | None:
     """Return how the version's `suspects` differ from those that its screening implies.
 
@@ -73,6 +78,8 @@ def find_suspect_violation(
 
     is_required = (np.frombuffer(snapshot.multipliers, np.uint8) <= 1) | record.masking.has_wrapped
     is_allowed = is_required | find_group_suspects(weights > 0, MIN_VOIDED_SHARE - SHARE_TOLERANCE)
+    if record.masking.helper == record.masking.screener:
+        is_allowed |= _find_suspect_scores(payloads)
     if np.frombuffer(record.masking.levels, np.uint8).reshape(-1, 2).any(axis=0).all():
         is_required |= find_group_suspects(is_small, MIN_VOIDED_SHARE + SHARE_TOLERANCE)
     indexes = np.array([update.member_index for update in record.updates])
@@ -85,6 +92,22 @@ def find_suspect_violation(
     if (is_suspect & ~is_allowed).any():
         return f"has the suspects {indexes[is_suspect & ~is_allowed].tolist()} without a cause"
     return None
+
+
+def _find_suspect_scores(payloads: list[Payload]) -> Mask:
+    """Mark the updates whose unmasked mean scores are reversed, or outside the typical range."""
+    minima, means, maxima = statistics = np.full((3, len(payloads), 2), np.nan)
+    for index, payload in enumerate(payloads):
+        for class_index, data in payload.score_codes.items():
+            if len(codes := np.frombuffer(data, "<i2")):
+                statistics[:, index, class_index] = codes.min(), codes.mean(), codes.max()
+    has_class = np.isfinite(means).any(axis=0)
+    if not has_class.any():
+        return np.zeros(len(payloads), np.bool_)
+    low = np.nanmedian(minima[:, has_class], axis=0).min() - SCORE_MARGIN_CODES
+    high = np.nanmedian(maxima[:, has_class], axis=0).max() + SCORE_MARGIN_CODES
+    fraud, legitimate = means.T
+    return np.asarray((fraud < legitimate) | ((fraud < low) & has_class[1]) | (legitimate > high))
 
 
 def _find_small_terms(row_counts: Floats) -> Mask:
