@@ -57,10 +57,10 @@ def hide_late_labels(table, day):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_history_with_exactly_recurring_rows_and_late_labels(tmp_path, seed):
+def test_history_with_exactly_recurring_rows_and_late_labels(tmp_path, seed, fraud_count=60):
     random, promoted, models = Random(seed), NO_MODEL, []
     # With rows of both classes, only a timestamp shows that the IDs were not renumbered.
-    counts = [(4000, 0), (3, 60), (2500, 150)][seed % 3]
+    counts = [(4000, 0), (3, fraud_count), (2500, 150)][seed % 3]
     first_day, used_days = 0, set()
     for _ in range(7):
         first_day = max(0, first_day + random.choice([-2, 0, 1, 2, 2]))

@@ -129,3 +129,23 @@ def test_growth_of_a_burst_of_equal_fraud_rows_moves_none_of_them(tmp_path):
     table = replace_column(table.take(indexes), "label", np.r_[labels, [True] * 140])
     expected, hashes = (read_table(tmp_path, item).row_hashes for item in (table[:-40], table))
     assert np.array_equal(hashes[:-40], expected)
+
+
+RECURRING_FRAUD_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an export may have rewritten the identifiers"
+)
+
+
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=RECURRING_FRAUD_FAILURE), 4])
+def test_history_with_150_recurring_fraud_rows_and_no_timestamp(tmp_path, seed):
+    test_row_identifiers.test_history_with_exactly_recurring_rows_and_late_labels(
+        tmp_path, seed, fraud_count=150
+    )
+
+
+@RECURRING_FRAUD_FAILURE
+def test_equal_recurrence_in_both_classes_does_not_halve_a_table_with_timestamps(tmp_path):
+    old, new = create_table(0), create_table(1)
+    new = test_row_identifiers.renumber_rows(pa.concat_tables([old[::10], new]), 10**6)
+    old, new = map(test_row_identifiers.add_timestamps, (old, new))
+    assert test_row_identifiers.count_excluded_rows(read_table(tmp_path, old).spec, new) == 0
