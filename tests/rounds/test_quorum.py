@@ -213,3 +213,22 @@ def test_expired_updates_do_not_hide_a_round_without_a_quorum():
         system.members[0].send(Update(0, 0, b""))
         system.run_until_idle()
     assert system.get_status().missing_members == ["bank_0", "bank_3", "bank_4", "bank_5"]
+
+
+@pytest.mark.parametrize("fault", ["election", "worker", "reconnection"])
+def test_malformed_updates_stay_answers_in_a_new_epoch(fault):
+    system = start_second_round()
+    for member in system.members[:3]:
+        member.change_update = lambda update: replace(update, payload=b"")
+    system.send_updates([0, 1, 2])
+    if fault == "election":
+        system.restart()
+    elif fault == "worker":
+        system.replace_worker(1)
+    for member in system.members:
+        if member.link is None or fault == "reconnection":
+            member.connect()
+    indexes = [member.index for member in system.members if member.session.get_task()]
+    system.send_updates(indexes)
+    assert system.get_status().job.state == "failed"
+    assert indexes == ([3, 4, 5] if fault == "reconnection" else ALL_MEMBERS)
