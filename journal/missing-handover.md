@@ -22,7 +22,9 @@ silent.
 quorum, so the leader kept its role. The leader now leaves those out
 (`test_member_that_has_declined_does_not_complete_the_leaders_quorum`). Followers do not know the declines.
 
-**Open: the successor needs a direct link.** An independent model tester let a large holder reach only replica B, and cut the link
-between B and the leader. Nothing committed for 60 s. The leader gets no health report from B, and resigns only to a direct peer
-that is not impaired. No fix was built. The next attempt: an unreachable replica forwards its peers' reports for one hop, and an impaired
-leader without a successor resigns to a peer that has one. tests/known_issues/test_indirect_handover.py shows the second part.
+**The successor needed a direct link.** An independent model tester let a large holder reach only replica B, and cut the link
+between B and the leader. Nothing committed for 60 s. The leader got no health report from B, and resigned only to a direct peer
+that was not impaired. An unreachable replica now forwards its peers' reports for one hop, and names the healthy peers that it hears.
+The leader resigns to it, and it brings B's log up to date and resigns in turn. That costs two elections. The tests are
+`test_leadership_reaches_a_healthy_replica_through_an_impaired_peer` and, with real processes, the last one in
+tests/coordinator/test_availability.py. B reports only the members in its own log, so those first enrolled after the cut do not count.

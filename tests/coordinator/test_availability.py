@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -60,3 +61,22 @@ def test_job_finishes_during_the_fault(runner, deployment, fault_name, expected_
                 assert not status.is_serving
 
     runner.run(asyncio.wait_for(run_job(), TIMEOUT_SECONDS))
+
+
+def test_job_finishes_if_members_reach_only_a_replica_that_the_leader_does_not(runner, deployment):
+    async def run_job():
+        await deployment.client.publish_roster()
+        leader_id = (await deployment.wait_until_repaired()).replica_id
+        peer_id, successor_id = (leader_id + 1) % 3, (leader_id + 2) % 3
+        for link in ((leader_id, successor_id), (successor_id, leader_id)):
+            deployment.peer_links[link].drop_connections()
+        for replica_id in (leader_id, peer_id):
+            deployment.member_links[replica_id].drop_connections()
+        job = await deployment.submit_job(2)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                async for progress in deployment.client.watch_job(job.job_id):
+                    job = progress.status.job
+        assert job.state == "finished"
+
+    runner.run(run_job())

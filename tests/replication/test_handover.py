@@ -56,3 +56,24 @@ def test_idle_leader_with_only_one_way_links_is_replaced():
         cluster.conditions.drop_times[link] = math.inf
     cluster.scheduler.run_for(3)
     assert cluster.find_leader().replica_id != leader_id
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("is_successor_healthy", [False, True])
+def test_leadership_reaches_a_healthy_replica_through_an_impaired_peer(
+    replica_count, is_successor_healthy
+):
+    cluster = ScriptedCluster(replica_count)
+    leader_id, *peer_ids, successor_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(1)
+    for link in ((leader_id, successor_id), (successor_id, leader_id)):
+        cluster.conditions.drop_times[link] = math.inf
+    cluster.commit_entry(b"the successor lacks this entry")
+    for replica_id in [successor_id] * (not is_successor_healthy) + [*peer_ids, leader_id]:
+        cluster.scheduler.run_for(1)
+        cluster.processes[replica_id].node.set_impairment("the quorum cannot reach it")
+    term = cluster.find_leader().store.metadata.term
+    cluster.scheduler.run_for(30)
+    leader = cluster.find_leader()
+    expected = (successor_id, term + 2) if is_successor_healthy else (leader_id, term)
+    assert (leader.replica_id, leader.store.metadata.term) == expected

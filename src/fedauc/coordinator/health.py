@@ -45,6 +45,7 @@ def decode_member_bits(data: bytes) -> MemberBits:
 class _Report:
     heard_bits: int = 0
     cut_off_bits: int = 0
+    is_direct: bool = False
     age_intervals: int = 0
 
 
@@ -62,10 +63,13 @@ class Health:
     def describe_unreachability(self) -> str:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
 
-    def handle_report(self, peer_id: int, data: bytes) -> None:
+    def handle_report(self, peer_id: int, data: bytes, is_direct: bool = True) -> None:
+        """A report that another peer has forwarded counts only while no direct one arrives."""
         bits, previous = decode_member_bits(data), self._reports.get(peer_id, _Report())
+        if previous.is_direct and not is_direct:
+            return
         cut_off_bits = previous.cut_off_bits | bits.recent & ~reduce(or_, self._heard_history)
-        self._reports[peer_id] = _Report(bits.heard, cut_off_bits & bits.heard)
+        self._reports[peer_id] = _Report(bits.heard, cut_off_bits & bits.heard, is_direct)
 
     def handle_interval(self, own_bits: MemberBits | None, roster_bits: int) -> None:
         """`own_bits` is None if unknown. `roster_bits` marks the active members."""

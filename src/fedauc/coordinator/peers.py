@@ -37,6 +37,7 @@ class Topic(enum.IntEnum):
     REVOCATIONS = 4
     REVOCATION_QUERY = 5
     REVOCATION_REPLY = 6
+    FORWARDED_HEALTH = 7  # The author's replica ID in one byte, then its `HEALTH` report.
 
 
 class Peers:
