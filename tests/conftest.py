@@ -1,7 +1,9 @@
 import gc
+import re
 
 import pytest
 from threadpoolctl import threadpool_limits
+from xxhash import xxh3_64_intdigest
 
 
 def pytest_collection_finish():
@@ -14,3 +16,15 @@ def collect_garbage():
     """Run a module's finalizers at its end, so that their warnings cannot fail a later module."""
     yield
     gc.collect()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def fix_partition_seeds(tmp_path_factory):
+    """A partition's sample depends on its path, so omit the directory that varies between runs."""
+    prefix = re.compile(re.escape(bytes(tmp_path_factory.getbasetemp())) + rb"/[^/]+")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            "fedauc.data.partitions.xxh3_64_intdigest",
+            lambda data: xxh3_64_intdigest(prefix.sub(b"", data)),
+        )
+        yield
