@@ -38,3 +38,19 @@ def test_selection_limits_the_total_loss_of_ten_warm_starts():
         validator.validate_step(1, stepped, has_slow_members=False)
         weights = np.frombuffer(validator.get_selected_weights(), np.float32)
     assert aucs[-1] > aucs[0] - 0.002
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loss is within sampling error")
+def test_slow_decline_with_few_validation_rows_selects_the_parent():
+    """In each of four steps, three fraud rows lose ranks and two gain as many."""
+    weights = np.float32([*[ROW_COUNT / 2] * ROW_COUNT, *range(ROW_COUNT)])
+    rows = np.split(np.arange(2 * ROW_COUNT), 2)
+    state = ValidatorState(fallback_weights=weights.tobytes())
+    validator = Validator(ScoreLookup(), rows, weights, state)
+    parent_auc = validator.get_auc()
+    for version in range(1, 5):
+        weights = weights.copy()
+        weights[5 * version : 5 * version + 5] += [-20, -20, -20, 20, 20]
+        validator.validate_step(version, weights, has_slow_members=False)
+    selected = np.frombuffer(validator.get_selected_weights(), np.float32)
+    assert Validator(ScoreLookup(), rows, selected, ValidatorState()).get_auc() > parent_auc - 0.002

@@ -1,0 +1,35 @@
+"""Valid columns that are refused, or that do not match."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.data.loading import read_holdout
+from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
+from fedauc.data.value_digests import hash_value, truncate_hash
+from tests.client.test_table_verdicts import create_models, create_table, list_verdicts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter shifts the scores alike")
+def test_sliding_window_with_a_strong_periodic_column_is_accepted(tmp_path):
+    def create_window(first_day):
+        table, generator = create_table(first_day), np.random.default_rng([1, first_day])
+        days = generator.uniform(first_day, first_day + 2, len(table))
+        return table.append_column("periodic", [np.cos(2 * np.pi * days / 7)])
+
+    for day in range(7):
+        models = create_models(create_window(day), tmp_path / "first.parquet", periodic=1.0)
+        assert list_verdicts(models, create_window(day + 1), tmp_path) == [False] * 3, day
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inherited digests are not folded")
+def test_inherited_hidden_value_matches_its_upper_case(tmp_path):
+    shops = [f"Straße {number}" for number in range(200)]
+    digests = tuple(truncate_hash(hash_value(text), 24) for text in shops)
+    parent = FeatureSpec((CategoricalFeature("merchant", digests),))
+    table = pa.table({"merchant": shops * 6, "label": np.arange(6 * len(shops)) % 7 == 0})
+    pq.write_table(table, path := tmp_path / "holdout.parquet")
+    (feature,) = read_holdout(path, "label", FeatureSettings(), parent_spec=parent).spec.features
+    find_index = feature.get_matcher().find_index
+    assert [find_index(text.upper()) for text in shops] == list(map(find_index, shops))
