@@ -53,19 +53,6 @@ def test_stale_roster_revokes_an_operators_later_certificate(tmp_path):
         assert identity.serial in cluster.get_leader().revoked_serials
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="serials are random, not ordered")
-def test_unpublished_enrollment_of_a_stale_roster_does_not_replace_a_newer_one(tmp_path):
-    with run_cluster(tmp_path) as cluster:
-        path, rosters = cluster.directory / "operator" / "roster.json", []
-        for ceiling in (3000, 100):
-            enroll_applicants(cluster.directory, [Applicant("member", "limited", (ceiling, 10))])
-            rosters.append(path.read_bytes())
-        for roster in reversed(rosters):
-            path.write_bytes(roster)
-            cluster.client.cancel_job(cluster.submit_job(rounds=1000).job_id)
-        assert len(cluster.client.list_serials("member", "limited")) == 1
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="enroll reads only the authority's revocations"
 )

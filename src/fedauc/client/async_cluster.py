@@ -58,10 +58,16 @@ class AsyncCluster:
         if serials := load_roster(self._connection.config.directory).list_revoked_serials():
             await self._call_leader(api.Revoke(serials), NoneType)
         # Another command may enroll and publish a newer roster while this one waits for a leader.
-        read_roster = self._connection.config.read_roster
         await self._connection.call_conditionally(
-            lambda: _validate_request(api.Enroll(read_roster())), NoneType
+            lambda: _validate_request(self._create_enroll_request()), NoneType
         )
+
+    def _create_enroll_request(self) -> api.Enroll:
+        # The serials are read first, so that they are never newer than the enrollments.
+        superseded_serials = load_roster(
+            self._connection.config.directory
+        ).list_superseded_serials()
+        return api.Enroll(self._connection.config.read_roster(), superseded_serials)
 
     async def revoke(self, serials: list[int]) -> None:
         """Return once `serials` are revoked in the log, and at every replica that responds."""

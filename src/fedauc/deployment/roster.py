@@ -38,6 +38,15 @@ class Roster(msgspec.Struct, kw_only=True):
     def list_revoked_serials(self) -> list[int]:
         return [item.identity.serial for item in self.certificates if item.is_revoked]
 
+    def list_superseded_serials(self) -> dict[str, set[int]]:
+        """Return the serials of each enrolled member's earlier certificates."""
+        serials: dict[str, set[int]] = {}
+        for identity in (item.identity for item in self.certificates):
+            member = self.members.get(identity.name)
+            if identity.role == "member" and member and identity.serial != member.serial:
+                serials.setdefault(identity.name, set()).add(identity.serial)
+        return serials
+
     def list_certificates(self, role: Role, name: str) -> list[IssuedCertificate]:
         return [
             item

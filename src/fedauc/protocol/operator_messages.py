@@ -181,6 +181,7 @@ class GetStatus(Request, frozen=True):
 
 class Enroll(ConditionalRequest, frozen=True):
     enrollments: Annotated[list[Enrollment], msgspec.Meta(max_length=MAX_MEMBER_COUNT)]
+    superseded_serials: dict[str, set[int]] = {}  # Of each member's earlier certificates.
 
 
 class Revoke(Request, frozen=True):
@@ -194,7 +195,7 @@ class RefuseSerials(Request, frozen=True):
 
 
 class ListMemberSerials(Request, frozen=True):
-    """Returns `list[int]`: every serial with which the member has been enrolled."""
+    """Returns `list[int]`: every serial of the member that the log holds."""
 
     name: str
 

@@ -56,6 +56,7 @@ class BaseRecord(msgspec.Struct, tag=True, frozen=True, kw_only=True):
 
 class MembersEnrolled(BaseRecord, frozen=True):
     enrollments: list[Enrollment]
+    superseded_serials: dict[str, list[int]] = {}  # By name: those that no earlier record has.
 
 
 class CertificatesRevoked(BaseRecord, frozen=True):

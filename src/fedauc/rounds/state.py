@@ -40,7 +40,7 @@ class ReplicatedState(msgspec.Struct):
     change_index: int = 0
     roster: list[Enrollment] = []  # A member keeps its index for the life of the cluster.
     revoked_serials: set[int] = set()
-    member_serials: dict[str, set[int]] = {}  # Every serial that a name has had on the roster.
+    member_serials: dict[str, set[int]] = {}  # By name: each enrolled or superseded serial.
     chunk_indexes: dict[bytes, int] = {}
     jobs: list[Job] = []  # Job IDs count from 1.
 
@@ -89,6 +89,8 @@ class ReplicatedState(msgspec.Struct):
                 self.roster = list(roster.values())
                 for member in record.enrollments:
                     self.member_serials.setdefault(member.name, set()).add(member.serial)
+                for name, serials in record.superseded_serials.items():
+                    self.member_serials[name].update(serials)
             case CertificatesRevoked():
                 self._revoke_serials(record.serials)
             case ChunkStored():
