@@ -101,7 +101,8 @@ def test_revocation_keeps_a_replacement_that_is_enrolled_while_it_waits(
     def enroll_replacement(*_):
         enroll_applicants(tmp_path, [Applicant(role, name)])
         certificates = load_roster(tmp_path / "operator").list_certificates(role, name)
-        return [item.identity.serial for item in certificates]
+        generation_serial = certificates[-1].identity.generation_serial
+        return [*(item.identity.serial for item in certificates), generation_serial]
 
     create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])
     enroll_members(tmp_path, [("bank", None)])
@@ -193,7 +194,8 @@ def test_repetition_of_an_unconfirmed_revocation_keeps_the_replacement(
             is_successful = True
         serials = load_roster(tmp_path / "operator").list_revoked_serials()
         revoke.assert_called_once_with(serials)
-        return len(serials), is_successful
+        certificates = load_roster(tmp_path / "operator").certificates
+        return sum(item.identity.is_revoked(serials) for item in certificates), is_successful
 
     monkeypatch.setattr(Cluster, "list_serials", Mock(return_value=[]))
     create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])

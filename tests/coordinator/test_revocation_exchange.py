@@ -11,6 +11,7 @@ from fedauc.client.connection import ClusterConnection
 from fedauc.coordinator.revocations import RevocationExchange
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import RevocationList
 from fedauc.protocol import operator_messages as api
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
@@ -61,11 +62,13 @@ def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
 
     async def send_requests():
         nonlocal connected_ids
-        await exchanges[0].add_operator_serials([REVOKED_SERIAL], ADMIN_SERIAL)
+        await exchanges[0].add_operator_serials(
+            [REVOKED_SERIAL], Identity("operator", "admin", ADMIN_SERIAL, 0)
+        )
         connected_ids = set(later_majority)
         with pytest.raises(FedaucError, match="is revoked"):
             await exchanges[max(later_majority)].add_operator_serials(
-                [MEMBER_SERIAL], REVOKED_SERIAL
+                [MEMBER_SERIAL], Identity("operator", "alice", REVOKED_SERIAL, 0)
             )
 
     asyncio.run(send_requests())

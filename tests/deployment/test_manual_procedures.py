@@ -151,15 +151,18 @@ class Procedures(Runbook):
         self.wait_until_ready()
         for job_id, digests in enumerate(self.digests, 1):
             assert [summary.digest for summary in self.client.list_versions(job_id)] == digests
-        certificates = load_roster(self.cluster.directory / "operator").certificates
+        roster = load_roster(self.cluster.directory / "operator")
         keys = {
             item.identity.serial: item.public_key
-            for item in certificates
+            for item in roster.certificates
             if item.identity.role == "replica"
         }
         current_keys = [keys[item.identity.serial] for item in self.read_credentials()]
-        expected = [{serial for serial, key in keys.items() if key not in current_keys}] * 3
+        replaced_serials = {serial for serial, key in keys.items() if key not in current_keys}
+        expected = [replaced_serials.union(roster.other_revoked_serials)] * 3
         wait_until(lambda: [c.revocations.serials for c in self.read_credentials()] == expected)
+        assert all(serial < 0 for serial in roster.other_revoked_serials)
+        assert not any(credentials.is_revoked() for credentials in self.read_credentials())
 
     def read_credentials(self):
         return [load_replica_config(directory).credentials for directory in self.directories]

@@ -1,10 +1,9 @@
-import shutil
 import ssl
 
 import pytest
 
 from fedauc.api import Cluster
-from fedauc.deployment.config import ReplicaAddress, load_operator_config
+from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki.authority import Authority, decode_key, encode_certificate
 from fedauc.pki.certificates import Credentials, read_certificate
@@ -36,21 +35,6 @@ def test_browser_that_trusts_the_authority_refuses_an_unrelated_host(tmp_path):
     (replica / "certificate.pem").write_bytes(encode_certificate(certificate))
     context = Credentials(replica).get_dashboard_context()
     assert not is_server_trusted(operator / "ca.pem", context, "bank.example.com")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only roster.json lists operators' certificates"
-)
-def test_stale_roster_revokes_an_operators_later_certificate(tmp_path):
-    with run_cluster(tmp_path) as cluster:
-        directory, applicants = cluster.directory, [Applicant("operator", "alice")]
-        enroll_applicants(directory, applicants)
-        shutil.copy(directory / "operator" / "roster.json", tmp_path)
-        enroll_applicants(directory, applicants)
-        shutil.copy(tmp_path / "roster.json", directory / "operator")
-        cluster.run_command("revoke", directory, "alice", "--role=operator").check_returncode()
-        identity = load_operator_config(directory / "operators" / "alice").credentials.identity
-        assert identity.serial in cluster.get_leader().revoked_serials
 
 
 @pytest.mark.xfail(

@@ -29,20 +29,18 @@ def revoke_identity(
         list_superseded_revocations,
         load_roster,
         mark_revoked,
+        mark_unlisted_revoked,
     )
     from fedauc.transport.endpoints import CredentialsRejectedError
 
     config = load_operator_config(directory / "operator")
     is_only_replica = role == "replica" and len(config.replicas) == 1
 
-    def list_roster_serials() -> set[int]:
-        certificates = load_roster(config.directory).list_certificates(role, name)
-        return {item.identity.serial for item in certificates}
-
     def revoke_unknown_serials(cluster: Cluster) -> list[int]:
-        """A roster from a backup lacks the certificates that were issued after it."""
+        """A roster from a backup lacks the certificates and generations that were issued later."""
         # The roster is read last, so that it has a replacement that was enrolled meanwhile.
-        if serials := sorted(set(cluster.list_serials(role, name)) - list_roster_serials()):
+        serials = cluster.list_serials(role, name)
+        if serials := mark_unlisted_revoked(config.directory, role, name, serials):
             cluster.revoke(serials)
         return serials
 
@@ -61,20 +59,34 @@ def revoke_identity(
                 f"the earlier revocation of {role} {name} {outcome}. The certificate that was "
                 "enrolled after it is NOT revoked; run the command again only to revoke that too"
             )
-        is_unlisted = role == "member" and not list_roster_serials()
-        serials = revoke_unknown_serials(cluster) if is_unlisted else []
-        serials = serials or mark_revoked(config.directory, role, name)
+        is_listed = bool(load_roster(config.directory).list_certificates(role, name))
+        if (
+            not is_listed
+            and role == "member"
+            and _select_certificate_serials(cluster.list_serials(role, name))
+        ):
+            serials = []
+        else:
+            serials = mark_revoked(config.directory, role, name)
+        identity = config.credentials.identity
         try:
-            cluster.revoke(serials)
-            serials = serials + revoke_unknown_serials(cluster)
+            if serials:
+                cluster.revoke(serials)
+            # An operator that has just revoked itself had the name's newest generation.
+            if not identity.is_revoked(serials):
+                serials = serials + revoke_unknown_serials(cluster)
         except FedaucError as error:
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
             # An operator who repeats its own revocation is confirmed by the refusal.
-            if not (is_refused and serials[-1] == config.credentials.identity.serial):
+            if not (is_refused and _select_certificate_serials(serials)[-1:] == [identity.serial]):
                 advice = REPLICA_ADVICE if role == "replica" else "repeat the command"
                 advice = ONLY_REPLICA_ADVICE if is_only_replica else advice
                 raise FedaucError(f"the revocation is not confirmed; {advice}: {error}") from error
     clear_pending_revocations(config.directory, serials)
-    print(f"revoked {role} {name}: {len(serials)} certificate(s)")
+    print(f"revoked {role} {name}: {len(_select_certificate_serials(serials))} certificate(s)")
     if is_only_replica:
         print(ONLY_REPLICA_ADVICE)
+
+
+def _select_certificate_serials(serials: list[int]) -> list[int]:
+    return [serial for serial in serials if serial > 0]  # A generation serial is negative.

@@ -2,6 +2,7 @@
 
 import asyncio
 import importlib
+import logging
 import sys
 import uuid
 from collections.abc import AsyncIterator
@@ -30,6 +31,8 @@ if TYPE_CHECKING:
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 
+logger = logging.getLogger(__name__)
+
 
 class AsyncCluster:
     def __init__(
@@ -45,7 +48,7 @@ class AsyncCluster:
         """Return each replica's status, or why it did not answer."""
 
         async def get_status(replica_id: int) -> api.ReplicaStatus | str:
-            call = self._connection.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
+            call = self._connection.fetch_status(replica_id)
             try:
                 return await asyncio.wait_for(call, TIMEOUTS.status_seconds)
             except (FedaucError, TimeoutError) as error:
@@ -58,9 +61,16 @@ class AsyncCluster:
         if serials := load_roster(self._connection.config.directory).list_revoked_serials():
             await self._call_leader(api.Revoke(serials), NoneType)
         # Another command may enroll and publish a newer roster while this one waits for a leader.
-        await self._connection.call_conditionally(
-            lambda: _validate_request(self._create_enroll_request()), NoneType
+        revoked_names = await self._connection.call_conditionally(
+            lambda: _validate_request(self._create_enroll_request()), list[str]
         )
+        if revoked_names:
+            await self.get_replica_statuses()  # Stores the revocations, which `enroll` needs.
+            logger.warning(
+                "roster.json lists revoked members: %s; run `fedauc enroll` to admit each with a "
+                "new key, or `fedauc revoke` to remove it",
+                ", ".join(revoked_names),
+            )
 
     def _create_enroll_request(self) -> api.Enroll:
         # The serials are read first, so that they are never newer than the enrollments.
@@ -72,7 +82,9 @@ class AsyncCluster:
     async def revoke(self, serials: list[int]) -> None:
         """Return once `serials` are revoked in the log, and at every replica that responds."""
         config = self._connection.config
-        request = api.RefuseSerials(sorted(set(serials) - {config.credentials.identity.serial}))
+        identity = config.credentials.identity
+        own_serials = {identity.serial, identity.generation_serial}
+        request = api.RefuseSerials(sorted(set(serials) - own_serials))
 
         async def notify_replica(replica_id: int) -> None:
             with suppress(FedaucError, TimeoutError, OverflowError):  # `Revoke` reports the error.
@@ -84,10 +96,8 @@ class AsyncCluster:
         config.credentials.revocations.add_serials(serials)
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
-        """Return the serials of a member that the log holds, or of a replica that has answered."""
-        if role == "member":
-            return await self._call_leader(api.ListMemberSerials(name), list[int])
-        return self._connection.list_replica_serials(name) if role == "replica" else []
+        """Return serials with which `revoke` covers every certificate issued to the name so far."""
+        return await self._call_leader(api.ListSerials(role, name), list[int])
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.

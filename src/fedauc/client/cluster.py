@@ -71,9 +71,11 @@ class Cluster:
         return self._run_coroutine(self._cluster.get_replica_statuses())
 
     def revoke(self, serials: list[int]) -> None:
+        """Return once `serials` are revoked in the log, and at every replica that responds."""
         self._run_coroutine(self._cluster.revoke(serials))
 
     def list_serials(self, role: Role, name: str) -> list[int]:
+        """Return serials with which `revoke` covers every certificate issued to the name so far."""
         return self._run_coroutine(self._cluster.list_serials(role, name))
 
     def submit_job(self, job: JobSpec | str | Path, request_id: str | None = None) -> api.Job:

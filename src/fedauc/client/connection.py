@@ -75,11 +75,6 @@ class ClusterConnection:
         for connection in list(self._connections.values()):
             connection.abort("the client is done")
 
-    def list_replica_serials(self, name: str) -> list[int]:
-        """Return the serial that replica `name` has presented, if it has been reached."""
-        identities = [connection.identity for connection in self._connections.values()]
-        return [identity.serial for identity in identities if identity.name == name]
-
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
         if not isinstance(request, api.ConditionalRequest):
@@ -194,6 +189,12 @@ class ClusterConnection:
             return msgspec.msgpack.decode(response.body, type=result_type)
         raise _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
 
+    async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
+        """Also store each revocation that a majority has now reported."""
+        status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
+        self._reports.add_report(replica_id, status.revoked_serials)
+        return status
+
     def _get_deadline(self, start_time: float) -> float:
         if self._leader_id in self._connections:
             start_time = max(start_time, self._connections[self._leader_id].congestion_time)
@@ -203,9 +204,8 @@ class ClusterConnection:
         oldest_time = time.monotonic() - RETRY_SECONDS
         async with self._probe_locks[replica_id]:
             if replica_id not in self._probes or self._probes[replica_id][0] < oldest_time:
-                status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
+                status = await self.fetch_status(replica_id)
                 self._probes[replica_id] = time.monotonic(), status
-                self._reports.add_report(replica_id, status.revoked_serials)
         return self._probes[replica_id][1]
 
     async def _require_leadership(self, replica_id: int) -> None:
@@ -231,7 +231,7 @@ class ClusterConnection:
         async def fetch_verdict(peer_id: int) -> bool | None:
             with suppress(FedaucError):
                 status = await self._probe_replica(peer_id)
-                return connection.identity.serial not in status.revoked_serials
+                return not connection.identity.is_revoked(status.revoked_serials)
             return None
 
         def has_majority() -> bool:

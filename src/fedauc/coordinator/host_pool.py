@@ -18,7 +18,7 @@ from functools import partial
 from fedauc import __version__
 from fedauc.coordinator.host_messages import decode_host_hello, decode_host_report
 from fedauc.coordinator.message_batcher import MessageBatcher
-from fedauc.pki.identity import parse_replica_id
+from fedauc.pki.identity import Identity, parse_replica_id
 from fedauc.protocol.member_messages import WorkerHost, encode_message
 from fedauc.protocol.operator_messages import WorkerHostStatus
 from fedauc.rounds.coordinator import Coordinator
@@ -38,7 +38,7 @@ STABLE_SECONDS = 300.0  # A connection that lasts this long clears its host's fa
 class _HostRecord:
     """The current and earlier connections of one host name."""
 
-    serial: int = 0
+    identity: Identity  # Of the newest connection.
     connection: Connection | None = None
     description: WorkerHost | None = None
     worker_index: int | None = None  # Set from the host's `HostHello` until it disconnects.
@@ -73,7 +73,7 @@ class HostPool:
             raise RefusedError(
                 f"worker host {name!r} does not belong to replica {self._replica_id}"
             )
-        record = self._records.setdefault(name, _HostRecord())
+        record = self._records.setdefault(name, _HostRecord(connection.identity))
         if record.connection:
             raise RefusedError(f"worker host {name!r} is already connected")
         refusal_seconds = min(2 ** (record.failure_count - 1) - 1, MAX_REFUSAL_SECONDS)
@@ -82,7 +82,7 @@ class HostPool:
                 f"worker host {name!r} has disconnected {record.failure_count} times, "
                 f"and is accepted again after {refusal_seconds:g} s"
             )
-        record.connection, record.serial = connection, connection.identity.serial
+        record.connection, record.identity = connection, connection.identity
         record.change_time, record.silent_intervals = time.monotonic(), 0
         connection.on_message = partial(self._handle_hello, record, connection)
         connection.on_close = partial(self._handle_close, name)
@@ -104,7 +104,7 @@ class HostPool:
                 record.failure,
             )
             for name, record in sorted(self._records.items())
-            if (host := record.description) and record.serial not in revoked_serials
+            if (host := record.description) and not record.identity.is_revoked(revoked_serials)
         ]
 
     async def run(self) -> None:
@@ -135,7 +135,7 @@ class HostPool:
                 f"{hello.software_version}; install the same release"
             )
         record.description = WorkerHost(
-            name, record.serial, hello.host, hello.member_port, hello.worker_count
+            name, record.identity.serial, hello.host, hello.member_port, hello.worker_count
         )
         record.worker_index = worker_index = next(self._worker_indexes)
         record.failure = ""

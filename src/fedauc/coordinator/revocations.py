@@ -6,6 +6,7 @@ import secrets
 from fedauc.client.connection import UnavailableError
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import RevocationList, decode_serials, encode_serials
 from fedauc.timeouts import TIMEOUTS
 
@@ -22,10 +23,10 @@ class RevocationExchange:
         peers.handlers[Topic.REVOCATION_QUERY] = self._answer_query
         peers.handlers[Topic.REVOCATION_REPLY] = self._handle_reply
 
-    async def add_operator_serials(self, serials: list[int], operator_serial: int) -> None:
-        """Merge lists with a majority, which may revoke `operator_serial`; then store `serials`."""
+    async def add_operator_serials(self, serials: list[int], operator: Identity) -> None:
+        """Merge lists with a majority, which may revoke `operator`; then store `serials`."""
         await self._exchange_with_majority()
-        if operator_serial in self._revocations.serials:
+        if operator.is_revoked(self._revocations.serials):
             raise FedaucError("this operator certificate is revoked")
         if serials:
             self._revocations.add_serials(serials)

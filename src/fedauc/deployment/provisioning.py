@@ -6,7 +6,7 @@
 - A key is on disk before the roster records it, and no certificate is written beside another key.
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
-  changes. A revoked key is never certified again.
+  changes. A revoked key is never certified again, and a revoked generation is not continued.
 - A directory starts with the operator's revocation list, so its machine never admits those.
   A replica's list adds the other keys of its ID: two machines with one ID could both vote.
 - Only `create_deployment` bootstraps logs. A replica directory issued later starts by recovering.
@@ -59,7 +59,13 @@ from fedauc.pki.certificates import (
     check_private,
     read_certificate,
 )
-from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
+from fedauc.pki.identity import (
+    Enrollment,
+    Role,
+    find_unrevoked_generation,
+    parse_replica_id,
+    validate_name,
+)
 from fedauc.pki.revocation_list import REVOCATION_FILE, RevocationList, encode_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
@@ -130,9 +136,8 @@ def enroll_applicants(
         revoked_keys = {
             item.public_key
             for item in roster.certificates
-            if item.identity.serial in revoked_serials
+            if item.identity.is_revoked(revoked_serials)
         }
-        unlisted_serials = revoked_serials - {item.identity.serial for item in roster.certificates}
         key_owners = defaultdict(set)
         for item in roster.certificates:
             key_owners[item.public_key].add((item.identity.role, item.identity.name))
@@ -140,13 +145,19 @@ def enroll_applicants(
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
+            generation = find_unrevoked_generation(
+                applicant.role,
+                applicant.name,
+                revoked_serials,
+                previous.identity.generation if previous else 0,
+            )
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
             # A roster from a backup lacks a later key, whose serial may be revoked.
-            with suppress(OSError, FedaucError):
+            with suppress(OSError, ValueError, FedaucError):
                 stored_certificate = read_certificate(config.directory / CERTIFICATE_FILE)
-                if stored_certificate.serial_number in unlisted_serials:
+                if read_identity(stored_certificate).is_revoked(revoked_serials):
                     revoked_keys.add(
                         encode_public_key(cast(PublicKey, stored_certificate.public_key()))
                     )
@@ -160,7 +171,7 @@ def enroll_applicants(
                 password_path = operator.directory / DASHBOARD_PASSWORD_FILE
                 files[DASHBOARD_PASSWORD_FILE] = password_path.read_bytes()
             certificate = authority.issue_certificate(
-                applicant.role, applicant.name, public_key, lifetime, host
+                applicant.role, applicant.name, public_key, lifetime, host, generation
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
@@ -295,7 +306,9 @@ def _record_certificate(
     if identity.role == "member":
         if row_ceilings is None and identity.name in roster.members:
             row_ceilings = roster.members[identity.name].row_ceilings
-        roster.members[identity.name] = Enrollment(identity.name, identity.serial, row_ceilings)
+        roster.members[identity.name] = Enrollment(
+            identity.name, identity.serial, row_ceilings, identity.generation
+        )
 
 
 def _check_empty(directory: Path) -> None:

@@ -1,7 +1,7 @@
 """The authority's record: the enrolled members, and every certificate that it has issued.
 
 The roster decides who takes part in a job. It does not decide who may connect: a certificate of
-the authority is valid until it expires or its serial is in the replicated revocation list.
+the authority is valid until it expires or the replicated revocation list covers it.
 """
 
 import fcntl
@@ -14,7 +14,7 @@ import msgspec
 
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
-from fedauc.pki.identity import Enrollment, Identity, Role
+from fedauc.pki.identity import Enrollment, Identity, Role, compute_generation_serial
 
 ROSTER_FILE = "roster.json"
 
@@ -34,9 +34,15 @@ class Roster(msgspec.Struct, kw_only=True):
     format_version: Literal[1, 2] = 2  # Format 2 adds the role `worker`.
     members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
+    # Revoked generation serials, and revoked serials that only the cluster knew.
+    other_revoked_serials: list[int] = []
 
     def list_revoked_serials(self) -> list[int]:
-        return [item.identity.serial for item in self.certificates if item.is_revoked]
+        serials = [item.identity.serial for item in self.certificates if item.is_revoked]
+        return serials + self.other_revoked_serials
+
+    def add_revoked_serials(self, serials: list[int]) -> None:
+        self.other_revoked_serials = list(dict.fromkeys(self.other_revoked_serials + serials))
 
     def list_superseded_serials(self) -> dict[str, set[int]]:
         """Return the serials of each enrolled member's earlier certificates."""
@@ -79,7 +85,7 @@ def edit_roster(operator_directory: Path) -> Iterator[Roster]:
 
 
 def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
-    """Remove a name from the roster. Return every serial issued to it, for the cluster."""
+    """Remove a name from the roster. Return the serials of its certificates and generations."""
     with edit_roster(operator_directory) as roster:
         certificates = roster.list_certificates(role, name)
         if not certificates:
@@ -90,15 +96,39 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
             certificate.is_revoked = certificate.is_revocation_pending = True
         if role == "member":
             roster.members.pop(name, None)
-    return [certificate.identity.serial for certificate in certificates]
+        generations = range(max(item.identity.generation for item in certificates) + 1)
+        generation_serials = [compute_generation_serial(role, name, item) for item in generations]
+        roster.add_revoked_serials(generation_serials)
+    return [certificate.identity.serial for certificate in certificates] + generation_serials
+
+
+def mark_unlisted_revoked(
+    operator_directory: Path, role: Role, name: str, serials: list[int]
+) -> list[int]:
+    """Record and return those of the name's `serials` that cover no replacement in the roster.
+
+    No later enrollment gets a recorded generation, even while its revocation is unconfirmed.
+    """
+    with edit_roster(operator_directory) as roster:
+        certificates = roster.list_certificates(role, name)
+        listed_serials = {item.identity.serial for item in certificates}
+        listed_serials |= {c.identity.generation_serial for c in certificates if not c.is_revoked}
+        unlisted_serials = [serial for serial in serials if serial not in listed_serials]
+        roster.add_revoked_serials(unlisted_serials)
+    return unlisted_serials
 
 
 def list_superseded_revocations(operator_directory: Path, role: Role, name: str) -> list[int]:
     """Return the serials of a pending revocation, if the name has been enrolled again since."""
-    certificates = load_roster(operator_directory).list_certificates(role, name)
+    roster = load_roster(operator_directory)
+    certificates = roster.list_certificates(role, name)
     if all(item.is_revoked for item in certificates):
         return []
-    return [item.identity.serial for item in certificates if item.is_revocation_pending]
+    identities = [item.identity for item in certificates if item.is_revocation_pending]
+    generation_serials = {identity.generation_serial for identity in identities}
+    return [identity.serial for identity in identities] + [
+        serial for serial in roster.other_revoked_serials if serial in generation_serials
+    ]
 
 
 def clear_pending_revocations(operator_directory: Path, serials: list[int]) -> None:

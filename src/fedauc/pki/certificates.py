@@ -73,7 +73,7 @@ class Credentials:
         return self._get_files().identity
 
     def is_revoked(self) -> bool:
-        return self.identity.serial in self.revocations.serials
+        return self.identity.is_revoked(self.revocations.serials)
 
     def describe_invalidity(self) -> str:
         """Return why peers would refuse this machine's certificate, or "" if they would not."""

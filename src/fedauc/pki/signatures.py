@@ -50,6 +50,6 @@ def verify_key(
         raise CertificateError(f"the masking key is signed by {identity.role} {identity.name!r}")
     if certificate.not_valid_after_utc < datetime.now(UTC):
         raise CertificateError(f"the certificate of replica {identity.name} has expired")
-    if identity.serial in revoked_serials:
+    if identity.is_revoked(revoked_serials):
         raise CertificateError(f"the certificate of replica {identity.name} is revoked")
     return int(identity.name)

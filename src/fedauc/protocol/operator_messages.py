@@ -12,7 +12,7 @@ import msgspec
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
-from fedauc.pki.identity import Enrollment
+from fedauc.pki.identity import Enrollment, Role
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
@@ -180,6 +180,8 @@ class GetStatus(Request, frozen=True):
 
 
 class Enroll(ConditionalRequest, frozen=True):
+    """Returns `list[str]`: the names in `enrollments` that are revoked."""
+
     enrollments: Annotated[list[Enrollment], msgspec.Meta(max_length=MAX_MEMBER_COUNT)]
     superseded_serials: dict[str, set[int]] = {}  # Of each member's earlier certificates.
 
@@ -194,9 +196,10 @@ class RefuseSerials(Request, frozen=True):
     serials: list[int]
 
 
-class ListMemberSerials(Request, frozen=True):
-    """Returns `list[int]`: every serial of the member that the log holds."""
+class ListSerials(Request, frozen=True):
+    """Returns `list[int]`: the unrevoked generation's serial, and a member's logged serials."""
 
+    role: Role
     name: str
 
 
@@ -307,7 +310,7 @@ OperatorRequest = (
     | Enroll
     | Revoke
     | RefuseSerials
-    | ListMemberSerials
+    | ListSerials
     | PutChunk
     | AnnounceJob
     | PrepareJob

@@ -91,6 +91,7 @@ class ReplicatedState(msgspec.Struct):
                     self.member_serials.setdefault(member.name, set()).add(member.serial)
                 for name, serials in record.superseded_serials.items():
                     self.member_serials[name].update(serials)
+                self._revoke_serials([])  # A revocation can be proposed just before this record.
             case CertificatesRevoked():
                 self._revoke_serials(record.serials)
             case ChunkStored():
@@ -114,7 +115,12 @@ class ReplicatedState(msgspec.Struct):
                 self._end_job(state=record.state, reason=record.reason)
 
     def _revoke_serials(self, serials: list[int]) -> None:
-        added = set(serials) - self.revoked_serials
+        """Also add the serial of each enrollment whose generation is revoked."""
+        revoked_serials = self.revoked_serials.union(serials)
+        revoked_serials |= {
+            member.serial for member in self.roster if member.generation_serial in revoked_serials
+        }
+        added = revoked_serials - self.revoked_serials
         self.revoked_serials.update(added)
         for index, member in enumerate(self.roster):
             if added & self.member_serials.get(member.name, {member.serial}):

@@ -307,13 +307,13 @@ def _enforce_revocations(revocations: RevocationList, connection: Connection) ->
     reason = _describe_revocation(identity)
 
     def close_if_revoked() -> None:
-        if identity.serial in revocations.serials:
+        if identity.is_revoked(revocations.serials):
             loop.call_soon_threadsafe(connection.close, reason)
 
     # The listener comes first, because another thread may add the serial at any time.
     revocations.listeners.add(close_if_revoked)
     connection.closed.add_done_callback(lambda _: revocations.listeners.remove(close_if_revoked))
-    if identity.serial in revocations.serials:
+    if identity.is_revoked(revocations.serials):
         raise RefusedError(reason)
 
 
