@@ -122,11 +122,17 @@ class ControlledSource:
         self.replica_id, self.jobs, self.read_count = replica_id, jobs, 0
         self.role = "follower" if replica_id else "leader"
         self.impairment, self.promoted_version = "", None
-        self.commit_index, self.manual_promotions = 1, []
+        self.term, self.commit_index, self.manual_promotions = 1, 1, []
 
     def get_status(self):
         log = LogStatus(
-            self.role, 1, 0, self.commit_index, self.commit_index, self.impairment, self.impairment
+            self.role,
+            self.term,
+            0,
+            self.commit_index,
+            self.commit_index,
+            self.impairment,
+            self.impairment,
         )
         version = self.jobs[-1].last_version if self.jobs else 0
         return ReplicaStatus(self.replica_id, log, version, self.role == "leader", 12, [])

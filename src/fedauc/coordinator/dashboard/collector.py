@@ -88,7 +88,7 @@ class Collector:
         if status.log.role == "follower" and status.log.leader_id is not None:
             response = await self._peer_status.fetch_status(status.log.leader_id)
             leader = response.replica if response else status
-        if not leader.is_serving:
+        if not leader.is_serving or not await self._confirm_term(leader, status):
             return False
         deadline = time.monotonic() + TIMEOUTS.peer_status_seconds
         while (log := self._source.get_status().log).commit_index < leader.log.commit_index:
@@ -96,6 +96,37 @@ class Collector:
                 return False
             await asyncio.sleep(READINESS_POLL_SECONDS)
         return log.role in ("leader", "follower") and not log.impairment
+
+    async def _confirm_term(self, leader: ReplicaStatus, local: ReplicaStatus) -> bool:
+        """Return whether a majority is in the term of `leader`, so that no newer leader exists."""
+        replica_count = len(self._config.replicas)
+        statuses = {status.replica_id: status for status in (local, leader)}
+
+        def has_majority() -> bool:
+            # A recovering replica may have lost its vote in a newer term.
+            match_count = sum(
+                item.log.term == leader.log.term and item.log.role in ("leader", "follower")
+                for item in statuses.values()
+            )
+            return 2 * match_count > replica_count
+
+        if has_majority():
+            return True
+        requests = [
+            asyncio.create_task(self._peer_status.fetch_status(replica_id))
+            for replica_id in range(replica_count)
+            if replica_id not in statuses
+        ]
+        try:
+            for request in asyncio.as_completed(requests):
+                if response := await request:
+                    statuses[response.replica.replica_id] = response.replica
+                if has_majority():
+                    return True
+            return False
+        finally:
+            for task in requests:
+                task.cancel()
 
     async def read_report(self, job_id: int) -> JobReport | None:
         """Return None if the read budget does not suffice, or an entry is being repaired."""
