@@ -48,11 +48,12 @@ class Promotion(msgspec.Struct, frozen=True):
         return "unchanged" if self.is_unchanged else "not promoted"
 
 
-class ManualPromotion(msgspec.Struct, frozen=True):
+class ManualPromotion(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     operator: str
     promoted_at: float
     attempt_id: str
+    log_index: int = 0  # Set when the record is applied. The record itself omits it.
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True):

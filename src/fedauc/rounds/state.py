@@ -134,6 +134,7 @@ class ReplicatedState(msgspec.Struct):
         is_retry = any(item.attempt_id == promotion.attempt_id for item in self.manual_promotions)
         if not is_retry or record.format_version < 3:
             self.promoted_version, self.promotion_index = promotion.version, self.applied_index
+            promotion = msgspec.structs.replace(promotion, log_index=self.applied_index)
             self.manual_promotions.append(promotion)
 
     def _start_job(self, record: JobDescription) -> None:

@@ -158,7 +158,7 @@ async def test_rollback_is_named_on_each_job_and_outlasts_a_later_promotion(tmp_
         ]:
             source.promoted_version = versions[-1]
             source.manual_promotions = [
-                ManualPromotion(version, "admin", 2e9 + index, "")
+                ManualPromotion(version, "admin", 2e9 + index, "", 10**6 + index)
                 for index, version in enumerate(versions)
             ]
             await page.goto(f"{dashboards.url}/?job={job_id}")

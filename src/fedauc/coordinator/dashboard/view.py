@@ -67,9 +67,9 @@ def list_promoted_versions(
     jobs: Sequence[Job], manual_promotions: Sequence[ManualPromotion], promoted_version: int | None
 ) -> list[int]:
     """The result ends with `promoted_version`, even if the arguments lack its promotion."""
-    events = [(item.promoted_at, item.version) for item in manual_promotions]
+    events = [(item.log_index, item.version) for item in manual_promotions]
     events += [
-        (job.advanced_at, job.last_version)
+        (job.last_index, job.last_version)
         for job in jobs
         if job.promotion and job.promotion.is_promoted
     ]
