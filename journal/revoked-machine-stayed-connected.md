@@ -22,4 +22,4 @@ confirmed"; before, it succeeded, and commits stopped all the same. Speed was no
 **A later independent model tester** cut off a replica during `revoke`. It never learned its revocation, so its worker host stayed with it.
 A replica now adds its own serial once a majority has refused that certificate as revoked
 (`test_replica_learns_its_revocation_from_a_majority_of_refusals`). One peer's refusal does not suffice, because that key may be stolen.
-So a machine that reaches no majority keeps its hosts until it does, or is stopped.
+The hosts of a machine that reaches no majority [ask the other replicas](revoked-replica-kept-its-hosts.md).

@@ -8,7 +8,12 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from fedauc.deployment.config import load_worker_host_config, save_config
+from fedauc.deployment.config import (
+    ReplicaAddress,
+    load_replica_config,
+    load_worker_host_config,
+    save_config,
+)
 from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
@@ -114,3 +119,22 @@ def test_host_without_its_replica_answers_nobody(tmp_path, stack):
     cluster.processes[0].kill()
     wait_until(lambda: not host.is_listening())
     assert host.process.poll() is None
+
+
+def test_host_leaves_a_revoked_replica_that_reaches_no_peer(tmp_path):
+    with run_cluster(tmp_path) as cluster, ExitStack() as stack:
+        cluster.processes[2].kill()
+        cluster.processes[2].wait()
+        config = load_replica_config(cluster.directory / "replicas" / "2")
+        peer_addresses = config.replicas[:2]
+        config.replicas = [
+            ReplicaAddress("127.0.0.1", *(reserve_port(stack) for _ in range(3))) for _ in range(3)
+        ]
+        save_config(config)
+        command = [sys.executable, "-m", "fedauc", "coordinator", config.directory]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        host = Host(cluster, stack, "2.a", replicas=[*peer_addresses, config.replicas[2]])
+        host.wait_for_log("serving replica")
+        cluster.run_command("revoke", cluster.directory, "2", "--role=replica").check_returncode()
+        host.wait_for_log("the certificate of replica '2' is revoked")
+        wait_until(lambda: not host.is_listening())

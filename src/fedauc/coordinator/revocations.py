@@ -1,15 +1,27 @@
-"""Exchanges revocation lists between replicas, which needs neither a leader nor a complete log."""
+"""Exchanges revocation lists between replicas, which needs neither a leader nor a complete log.
+
+Worker hosts also receive the other replicas' lists, because their own may not know its revocation.
+"""
 
 import asyncio
 import secrets
+from functools import partial
 
-from fedauc.client.connection import UnavailableError
+from fedauc.client.connection import CONTROL_LIMITS, UnavailableError
 from fedauc.coordinator.peers import Peers, Topic
+from fedauc.deployment.config import WorkerHostConfig
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import RevocationList, decode_serials, encode_serials
+from fedauc.pki.revocation_list import (
+    RevocationList,
+    RevocationReports,
+    decode_serials,
+    encode_serials,
+)
 from fedauc.timeouts import TIMEOUTS
+from fedauc.transport.endpoints import Connection, maintain_connection
 
+REVOCATION_PATH = "/revocations"
 _NONCE_BYTES = 16  # A query and its replies are a nonce, followed by the sender's list.
 
 
@@ -67,3 +79,38 @@ class RevocationExchange:
 
     def _merge_list(self, peer_id: int, data: bytes) -> None:
         self._revocations.add_serials(decode_serials(data))
+
+
+def serve_revocations(revocations: RevocationList, connection: Connection) -> None:
+    """Send the list on `connection` now, and after each change."""
+
+    def send_list() -> None:
+        connection.send(encode_serials(revocations.serials))
+
+    revocations.listeners.add(send_list)
+    connection.closed.add_done_callback(lambda _: revocations.listeners.remove(send_list))
+    send_list()
+
+
+async def receive_revocations(config: WorkerHostConfig) -> None:
+    """Add each serial that a majority of the replicas reports, until cancelled."""
+    reports = RevocationReports(config.credentials.revocations, len(config.replicas))
+
+    def accept_connection(replica_id: int, connection: Connection) -> None:
+        connection.on_message = lambda data: reports.add_report(replica_id, decode_serials(data))
+
+    await asyncio.gather(
+        *(
+            maintain_connection(
+                address.host,
+                address.control_port,
+                config.credentials,
+                CONTROL_LIMITS,
+                replica_id,
+                partial(accept_connection, replica_id),
+                path=REVOCATION_PATH,
+            )
+            for replica_id, address in enumerate(config.replicas)
+            if replica_id != config.replica_id
+        )
+    )

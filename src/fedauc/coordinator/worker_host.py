@@ -15,6 +15,7 @@ from fedauc import __version__
 from fedauc.client.connection import CONTROL_LIMITS
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.coordinator.host_messages import HostHello, HostReport
+from fedauc.coordinator.revocations import receive_revocations
 from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
@@ -50,6 +51,7 @@ async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> No
 
     config.credentials.get_server_context()  # Unusable credentials are an error, not a retry.
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(receive_revocations(config))
         await maintain_connection(
             address.host,
             address.control_port,
