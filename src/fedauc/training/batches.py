@@ -65,11 +65,10 @@ class BatchSelector:
             return indexes[: np.sort(first_positions)[max_count]], max_count
         return indexes, distinct_count
 
-    def compute_copy_factors(self, indexes: Indexes) -> FloatArray:
-        """Return weights of mean 1 under which all distinct rows of `indexes` have equal totals."""
+    def count_copies(self, indexes: Indexes) -> Indexes:
+        """Return, for each of `indexes`, how many of them select an equal row."""
         row_ids = self._row_ids[indexes]
-        counts = np.bincount(row_ids)
-        return np.asarray(len(indexes) / np.count_nonzero(counts) / counts[row_ids], np.float32)
+        return np.bincount(row_ids)[row_ids]
 
 
 def _assign_row_ids(rows: FloatArray) -> Indexes:

@@ -93,8 +93,8 @@ def _compute_noisy_gradients(
     gradients = np.empty((2, model.parameter_count), np.float32)
     for class_index, (rows, selector) in enumerate(zip(batches, selectors, strict=True)):
         # All copies of a row share the limit that one row has in a mean of the distinct rows.
-        factors = selector.compute_copy_factors(np.arange(len(rows)))
-        batch = ClassBatch(class_index, rows, 1, limit_factors=factors)
+        factors = len(rows) / selector.distinct_count / selector.count_copies(np.arange(len(rows)))
+        batch = ClassBatch(class_index, rows, 1, limit_factors=factors.astype(np.float32))
         gradients[class_index] = compute_class_gradients(model, broadcast, [batch], generator)[0][1]
     if broadcast.sum_noise:
         row_counts = [selector.distinct_count for selector in selectors]
