@@ -14,6 +14,7 @@ from tests.rounds.harness import System
 from tests.rounds.test_quorum import create_quorum
 from tests.rounds.test_voided_scores import falsify_histogram
 from tests.screening.support import SETTINGS, SmallConsortium
+from tests.screening.test_dominant_holder import create_dominant_consortium
 from tests.screening.test_margin import FALSE_PATTERNS, GOAL, SHARED_NOISE
 from tests.training.support import Job, create_consortium
 
@@ -79,6 +80,16 @@ def test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight(distance, slow_
     settings = TrainingSettings(model=SETTINGS["model"], rounds=18, sum_noise=0)
     *_, result = run_rounds(members, settings, slow_members=slow_members)
     assert result.snapshot.multipliers[20] >= 8
+
+
+@expect_failure(reason="the rule on spreading lowers the other holders' weights to match its own")
+def test_required_holder_with_false_fraud_rows_loses_most_of_its_class():
+    members = create_dominant_consortium()
+    hostile_rows = members.members[0]
+    hostile_rows.positive[:] = hostile_rows.negative[: len(hostile_rows.positive)]
+    *_, result = run_rounds(members, TrainingSettings(rounds=8))
+    fraud_coefficients = result.trace.opened.aggregate.coefficients[:, 0]
+    assert fraud_coefficients[0] <= fraud_coefficients.sum() / 2
 
 
 @expect_failure(reason="a masked histogram cannot be checked by itself")
