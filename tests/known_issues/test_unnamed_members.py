@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.screening.test_score_suspects import report_extreme_scores, run_attack
+from tests.screening.test_reversed_labels import create_overlapping_consortium
+from tests.screening.test_score_suspects import report_extreme_scores, reverse_labels, run_attack
 from tests.training.support import create_consortium
 
 EXPECTED_FAILURE = pytest.mark.xfail(
@@ -29,3 +30,12 @@ def test_fraud_unit_with_extreme_scores_is_named_without_sum_noise():
         {0},
         {0},
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="33 fraud scores give no significant reversal"
+)
+@pytest.mark.parametrize("has_screener", [True, False])
+def test_member_with_reversed_labels_and_33_fraud_rows_is_named(has_screener):
+    consortium = create_overlapping_consortium((33, 200), overlap_interval=2)
+    assert run_attack(consortium, reverse_labels, has_screener)[0] == {0}
