@@ -37,6 +37,25 @@ def test_noise_penalty_lasts_until_the_noise_ends(seed):
     assert rounds.run_round().multipliers[:3].min() == 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("hostile_count", "max_multiplier"), [(1, 1 / 32), (12, 1 / 8)])
+def test_lasting_noise_loses_nearly_all_of_its_weight(
+    hostile_count, max_multiplier, seed, monkeypatch
+):
+    """The hostile members have a quarter of the rows together, and only the noise screen acts."""
+    monkeypatch.setattr("fedauc.screening.discrepancy.Z_THRESHOLDS", (1e9, 1e9))
+    rounds, multipliers = create_rounds(seed, gradients=False), []
+    rounds.class_weights[:] = 4500 / (MEMBER_COUNT - hostile_count)
+    rounds.class_weights[:hostile_count] = 1500 / hostile_count
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    for _ in range(20):
+        offsets[:hostile_count, 0] = draw_noise(rounds) / 2
+        multipliers.append(rounds.run_round(common_offset=offsets).multipliers)
+    mean_multipliers = np.mean(multipliers[5:], axis=0)
+    assert mean_multipliers[:hostile_count].mean() < max_multiplier
+    assert mean_multipliers[hostile_count:].mean() > 0.9
+
+
 def test_noise_of_the_second_round_is_evidence():
     rounds = create_rounds(0, gradients=False)
     rounds.run_round()
@@ -52,6 +71,6 @@ def test_penalty_above_the_first_limit_rises_again_without_an_outlying_norm(seed
     penalties = bytes([0, 0, 0, initial_penalty]).ljust(MEMBER_COUNT, b"\0")
     rounds.restore_state(msgspec.msgpack.encode(ScreeningState(penalties={"reference": penalties})))
     offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
-    offsets[3:12, 0] = 2 * OFFSET
+    offsets[3:20, 0] = OFFSET
     rounds.compute_mean_multipliers(4, common_offset=offsets)
     assert rounds.leader._penalties["reference"][3] > initial_penalty

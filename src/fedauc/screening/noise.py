@@ -4,6 +4,9 @@ Honest members' differences cancel in the sum, and such an offset does not. So t
 of D correlate with those of b_i only if member i adds an offset. A penalty is the cumulative sum of
 that hypothesis's log likelihood ratios, over the rounds in which the basis misses much of D.
 
+The test is of the sum without this screen's penalties. In the screened sum, a member's evidence
+falls with its weight's square, so colluders would keep the weight at which it equals the decay.
+
 Near the optimum, D is the noise minus the reference gradients. Those are projected out first: their
 sampling error is the same in every round, and would hide the noise. See journal/noise-screen.md.
 """
@@ -15,7 +18,7 @@ from fedauc.screening.cohort import RANDOM, Cohort, Vector, find_persistent_offs
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
-MAX_PENALTY = 38
+MAX_PENALTY = 44  # Above 40, the multiplier is rounded to 0.
 PENALTY_GAIN = 16.0
 LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
 LARGE_MEMBER_EVIDENCE = 1.0  # The log likelihood ratio that such a member has by chance.
@@ -34,14 +37,17 @@ class NoiseScreen:
             class_products = np.array(reference.products)[:, RANDOM]
             null_space = np.linalg.svd(class_products).Vh[len(class_products) :].T
             noise = discrepancy[RANDOM] @ null_space
-            variance = float(np.square(noise).mean() + TINY)
-            ratio = variance / float(reference.max_noise_norm**2 + TINY)
-            severity = np.log2(max(min(ratio, reference.missed_ratio), 1))
+            screened_variance = float(np.square(noise).mean() + TINY)
+            ratio = screened_variance / float(reference.max_noise_norm**2 + TINY)
+            ratio = min(ratio, reference.missed_ratio)
             offsets = contributions[:, RANDOM] @ null_space
             is_persistent = find_persistent_offsets(
                 noise, offsets, earlier - multipliers, reference.max_noise_norm
             )
-            offsets *= (multipliers * counted_norms / norms)[:, None]
+            noise += (earlier - multipliers) @ offsets
+            variance = float(np.square(noise).mean() + TINY)
+            severity = np.log2(max(ratio * variance / screened_variance, 1))
+            offsets *= (earlier * counted_norms / norms)[:, None]
             evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
             if reference.has_sum_noise:
                 # A large honest member's required noise is evidence too. While the excess is
