@@ -73,8 +73,10 @@ def main() -> None:
     )
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--plan", choices=PLANS, help="run these cells instead of a product")
+    parser.add_argument("--seed-offset", type=int, default=0, help="added to every cell's seed")
     arguments = parser.parse_args()
     cells = PLANS[arguments.plan]() if arguments.plan else list_cells(arguments)
+    cells = (cell._replace(seed=cell.seed + arguments.seed_offset) for cell in cells)
     run_cells(cells, arguments.data_directories, arguments.results, arguments.processes)
 
 
