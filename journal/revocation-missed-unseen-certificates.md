@@ -22,6 +22,7 @@ cannot tell whether they were revoked already, so it also revokes the next one, 
 
 **Cost.** If the authority's directory does not know of a name's revocation, `enroll` issues a certificate that is already revoked;
 before, it certified the revoked key again. Any contact with the cluster corrects the directory, and `job submit` names such members.
+`tests/known_issues/test_certificates.py` shows that case.
 While the roster lists one, a submission also asks each replica for its status, for up to 2 s.
 `revoke` commits two entries instead of one, so a running job can repeat two rounds. Certificates, `roster.json` and
 enrollments have a new optional field. Time was not measured.

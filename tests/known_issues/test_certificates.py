@@ -48,3 +48,14 @@ def test_restore_keeps_another_operators_last_revocation(tmp_path):
     applicant = Applicant("replica", "0", output_directory=tmp_path / "restored")
     enroll_applicants(cluster.directory, [applicant])
     assert 1000 in Credentials(tmp_path / "restored").revocations.serials
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="enroll does not contact the cluster")
+def test_enrollment_admits_a_name_that_another_operator_has_just_revoked(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        applicants = [Applicant("member", "bank", (10, 10))]
+        enroll_applicants(cluster.directory, [*applicants, Applicant("operator", "alice")])
+        with Cluster(cluster.directory / "operators" / "alice", TIMEOUT_SECONDS) as client:
+            client.revoke(serials := client.list_serials("member", "bank"))
+        enroll_applicants(cluster.directory, applicants)
+        assert not Credentials(cluster.directory / "members" / "bank").identity.is_revoked(serials)
