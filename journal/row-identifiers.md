@@ -16,7 +16,7 @@
 | Identifiers recur in other rows, as row numbers do, or there are none | The values decide, as before |
 
 The sample of identifiers is independent of the labels. A tag depends on 24 bits that its digest omits, so one tag does not link a
-serial ID to a fraud digest. Two tags do, so [members get none](lineage-digests-reveal-rows.md).
+serial ID to a fraud digest. Two tags do, so [a model file has at most one](lineage-digests-reveal-rows.md).
 
 ## Designs that were not built
 | Design | Why not |

@@ -21,6 +21,7 @@ from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from fedauc.protocol.stored_model import create_member_spec
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
@@ -40,7 +41,7 @@ def holdout(tmp_path_factory):
 
 @pytest.fixture
 def model(holdout):
-    return create_trained_model(holdout.spec)
+    return create_trained_model(create_member_spec(holdout.spec))
 
 
 def test_file_round_trips_and_its_named_tensors_give_the_scores(tmp_path, model, holdout):
@@ -192,7 +193,7 @@ def test_onnx_export_of_a_pytorch_module(tmp_path, holdout, monkeypatch):
     (tmp_path / "trusted_network.py").write_text(MODULE_SOURCE)
     monkeypatch.syspath_prepend(tmp_path)
     allowed_modules = ["trusted_network:create_module"]
-    model = create_trained_model(holdout.spec, allowed_modules[0])
+    model = create_trained_model(create_member_spec(holdout.spec), allowed_modules[0])
     settings = add_module_signature(model.model_settings, holdout.spec.input_width)
     model = msgspec.structs.replace(model, model_settings=settings)
     save_model(model, tmp_path / "model", allowed_modules)

@@ -107,6 +107,18 @@ def test_history_measures_no_trained_row_and_accepts_unchanged_tables(
             promoted = models[-1]
 
 
+def test_rolling_table_reports_the_same_values_whichever_equal_rows_it_selects(tmp_path):
+    days = [create_card_day(0, day, 400, 1600) for day in range(4)]
+    first = read_table(tmp_path, old := pa.concat_tables(days[:3]))
+    trained_ids, reports = list_ids(old) - list_report_rows(old, first), []
+    for table in (window := pa.concat_tables(days[1:]), window[::-1]):
+        holdout = read_table(tmp_path, table, parent_spec=first.spec)
+        report = table.filter(compute_report_mask(holdout, None, False))
+        assert not list_traceable_ids(report) & trained_ids
+        reports.append(sorted(map(str, report.drop_columns(ID_COLUMN).to_pylist())))
+    assert reports[0] == reports[1]
+
+
 def scale_columns(table, names):
     for name in names:
         table = replace_column(table, name, 1.02 * table[name].to_numpy())

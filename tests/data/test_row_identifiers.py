@@ -122,6 +122,43 @@ def test_shared_rows_are_recognized_after_both_identifiers_were_rewritten(
     assert count_excluded_rows(spec, rewritten) == count_excluded_rows(spec, new) > 0
 
 
+TIME_FORMATS = {
+    "timestamp": lambda times: times,
+    "iso": lambda times: [f"{time}+01:00" for time in times],
+    "seconds": lambda times: times.astype(np.int64),
+    "milliseconds": lambda times: 1000 * times.astype(np.int64),
+}
+
+
+def format_timestamps(table, time_format, shift_hours=0):
+    times = table["created_at"].to_numpy() + np.timedelta64(490_000 + shift_hours, "h")
+    return replace_column(table, "created_at", TIME_FORMATS[time_format](times))
+
+
+@pytest.mark.parametrize(("seed", "time_format"), list(enumerate(TIME_FORMATS)))
+@pytest.mark.parametrize("step", [25, 10])
+def test_later_recurrence_in_both_classes_does_not_halve_a_table(tmp_path, seed, time_format, step):
+    old = create_table(seed)
+    new = renumber_rows(pa.concat_tables([old[::step], create_table(9)]), 10**8)
+    old, new = (format_timestamps(add_timestamps(table), time_format) for table in (old, new))
+    spec = read_table(tmp_path, old).spec
+    assert count_excluded_rows(spec, new) == 0
+    holdout = read_table(tmp_path, new, parent_spec=spec, reference_fraction=0)
+    assert len(list_report_rows(new, holdout, 0)) == len(new)
+
+
+@pytest.mark.parametrize("time_format", TIME_FORMATS)
+@pytest.mark.parametrize("shift_hours", [-9, 2, 240])
+def test_shared_rows_are_recognized_with_new_ids_and_shifted_timestamps(
+    tmp_path, time_format, shift_hours
+):
+    old, new = create_overlapping_windows(0)
+    spec = read_table(tmp_path, format_timestamps(old, "timestamp")).spec
+    rewritten = renumber_rows(format_timestamps(new, time_format, shift_hours), 0)
+    expected_count = count_excluded_rows(spec, format_timestamps(new, "timestamp"))
+    assert count_excluded_rows(spec, rewritten) == expected_count > 0
+
+
 def test_change_is_detected_after_a_spreadsheet_rounded_the_ids(tmp_path, id_format="{:.5E}"):
     old, new = create_overlapping_windows(0)
     spec, changed = read_table(tmp_path, old).spec, scale_columns(new, ["amount"])

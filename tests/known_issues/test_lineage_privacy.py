@@ -4,18 +4,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedauc.data.row_hashes import hash_keys
-from fedauc.data.split import DIGEST_MODULUS, RowKey, decode_digests
+from fedauc.data.split import DIGEST_MODULUS, decode_digests
 from fedauc.protocol.stored_model import create_member_spec
-from tests.data.test_lineage import create_table, read_table
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="evaluate needs these digests")
-def test_serial_ids_cannot_be_enumerated_in_an_exported_model(tmp_path):
-    holdout = read_table(tmp_path, create_table(0))
-    for item in holdout.spec.split.tables[0].identifiers:
-        (guesses,) = hash_keys(holdout.batches[0], [RowKey((), item.column)])
-        assert not np.isin(guesses % DIGEST_MODULUS, decode_digests(item.digests)).any()
+from tests.data.test_lineage import read_table
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="few guesses cover a narrow table")

@@ -1,4 +1,4 @@
-"""Evaluation with a member's model. See journal/member-model-measures-changed-rows.md."""
+"""Evaluation with a model file. See journal/member-model-measures-changed-rows.md."""
 
 from contextlib import suppress
 
@@ -6,33 +6,29 @@ import pyarrow as pa
 import pytest
 
 from fedauc.errors import FedaucError
-from fedauc.protocol.stored_model import create_member_spec
-from tests.data.test_lineage import create_table, read_table
+from tests.data.test_lineage import read_table
 from tests.data.test_lineage_histories import scale_columns
-from tests.data.test_row_identifiers import add_timestamps, count_excluded_rows, renumber_rows
+from tests.data.test_public_sketches import create_rows, export_spec
+from tests.data.test_row_identifiers import count_excluded_rows
 
 EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a member has only digests of whole rows"
+    strict=True, raises=AssertionError, reason="digests of so few values would reveal the rows"
 )
-pytestmark = pytest.mark.parametrize(
-    "is_member", [False, pytest.param(True, marks=EXPECTED_FAILURE)]
-)
-TABLE = add_timestamps(create_table(0))
 
 
-@pytest.fixture
-def spec(tmp_path, is_member):
-    spec = read_table(tmp_path, TABLE).spec
-    return create_member_spec(spec) if is_member else spec
-
-
-def test_changed_trained_rows_are_not_measured(spec):
-    excluded_row_count = None
+@pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+def test_changed_trained_rows_of_a_narrow_table_without_an_id_are_not_measured(tmp_path, is_file):
+    table = create_rows(0, 5).drop_columns(["transaction_id", "created_at"])
+    spec, excluded_row_count = read_table(tmp_path, table).spec, None
+    spec = export_spec(tmp_path, spec) if is_file else spec
     with suppress(FedaucError):
-        excluded_row_count = count_excluded_rows(spec, scale_columns(TABLE, ["x0"]))
+        excluded_row_count = count_excluded_rows(spec, scale_columns(table, ["x0"]))
     assert excluded_row_count is None
 
 
-def test_recurring_fraud_does_not_halve_a_new_table(spec):
-    table = pa.concat_tables([TABLE.filter(TABLE["label"])[:40], add_timestamps(create_table(1))])
-    assert count_excluded_rows(spec, add_timestamps(renumber_rows(table, 10**6))) == 0
+@pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+def test_few_shared_legitimate_rows_of_a_narrow_table_are_recognized(tmp_path, is_file):
+    spec = read_table(tmp_path, old := create_rows(0, 2)).spec
+    spec = export_spec(tmp_path, spec) if is_file else spec
+    table = pa.concat_tables([old.filter(~old["label"].to_numpy())[:100], create_rows(1, 2)])
+    assert count_excluded_rows(spec, table) > 0

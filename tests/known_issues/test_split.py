@@ -131,6 +131,17 @@ def test_growth_of_a_burst_of_equal_fraud_rows_moves_none_of_them(tmp_path):
     assert np.array_equal(hashes[:-40], expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored splits hash the spelling")
+def test_java_spelling_of_split_column_moves_no_row(tmp_path):
+    table = test_row_identifiers.renumber_rows(create_table(0), 10_082_099)
+    texts = [f"{value / 10**7}E7" for value in table[ID_COLUMN].to_pylist()]
+    expected, hashes = (
+        read_table(tmp_path, item, split_column=ID_COLUMN).row_hashes
+        for item in (table, replace_column(table, ID_COLUMN, texts))
+    )
+    assert np.array_equal(hashes, expected)
+
+
 RECURRING_FRAUD_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="an export may have rewritten the identifiers"
 )
@@ -144,8 +155,7 @@ def test_history_with_150_recurring_fraud_rows_and_no_timestamp(tmp_path, seed):
 
 
 @RECURRING_FRAUD_FAILURE
-def test_equal_recurrence_in_both_classes_does_not_halve_a_table_with_timestamps(tmp_path):
+def test_equal_recurrence_in_both_classes_does_not_halve_a_table_without_timestamps(tmp_path):
     old, new = create_table(0), create_table(1)
     new = test_row_identifiers.renumber_rows(pa.concat_tables([old[::10], new]), 10**6)
-    old, new = map(test_row_identifiers.add_timestamps, (old, new))
     assert test_row_identifiers.count_excluded_rows(read_table(tmp_path, old).spec, new) == 0

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.api import JobSpec, evaluate_model, load_model
+from fedauc.api import JobSpec, evaluate_model, load_model, save_model
 from fedauc.data.holdout import read_holdout
 from fedauc.data.row_hashes import hash_keys
 from fedauc.data.spec import FeatureSettings
@@ -14,12 +14,12 @@ from tests.support import wait_until
 
 
 def count_partial_digests(model, path):
-    """Return the count of stored digests that an ID or a subset of a row's columns reproduces."""
+    """Return the count of stored digests that an ID or up to four of a row's columns reproduces."""
     batches, count = read_holdout(path, "label", FeatureSettings()).batches, 0
     for rules, sketch in model.feature_spec.split.list_tables():
         items = [(RowKey((), item.column), item) for item in sketch.identifiers]
         items += [(key.get_row_key(rules[0]), key) for item in sketch.classes for key in item.keys]
-        for key, item in items:
+        for key, item in (pair for pair in items if len(pair[0].columns) <= 4):
             hashes = np.concatenate([hash_keys(batch, [key])[0] for batch in batches])
             count += np.isin(decode_digests(item.digests), hashes % DIGEST_MODULUS).sum()
     return count
@@ -36,9 +36,10 @@ def test_members_model_recognizes_its_table_without_digests_of_partial_rows(tmp_
         cluster.client.promote_version(2)
         model_path = min((cluster.directory / "members").glob("*/")) / "model.safetensors"
         wait_until(model_path.exists)
-        delivered, exported = load_model(model_path), cluster.client.get_model()
-    assert count_partial_digests(delivered, path) == 0 < count_partial_digests(exported, path)
-    assert not any(item.tags for item in delivered.feature_spec.split.tables[0].classes)
-    assert evaluate_model(delivered, old) == evaluate_model(exported, old)
+        delivered, complete = load_model(model_path), cluster.client.get_model()
+    save_model(complete, export_path := tmp_path / "exported.safetensors")
+    assert load_model(export_path) == delivered
+    assert count_partial_digests(delivered, path) == 0 < count_partial_digests(complete, path)
+    assert evaluate_model(delivered, old) == evaluate_model(complete, old)
     assert evaluate_model(delivered, old).excluded_row_count > 0
     assert evaluate_model(delivered, new).excluded_row_count == 0

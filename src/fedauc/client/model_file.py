@@ -3,6 +3,7 @@
 - The file holds the named tensors, and one JSON metadata entry with the format version.
 - A model file is data. The PyTorch module that it names is imported only if the caller lists it
   in `allowed_modules`.
+- A model file may leave the consortium, so it has only the spec that members receive.
 """
 
 from collections.abc import Collection
@@ -23,6 +24,7 @@ from fedauc.arguments import list_names
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
+from fedauc.protocol.stored_model import create_member_spec
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
 FORMAT_VERSION = 4
@@ -117,7 +119,9 @@ def save_model(
         tensors = model.split_weights(model.create_network(allowed_modules))
     else:
         tensors = {_FLAT_TENSOR_NAME: model.get_weights()}
-    metadata = _Metadata(FORMAT_VERSION, list(tensors), msgspec.structs.replace(model, weights=b""))
+    spec = create_member_spec(model.feature_spec)
+    model = msgspec.structs.replace(model, feature_spec=spec, weights=b"")
+    metadata = _Metadata(FORMAT_VERSION, list(tensors), model)
     content = safetensors.numpy.save(
         tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
     )

@@ -5,6 +5,8 @@ They are never trusted unchecked, because an export may renumber its rows: see `
 
 import re
 from collections.abc import Iterable
+from contextlib import suppress
+from datetime import UTC, datetime
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +37,9 @@ _TRANSACTION_ID_NAME = re.compile(
 )
 _EVENT_TIME_NAME = re.compile(r"time(stamp)?(_utc)?$|date$|(^|_)(ts|dt|at|epoch|booked|posted)$")
 _EXPORT_TIME_NAME = re.compile(r"updat|modif|export|extract|load|ingest|insert|etl|snapshot|label")
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+# From 2001 to 2039, in seconds down to nanoseconds. No `YYYYMMDDhhmmss` matches.
+_UNIX_TIME = re.compile(r"((?:1\d|2[01])\d{8})(?:\d{3}){0,3}(?:\.\d+)?")
 
 
 def list_identifier_candidates(column_names: Iterable[str]) -> list[str]:
@@ -48,6 +53,17 @@ def hash_identifiers(batch: Batch, column: str) -> Hashes:
         return hash_split_values(batch, column)
     except DataError:
         return np.zeros(len(batch), np.uint64)
+
+
+def read_hours(batch: Batch, column: str) -> NDArray[np.float64]:
+    """Return each row's Unix hour, or NaN unless its cell is ISO 8601 or Unix time."""
+    try:
+        texts, indexes = batch.read_categories(
+            map_column_names(batch)[normalize_column_name(column)]
+        )
+    except DataError:
+        return np.full(len(batch), np.nan)
+    return np.fromiter(map(_parse_seconds, texts), np.float64)[indexes] // 3600
 
 
 def compute_cell_bits(batch: Batch, column: str, identifier_hashes: Hashes) -> NDArray[np.bool_]:
@@ -82,8 +98,30 @@ def create_identifier_sketches(
             if len(indexes) > MIN_IDENTIFIED_SHARE * len(rows):
                 bits = () if is_timestamp else _encode_cell_bits(table, rule, rows, hashes, indexes)
                 digests = encode_digests(hashes[indexes])
-                sketches[is_timestamp] = IdentifierSketch(column, is_timestamp, digests, bits)
+                hours = _compute_hour_range(table, rows, column) if is_timestamp else None
+                sketches[is_timestamp] = IdentifierSketch(
+                    column, is_timestamp, digests, bits, hours=hours
+                )
     return tuple(sketches.values())
+
+
+def _compute_hour_range(
+    table: Holdout, rows: NDArray[np.intp], column: str
+) -> tuple[int, int] | None:
+    hours = np.concatenate([read_hours(batch, column) for batch in table.take_rows(rows)])
+    hours = hours[~np.isnan(hours)]
+    is_readable = len(hours) > MIN_IDENTIFIED_SHARE * len(rows)
+    return (int(hours.min()), int(hours.max())) if is_readable else None
+
+
+def _parse_seconds(text: str) -> float:
+    if match := _UNIX_TIME.fullmatch(text):
+        return float(match[1])
+    if _ISO_DATE.match(text):
+        with suppress(ValueError):
+            time = datetime.fromisoformat(text)
+            return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+    return np.nan
 
 
 def _encode_cell_bits(

@@ -17,7 +17,12 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.identifiers import MIN_IDENTIFIED_SHARE, compute_cell_bits, hash_identifiers
+from fedauc.data.identifiers import (
+    MIN_IDENTIFIED_SHARE,
+    compute_cell_bits,
+    hash_identifiers,
+    read_hours,
+)
 from fedauc.data.row_hashes import (
     Hashes,
     compute_tags,
@@ -64,6 +69,9 @@ MIN_TAG_MATCH_COUNT = 2
 MIN_TAG_MATCH_RATIO = 0.5
 # Unrelated rows agree in all their bits of a column with a probability of at most 0.75 ** 48.
 MIN_CELL_MATCH_COUNT, MIN_AGREEING_COLUMN_COUNT = 48, 2
+# Shortened digests match other IDs too, so their matches must exceed chance by this many standard
+# deviations, and a column agrees if it does so for this share of the IDs that recur.
+MIN_Z_SCORE, MIN_AGREEING_SHARE = 4, 0.75
 _FILTER_SIZE = 1 << 22
 
 
@@ -89,6 +97,7 @@ class BatchHashes(NamedTuple):
     key_rows: dict[tuple[RowKey, bool], _KeyRows]  # By key and `is_fraud`.
     identifiers: dict[str, Hashes]
     sampled_ids: dict[str, _SampledIds]
+    hours: dict[str, NDArray[np.float64]]  # By column. NaN for rows that are in no sketch.
 
 
 class _Evidence(NamedTuple):
@@ -141,14 +150,20 @@ class RowTracer:
         self._row_digests: dict[SplitRule, Hashes] = {}
         identifiers = [i for s in splits for t in s.list_tables() for i in t.sketch.identifiers]
         self._bit_columns = defaultdict[str, set[str]](set)  # By the ID's column.
+        self._shortened_ids = defaultdict[str, list[IdentifierSketch]](list)
         for item in identifiers:
             if item.cell_bits and not self._list_missing([item.column]):
-                self._is_sketched[decode_digests(item.digests) % _FILTER_SIZE] = True
+                if item.modulus:
+                    self._shortened_ids[item.column].append(item)
+                else:
+                    self._is_sketched[decode_digests(item.digests) % _FILTER_SIZE] = True
                 present = {c for c, _ in item.cell_bits if not self._list_missing([c])}
                 self._bit_columns[item.column] |= present
         self._sampled_ids: dict[str, _SampledIds] = {}
         columns = {item.column for item in identifiers}
         self._identifier_columns = columns.difference(self._list_missing(columns))
+        self._time_columns = {i.column for i in identifiers if i.hours} & self._identifier_columns
+        self._hours: dict[str, NDArray[np.float64]] = {}  # NaN for rows that are in no sketch.
         self._identifiers: dict[str, Hashes] = {}
         self._identifier_digests: dict[str, Hashes] = {}  # Sorted.
         self._key_rows: dict[tuple[RowKey, bool], _KeyRows] = {}
@@ -159,18 +174,26 @@ class RowTracer:
 
     def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        result = BatchHashes(len(batch), {}, {}, {}, {})
+        result = BatchHashes(len(batch), {}, {}, {}, {}, {})
         for column in self._identifier_columns:
             result.identifiers[column] = hash_identifiers(batch, column)
         for column, columns in self._bit_columns.items():
             hashes = result.identifiers[column]
-            rows = np.flatnonzero(self._is_sketched[hashes % _FILTER_SIZE])
+            is_sampled = self._is_sketched[hashes % _FILTER_SIZE]
+            for item in self._shortened_ids.get(column, ()):
+                is_sampled |= np.isin(_shorten_hashes(hashes, item), decode_digests(item.digests))
+            rows = np.flatnonzero(is_sampled)
             sample = batch.take_rows(rows)
             bits = {name: compute_cell_bits(sample, name, hashes[rows]) for name in columns}
             result.sampled_ids[column] = _SampledIds(rows, bits)
+        is_sketched = np.zeros(len(batch), np.bool_)
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
+            is_sketched |= self._is_sketched[result.rule_hashes[rule][1] % _FILTER_SIZE]
+        for column in self._time_columns:
+            result.hours[column] = hours = np.full(len(batch), np.nan)
+            hours[is_sketched] = read_hours(batch.take_rows(np.flatnonzero(is_sketched)), column)
         keys, rows = self._fraud_keys, np.flatnonzero(labels)
         for key, hashes in zip(keys, hash_keys(batch.take_rows(rows), keys), strict=True):
             result.key_rows[key, True] = _KeyRows(rows, hashes)
@@ -199,6 +222,8 @@ class RowTracer:
             if np.count_nonzero(hashes) > MIN_IDENTIFIED_SHARE * len(hashes):
                 self._identifiers[column] = hashes
                 self._identifier_digests[column] = np.sort(hashes % DIGEST_MODULUS)
+        for column in self._time_columns:
+            self._hours[column] = np.concatenate([batch.hours[column] for batch in batches])
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
         for column, columns in self._bit_columns.items():
             indexes, bits = zip(*(batch.sampled_ids[column] for batch in batches), strict=True)
@@ -281,7 +306,8 @@ class RowTracer:
         for index, identifier in enumerate(table.sketch.identifiers):
             if (digests := self._identifier_digests.get(identifier.column)) is None:
                 continue
-            recurring_share = _mark_members(decode_digests(identifier.digests), digests).mean()
+            recurring_share = _estimate_recurring_share(identifier, digests)
+            cell_evidence = self._match_cell_bits(identifier, recurring_share, is_trained)
             match_count, hidden_count, share = 0, 0, 0.0
             for sketch in table.sketch.classes:
                 matches, hidden = self._match_sampled_rows(table, sketch, index, is_trained)
@@ -290,43 +316,73 @@ class RowTracer:
                     matches, hidden = matches[:1], hidden[:1]
                 is_match = np.logical_or.reduce(matches)
                 key_count = max((len(key.digests) for key in sketch.keys), default=0) // DIGEST_SIZE
-                share = max(share, is_match.mean(), is_match[: key_count or None].mean())
+                has_tag = np.frombuffer(sketch.tags[index], "<u2") != 0
+                for count in (None, key_count or None):
+                    share = max(share, is_match[:count].sum() / max(has_tag[:count].sum(), 1))
                 hidden_count += int(hidden.any(axis=0).sum())
             has_matches = match_count >= MIN_TAG_MATCH_COUNT
             if has_matches and share > MIN_TAG_MATCH_RATIO * recurring_share:
-                evidence = _Evidence(True, hidden_count >= MIN_MATCH_COUNT)
+                # A model file may have no keys, which otherwise find the changed rows.
+                has_changed_cells = bool(identifier.modulus) and cell_evidence.has_hidden_rows
+                evidence = _Evidence(True, hidden_count >= MIN_MATCH_COUNT or has_changed_cells)
                 if not identifier.is_timestamp:
                     return evidence, _Recurrence.CONFIRMED
-            if (rows := self._match_cell_bits(identifier)) is not None:
-                has_hidden_rows = int(np.count_nonzero(~is_trained[rows])) >= MIN_MATCH_COUNT
-                return _Evidence(True, has_hidden_rows), _Recurrence.CONFIRMED
+            if cell_evidence.has_overlap:
+                return cell_evidence, _Recurrence.CONFIRMED
             is_new.append(not (has_matches or recurring_share or _has_few_values(digests)))
-        if not is_new or not all(is_new) or self._resembles_sliding_window(table):
+        if not is_new or not all(is_new) or self._may_have_shared_rows(table):
             return evidence, _Recurrence.UNKNOWN
         return evidence, _Recurrence.CONFIRMED if len(is_new) > 1 else _Recurrence.LIKELY
 
-    def _resembles_sliding_window(self, table: TrainedTable) -> bool:
-        """Return whether whole fraud rows match as often as legitimate ones, which recur more.
+    def _may_have_shared_rows(self, table: TrainedTable) -> bool:
+        """Return whether whole rows match in a way that new identifiers do not explain.
 
-        New identifiers then prove nothing, because an export may have rewritten all of them.
+        An export may have rewritten all identifiers of a sliding window. Its fraud rows match as
+        often as its legitimate ones, which otherwise recur more. And in a model file, rows without
+        tags may have kept identifiers that are too few for the shortened digests to show.
         """
+        if (sketched := self._get_sketched_rows(table.rules[0])) is None:
+            return False
+        is_in_period = self._mark_rows_in_period(table, sketched.rows)
+        fraud_digests = self._get_class_digests(table.rules[0], True)
+        for sketch in (item for item in table.sketch.classes if item.is_fraud):
+            is_match = _mark_members(decode_digests(sketch.digests), fraud_digests)
+            # So much fraud does not recur, so the export may have shifted its dates.
+            is_in_period |= is_match.mean() > MAX_RECURRING_FRAUD_SHARE
         rates, variance = {}, 0.0
         for sketch in table.sketch.classes:
-            digests = self._get_class_digests(table.rules[0], sketch.is_fraud)
-            is_match = _mark_members(decode_digests(sketch.digests), digests)
+            hashes = sketched.hashes[
+                is_in_period & (self._labels[sketched.rows] == sketch.is_fraud)
+            ]
+            is_match = np.isin(decode_digests(sketch.digests), hashes % DIGEST_MODULUS)
             collision_rate = min(sketch.collision_rate, MAX_ROW_COLLISION_RATE)
             if _is_significant(is_match, collision_rate, MIN_MATCH_COUNT):
+                has_tag = np.any([np.frombuffer(item, "<u2") for item in sketch.tags], axis=0)
+                if 2 * has_tag[is_match].sum() < is_match.sum():
+                    return True
                 rates[sketch.is_fraud] = is_match.mean()
                 variance += float(is_match.var()) / len(is_match)
         return len(rates) == 2 and bool(rates[False] - rates[True] <= 2 * np.sqrt(variance))
 
-    def _match_cell_bits(self, identifier: IdentifierSketch) -> NDArray[np.intp] | None:
-        """Return the rows with a sampled ID, if unchanged columns show that they are shared.
+    def _mark_rows_in_period(self, table: TrainedTable, rows: NDArray[np.intp]) -> Mask:
+        """Mark all `rows` but those whose timestamp is before or after those of `table`."""
+        for item in table.sketch.identifiers:
+            if item.hours and item.column in self._hours:
+                hours = self._hours[item.column][rows]
+                return ~((hours < item.hours[0]) | (hours > item.hours[1]))
+        return np.ones(len(rows), np.bool_)
+
+    def _match_cell_bits(
+        self, identifier: IdentifierSketch, recurring_share: float, is_trained: Mask
+    ) -> _Evidence:
+        """Return whether unchanged columns show that the rows with a sampled ID are shared.
 
         This finds rows in which so many columns have changed that no key matches.
         """
         if not identifier.cell_bits:
-            return None
+            return _Evidence(None)
+        if identifier.modulus:
+            return self._match_shortened_cell_bits(identifier, recurring_share, is_trained)
         rows, cell_bits = self._sampled_ids[identifier.column]
         digests = self._identifiers[identifier.column][rows] % DIGEST_MODULUS
         _, stored_indexes, indexes = np.intersect1d(
@@ -341,8 +397,33 @@ class RowTracer:
             if column in cell_bits
         )
         if len(indexes) < MIN_CELL_MATCH_COUNT or agreeing_count < MIN_AGREEING_COLUMN_COUNT:
-            return None
-        return rows[indexes]
+            return _Evidence(None)
+        return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
+
+    def _match_shortened_cell_bits(
+        self, identifier: IdentifierSketch, recurring_share: float, is_trained: Mask
+    ) -> _Evidence:
+        """A row whose ID matches a digest by chance agrees with half of its bits."""
+        rows, cell_bits = self._sampled_ids[identifier.column]
+        hashes, indexes = np.unique(self._identifiers[identifier.column][rows], return_index=True)
+        stored, digests = decode_digests(identifier.digests), _shorten_hashes(hashes, identifier)
+        starts, ends = stored.searchsorted(digests), stored.searchsorted(digests, "right")
+        is_outside = ~is_trained[rows[indexes]]
+        min_sum = MIN_AGREEING_SHARE * recurring_share * len(stored)
+        agreeing_count, hidden_count = 0, 0
+        for column, bits in identifier.cell_bits:
+            if column in cell_bits:
+                signs = np.where(np.unpackbits(np.frombuffer(bits, np.uint8)), 1, -1)
+                totals = np.r_[0, signs.cumsum()]
+                votes = (totals[ends] - totals[starts]) * np.where(
+                    cell_bits[column][indexes], 1, -1
+                )
+                if _has_positive_mean(votes) and votes.sum() >= min_sum:
+                    agreeing_count += 1
+                    hidden_count += _has_positive_mean(votes[is_outside])
+        if agreeing_count < MIN_AGREEING_COLUMN_COUNT:
+            return _Evidence(None)
+        return _Evidence(True, hidden_count >= MIN_AGREEING_COLUMN_COUNT)
 
     def _match_sampled_rows(
         self, table: TrainedTable, sketch: ClassSketch, identifier_index: int, is_trained: Mask
@@ -368,8 +449,8 @@ class RowTracer:
             values = compute_tags(hashes, identifiers[rows]) * DIGEST_MODULUS
             values += hashes % DIGEST_MODULUS
             indexes = int(item is not sketch), slice(len(stored))
-            matches[indexes] |= np.isin(stored, values)
-            hidden[indexes] |= np.isin(stored, values[~is_trained[rows]])
+            matches[indexes] |= np.isin(stored, values) & (stored_tags != 0)
+            hidden[indexes] |= np.isin(stored, values[~is_trained[rows]]) & (stored_tags != 0)
         return matches, hidden
 
     def _get_sketched_rows(self, rule: SplitRule) -> _KeyRows | None:
@@ -533,6 +614,28 @@ def _classify_key_match(
     elif not is_fraud:
         return True, False
     return share > min(max_share, MAX_RECURRING_KEY_SHARE), is_fraud and share > max_share
+
+
+def _estimate_recurring_share(identifier: IdentifierSketch, sorted_digests: Hashes) -> float:
+    """Return the share of the sampled identifiers that recur, or 0 if chance explains it."""
+    stored = decode_digests(identifier.digests)
+    if not identifier.modulus:
+        return float(_mark_members(stored, sorted_digests).mean())
+    distinct = sorted_digests[np.r_[True, sorted_digests[1:] != sorted_digests[:-1]]]
+    counts = np.bincount(
+        _shorten_hashes(distinct, identifier).astype(np.intp), minlength=identifier.modulus
+    )
+    share = counts[stored].mean() - counts.mean()
+    return float(min(share, 1)) if share > MIN_Z_SCORE * counts.std() / len(stored) ** 0.5 else 0.0
+
+
+def _shorten_hashes(hashes: Hashes, identifier: IdentifierSketch) -> Hashes:
+    return hashes % DIGEST_MODULUS % np.uint64(identifier.modulus)
+
+
+def _has_positive_mean(votes: NDArray[np.int64]) -> bool:
+    """Return whether the sum of `votes` exceeds what random signs would give."""
+    return bool(votes.sum() > MIN_Z_SCORE * np.sqrt(votes @ votes))
 
 
 def _has_few_values(sorted_digests: Hashes) -> bool:

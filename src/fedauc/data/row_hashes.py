@@ -57,17 +57,30 @@ def compute_tags(hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.uint16
 
 
 def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:
+    """A salted key has its own cell hashes. The difference of two others depends on few cells."""
     split_hashes = {name: hash_split_values(batch, name) for name in {k.split_column for k in keys}}
     totals = [split_hashes[key.split_column].copy() for key in keys]
     names, totals_by_column = map_column_names(batch), defaultdict(list)
     for key, total in zip(keys, totals, strict=True):
+        salt = compute_key_salt(key) if key.is_salted else None
         for column in key.columns:
-            totals_by_column[names[normalize_column_name(column)]].append(total)
+            totals_by_column[names[normalize_column_name(column)]].append((total, salt))
     for column, column_totals in totals_by_column.items():
         hashes = hash_cells(batch, column, KEY_IGNORED_BIT_COUNT)
-        for total in column_totals:
-            total += hashes
-    return totals
+        for total, salt in column_totals:
+            total += hashes if salt is None else _mix_bits(hashes ^ salt)
+    return [_mix_bits(t) if key.is_salted else t for key, t in zip(keys, totals, strict=True)]
+
+
+def hash_salted_key(cell_hashes: Hashes, split_hashes: Hashes, key: RowKey) -> Hashes:
+    """Return the result of `hash_keys` from `cell_hashes`, which has one row per column."""
+    totals = _mix_bits(cell_hashes ^ compute_key_salt(key)).sum(axis=0)
+    return _mix_bits(totals + split_hashes if key.split_column else totals)
+
+
+def compute_key_salt(key: RowKey) -> np.uint64:
+    names = sorted(map(normalize_column_name, key.columns))
+    return np.uint64(xxh3_64_intdigest("\0".join([*names, "1" * bool(key.split_column)]).encode()))
 
 
 def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:

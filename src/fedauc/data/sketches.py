@@ -17,6 +17,7 @@ from fedauc.data.row_hashes import (
     Hashes,
     compute_tags,
     hash_cells,
+    hash_salted_key,
     hash_split_values,
     map_column_names,
 )
@@ -45,6 +46,10 @@ MAX_KEY_COLLISION_RATE = 0.4  # Above this, not even a match of every digest is 
 MINIMAL_KEY_COLLISION_RATE = 0.01
 # Columns identify a row if this share of this many rows is distinct in them.
 MIN_DISTINCT_SHARE, DISTINCT_SAMPLE_ROW_COUNT = 0.999, 4096
+# A model file has a key's digest only if a guess finds its values with at most this probability.
+MAX_PUBLIC_KEY_PROBABILITY = 2.0**-56
+# The same for a whole row's tags, which give its ID to whoever has inverted its one 40-bit digest.
+MAX_PUBLIC_ROW_PROBABILITY = 2.0**-48
 MAX_COLLISION_RATIO = 4  # Of a key's equal pairs to those that independent columns would have.
 
 Mask = NDArray[np.bool_]
@@ -87,10 +92,13 @@ def create_table_sketch(
     cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)
     # Text and discrete numbers tell a card's transactions apart, and are rarely recomputed.
     is_discrete = ~is_numeric | (np.array(list(map(count_distinct, cells))) <= MAX_LEVEL_COUNT)
-    for mask in _list_identifying_keys(cells, is_numeric):
+    for mask in (masks := _list_identifying_keys(cells, is_numeric)):
         fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
-    sketches = _add_keys(fraud, fraud_keys), _add_keys(legitimate, legitimate_keys)
+    for mask in _merge_keys(masks, legitimate.cells):
+        fraud_keys.append((mask, MAX_RECURRING_KEY_SHARE))
+        legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
+    sketches = _add_keys(fraud, rule, fraud_keys), _add_keys(legitimate, rule, legitimate_keys)
     return TableSketch(tuple(item for item in sketches if item.digests), identifiers=identifiers)
 
 
@@ -113,7 +121,8 @@ def _sample_class(
     sample = rows[first_indexes[:SAMPLE_ROW_COUNT]]  # Distinct rows, in the order of their digests.
     cells = _hash_sample(table, rule, sample, 0)
     is_eligible = is_reference[sample] & (counts[: len(sample)] == counts.min())
-    is_rare = is_eligible & (_estimate_row_probabilities(cells) * len(counts) <= MAX_RECURRENCE)
+    probabilities = _estimate_row_probabilities(cells)
+    is_rare = is_eligible & (probabilities * len(counts) <= MAX_RECURRENCE)
     row_collision_rate = estimate_collision_rate(row_digests[rows])
     if is_rare.sum() >= KEY_DIGEST_COUNT or row_collision_rate > MAX_ROW_COLLISION_RATE:
         is_eligible = is_rare
@@ -121,8 +130,9 @@ def _sample_class(
     hashes = whole_row_hashes[sample[selected]]
     identifiers = [hash_row_identifiers(table, sample[selected], c) for c in identifier_columns]
     tags = _encode_tags(hashes, identifiers)
+    public_mask = np.packbits(probabilities[selected] <= MAX_PUBLIC_ROW_PROBABILITY).tobytes()
     sketch = ClassSketch(
-        is_fraud, len(counts), encode_digests(hashes), row_collision_rate, (), tags
+        is_fraud, len(counts), encode_digests(hashes), row_collision_rate, (), tags, public_mask
     )
     cells = _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT)
     return _ClassSample(sketch, cells, selected, identifiers)
@@ -132,19 +142,27 @@ def _encode_tags(hashes: Hashes, identifiers: list[Hashes]) -> tuple[bytes, ...]
     return tuple(compute_tags(hashes, item[: len(hashes)]).tobytes() for item in identifiers)
 
 
-def _add_keys(sample: _ClassSample, masks: list[tuple[Mask, float]]) -> ClassSketch:
+def _add_keys(
+    sample: _ClassSample, rule: SplitRule, masks: list[tuple[Mask, float]]
+) -> ClassSketch:
     """`masks` has the columns of each key, with `KeySketch.max_recurring_share`."""
-    keys = {}
+    keys, rows = {}, sample.selected[:KEY_DIGEST_COUNT]
+    cells = sample.cells[:, rows]
+    probabilities = np.array([_estimate_value_probabilities(item)[rows] for item in sample.cells])
     for mask, share in sorted(masks, key=lambda item: -item[1]):  # The lowest share counts.
         digests = (hashes := sample.cells[mask].sum(axis=0)) % DIGEST_MODULUS
         # One more collision than observed keeps the rate above 0 for a larger table.
         collision_rate = sample.scale * (estimate_collision_rate(digests) + 1 / len(digests))
         if collision_rate <= MAX_KEY_COLLISION_RATE:
-            digests *= count_occurrences(digests) == 1
-            stored = encode_digests(digests[rows := sample.selected[:KEY_DIGEST_COUNT]])
-            tags = _encode_tags(hashes[rows], sample.identifiers)
-            column_mask = np.packbits(mask).tobytes()
-            keys[column_mask] = KeySketch(column_mask, stored, collision_rate, share, tags)
+            key = KeySketch(np.packbits(mask).tobytes(), b"", collision_rate, share)
+            hashes, columns = hashes[rows], np.flatnonzero(mask[:-1])  # An ID may be known.
+            is_public = probabilities[columns].prod(axis=0) <= MAX_PUBLIC_KEY_PROBABILITY
+            if is_public.any():
+                key = replace(key, public_mask=np.packbits(is_public).tobytes())
+                hashes = hash_salted_key(cells[columns], cells[-1], key.get_row_key(rule))
+            stored = encode_digests(hashes * (count_occurrences(digests)[rows] == 1))
+            tags = _encode_tags(hashes, sample.identifiers)
+            keys[key.column_mask] = replace(key, digests=stored, tags=tags)
     return replace(sample.sketch, keys=tuple(keys.values()))
 
 
@@ -165,12 +183,16 @@ def _hash_sample(
 
 def _estimate_row_probabilities(cells: Hashes) -> NDArray[np.float64]:
     """Return the probability that a new row equals each row, if the columns are independent."""
-    probabilities = np.ones(row_count := cells.shape[1])
+    probabilities = np.ones(cells.shape[1])
     for hashes in cells:
-        counts = count_occurrences(hashes)
-        unique_value_count = min(1, estimate_collision_rate(hashes) + 1 / row_count)
-        probabilities *= np.where(counts == 1, unique_value_count, counts) / row_count
+        probabilities *= _estimate_value_probabilities(hashes)
     return probabilities
+
+
+def _estimate_value_probabilities(hashes: Hashes) -> NDArray[np.float64]:
+    counts = count_occurrences(hashes)
+    unique_value_count = min(1, estimate_collision_rate(hashes) + 1 / len(hashes))
+    return np.where(counts == 1, unique_value_count, counts) / len(hashes)
 
 
 def _iterate_keys(cells: Hashes, is_numeric: Mask, scale: float) -> Iterator[tuple[Mask, bool]]:
@@ -215,6 +237,18 @@ def _list_identifying_keys(cells: Hashes, is_numeric: Mask) -> list[Mask]:
             masks.append(mask | is_split_column)
             mask[:] = False
     return masks[:MAX_GROUP_COUNT]
+
+
+def _merge_keys(masks: list[Mask], cells: Hashes) -> list[Mask]:
+    """Return disjoint unions of `masks` that have enough values for a model file in most rows."""
+    unions, union = [], np.zeros(len(cells), np.bool_)
+    for mask in masks:
+        union = union | mask
+        probabilities = _estimate_row_probabilities(cells[:-1][union[:-1]])
+        if np.quantile(probabilities, 0.75) <= MAX_PUBLIC_KEY_PROBABILITY:
+            unions.append(union)
+            union = np.zeros_like(union)
+    return unions
 
 
 def _has_dependent_columns(cells: Hashes, column_pair_rates: NDArray[np.float64]) -> bool:

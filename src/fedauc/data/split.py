@@ -37,6 +37,7 @@ class RowKey(NamedTuple):
 
     columns: tuple[str, ...]
     split_column: str | None
+    is_salted: bool = False  # See `hash_keys`.
 
 
 class Sketch(msgspec.Struct, frozen=True):
@@ -53,11 +54,13 @@ class KeySketch(msgspec.Struct, frozen=True, array_like=True):
     # Recurring cards or payments may match this share of `digests`, but not in both classes.
     max_recurring_share: float
     tags: tuple[bytes, ...] = ()  # See `ClassSketch.tags`.
+    # One bit per digest, packed: whether its values are too many to enumerate. Empty if none is.
+    public_mask: bytes = b""
 
     def get_row_key(self, rule: SplitRule) -> RowKey:
         mask = np.unpackbits(np.frombuffer(self.column_mask, np.uint8)).tolist()
         split_column = rule.split_column if mask[len(rule.columns)] else None
-        return RowKey(tuple(compress(rule.columns, mask)), split_column)
+        return RowKey(tuple(compress(rule.columns, mask)), split_column, bool(self.public_mask))
 
 
 class ClassSketch(msgspec.Struct, frozen=True, array_like=True):
@@ -68,8 +71,9 @@ class ClassSketch(msgspec.Struct, frozen=True, array_like=True):
     digests: bytes  # Of whole rows.
     collision_rate: float
     keys: tuple[KeySketch, ...]
-    # For each of `TableSketch.identifiers`, one result of `compute_tags` per digest.
+    # For each of `TableSketch.identifiers`, one result of `compute_tags` per digest, or 0.
     tags: tuple[bytes, ...] = ()
+    public_mask: bytes = b""  # One bit per digest, packed: whether a model file may have its tags.
 
     def truncate_digests(self, row_count: int, key_row_count: int) -> "ClassSketch":
         keys = [_truncate_sketch(key, key_row_count) for key in self.keys]
@@ -87,6 +91,8 @@ class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
     digests: bytes
     # For some feature columns, one result of `compute_cell_bits` per digest, packed.
     cell_bits: tuple[tuple[str, bytes], ...] = ()
+    modulus: int = 0  # If set, `digests` has only the remainders by it, so other values match too.
+    hours: tuple[int, int] | None = None  # The first and last Unix hour of the sampled timestamps.
 
     def truncate_digests(self, row_count: int, key_row_count: int) -> "IdentifierSketch":
         """A sketch without keys detects no change, so it needs no `cell_bits` either."""
@@ -103,10 +109,6 @@ class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
     sketches: tuple[Sketch, ...] = ()
     rule_indexes: tuple[int, ...] = ()  # Into `Split.rules`.
     identifiers: tuple[IdentifierSketch, ...] = ()
-
-    def remove_partial_digests(self) -> "TableSketch":
-        classes = tuple(replace(item, keys=(), tags=()) for item in self.classes)
-        return replace(self, classes=classes, identifiers=())
 
     def is_recognizable(self) -> bool:
         digest_counts = [len(sketch.digests) // DIGEST_SIZE for sketch in self.classes]

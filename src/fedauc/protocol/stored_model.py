@@ -4,6 +4,7 @@ import msgspec
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
+from fedauc.data.public_sketches import create_public_sketch
 from fedauc.data.spec import FeatureSpec
 
 
@@ -18,8 +19,8 @@ class StoredModel(msgspec.Struct, frozen=True):
 
 
 def create_member_spec(spec: FeatureSpec) -> FeatureSpec:
-    """Remove the digests of identifiers and of partial rows, which enumeration can invert."""
+    """Return the spec for members and model files, without digests that enumeration inverts."""
     if not (spec.split and spec.split.tables):
         return spec
-    tables = tuple(table.remove_partial_digests() for table in spec.split.tables)
+    tables = tuple(map(create_public_sketch, spec.split.tables))
     return msgspec.structs.replace(spec, split=msgspec.structs.replace(spec.split, tables=tables))

@@ -1,0 +1,68 @@
+"""Reduces a table's sketch to what a model file may have. Only the log keeps the complete one.
+
+The result recognizes a table, but enumeration recovers no identifier and no part of a row from it.
+See journal/lineage-digests-reveal-rows.md. Coordinators use this, so it needs no PyArrow.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedauc.data.split import (
+    DIGEST_SIZE,
+    ClassSketch,
+    IdentifierSketch,
+    KeySketch,
+    TableSketch,
+    decode_digests,
+    encode_digests,
+)
+
+# A match then makes it at most three times as likely that the table has a guessed identifier.
+IDENTIFIER_DIGESTS_PER_ROW = 2
+
+
+def create_public_sketch(table: TableSketch) -> TableSketch:
+    """This is idempotent, so a model file can be saved again."""
+    modulus = IDENTIFIER_DIGESTS_PER_ROW * sum(item.row_count for item in table.classes)
+    return replace(
+        table,
+        classes=tuple(map(_reduce_class, table.classes)),
+        identifiers=tuple(_shorten_digests(i, modulus) for i in table.identifiers if modulus),
+    )
+
+
+def _reduce_class(sketch: ClassSketch) -> ClassSketch:
+    keys = tuple(_reduce_key(key) for key in sketch.keys if key.public_mask)
+    return replace(sketch, keys=keys, tags=_reduce_tags(sketch))
+
+
+def _reduce_key(key: KeySketch) -> KeySketch:
+    digests = decode_digests(key.digests) * _unpack_public_mask(key)
+    return replace(key, digests=encode_digests(digests), tags=_reduce_tags(key))
+
+
+def _reduce_tags(sketch: ClassSketch | KeySketch) -> tuple[bytes, ...]:
+    """Keep at most one tag per digest. The 24 bits that the digest omits mask its 16."""
+    is_public, tags = _unpack_public_mask(sketch), []
+    for index, item in enumerate(sketch.tags):
+        is_kept = is_public & (np.arange(len(is_public)) % len(sketch.tags) == index)
+        tags.append((np.frombuffer(item, "<u2") * is_kept).tobytes())
+    return tuple(tags)
+
+
+def _unpack_public_mask(sketch: ClassSketch | KeySketch) -> NDArray[np.bool_]:
+    mask = np.frombuffer(sketch.public_mask.ljust(len(sketch.digests), b"\0"), np.uint8)
+    return np.unpackbits(mask, count=len(sketch.digests) // DIGEST_SIZE).astype(np.bool_)
+
+
+def _shorten_digests(sketch: IdentifierSketch, modulus: int) -> IdentifierSketch:
+    digests = decode_digests(sketch.digests) % np.uint64(modulus)
+    order = np.argsort(digests, kind="stable")  # The previous order shows more bits of each hash.
+    cell_bits = tuple(
+        (column, np.packbits(np.unpackbits(np.frombuffer(bits, np.uint8))[order]).tobytes())
+        for column, bits in sketch.cell_bits
+    )
+    return replace(
+        sketch, digests=encode_digests(digests[order]), cell_bits=cell_bits, modulus=modulus
+    )
