@@ -56,6 +56,6 @@ class ReplicatedLog(Protocol):
     def set_impairment(self, reason: str) -> None:
         """Declare that this replica cannot lead because of `reason`. An empty `reason` ends that.
 
-        A leader hands over to an up-to-date peer that is not impaired, if there is one. The replica
+        A leader hands over to an electable peer that is not impaired, if there is one. The replica
         still votes and stores entries, and campaigns only if no peer wins for five timeouts.
         """

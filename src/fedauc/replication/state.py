@@ -24,7 +24,6 @@ class Contact(NamedTuple):
     trust: Trust
     is_impaired: bool
     write_seconds: float
-    healthy_peer_ids: tuple[int, ...]
 
 
 class ReplicaState:
@@ -132,14 +131,4 @@ class ReplicaState:
             bool(self.impairment) or not self.store.is_complete,
             self.write_seconds,
             self._start_log_term if self.is_override_pending else 0,
-            self._list_healthy_peers() if self.host_impairment else (),
-        )
-
-    def _list_healthy_peers(self) -> tuple[int, ...]:
-        if self.write_seconds >= TIMEOUTS.stall_seconds or not self.store.is_complete:
-            return ()  # As the leader, this replica could not bring their logs up to date.
-        return tuple(
-            peer_id
-            for peer_id, contact in self.contacts.items()
-            if not contact.is_impaired and self.now - contact.time <= self.election_timeout_seconds
         )
