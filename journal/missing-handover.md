@@ -28,3 +28,4 @@ that was not impaired. An unreachable replica now forwards its peers' reports fo
 The leader resigns to it, and it brings B's log up to date and resigns in turn. That costs two elections. The tests are
 `test_leadership_reaches_a_healthy_replica_through_an_impaired_peer` and, with real processes, the last one in
 tests/coordinator/test_availability.py. B reports only the members in its own log, so those first enrolled after the cut do not count.
+That version caused [endless elections](unelectable-successor.md), and probes have replaced its list of healthy peers.

@@ -1,4 +1,4 @@
-"""Sends a replica's heartbeats and votes from a thread of their own, on connections of their own.
+"""Sends a replica's heartbeats, votes and probes from their own thread and connections.
 
 They therefore wait neither behind a transfer nor for a computation on the main event loop. A
 receiver needs no such thread, because it does not count its own stalls as its peers' silence.
