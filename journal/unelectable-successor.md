@@ -29,9 +29,9 @@ partitions with fixed impairments:
 No partition is worse than before da542ba. The remaining ones are the first open issue below. With real processes, the longest
 gap under the one-way cut was 9.0 s (one run).
 
-**Probes alone are not enough.** The forwarded report still impairs all four replicas, one after another. The tester's case then had
-2 elections and a gap of 11.5 s. Open: P should forward only the reports of a replica to which it could hand over
-(tests/known_issues/test_health_forwarding.py).
+**Probes alone were not enough.** The forwarded report still impaired all four replicas, one after another. The tester's case then had
+2 elections and a gap of 11.5 s. P now forwards only the reports of a replica to which it could hand over
+(tests/coordinator/test_health_forwarding.py). The case then had no election, and 42 versions as before da542ba (one run).
 
 **Cost.** A new message type. While a replica is impaired, each replica sends each peer about ten small probes per second on each of two connections.
 A direct handover waits for a few ticks of probes, and an indirect one for two election timeouts.

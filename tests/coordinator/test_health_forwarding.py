@@ -55,7 +55,6 @@ def start_health_monitors(cluster, cuts, preferred_id):
     run_interval()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every report is forwarded")
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_only_an_electable_replica_impairs_replicas_that_do_not_hear_it(replica_count):
     for seed in range(30):
