@@ -5,11 +5,13 @@
   that rarely has fraud, every day without fraud after a real attack was left out.
 - **Cause:** No rise of fraud was a fault. A file without fraud had to match its predecessor's count, even if it held
   another day.
-- **Fix:** An attack adds rows, and wrong labels replace legitimate ones. So it is a fault if a partition of the usual
-  size has 25% fraud, five times every baseline's share, and fewer legitimate rows than any baseline. With another row
-  count, a predecessor's fraud counts only up to the window's median share.
-- **Test:** `tests/member/test_label_excess.py`. `test_label_fault_lasts_until_the_labels_are_repaired` now requires an
-  excess to be left out.
-- **Cost:** An excess under 25% still trains, with a finding. An attack of that size on the quietest day, or in an
-  export with a fixed row count, is a fault. Where the median file has under 13 fraud rows, a file that loses its labels
-  and gains a row is missed, as in 0.3.0.
+- **Failed attempt:** An attack adds rows, and wrong labels replace legitimate ones. So it was a fault if a partition of the
+  usual size had 25% fraud, five times every baseline's share, and fewer legitimate rows than any baseline. Another model tester
+  then lost 1,020 of a bank's 1,248 fraud rows to an attack on its quietest Sunday, and a file of 400 cases beside a holiday of 400 rows.
+  Other limits only move the error: 2,000 legitimate rows and 1,000 fraud rows are an attacked holiday or a mislabelled weekday.
+  Equal rows are no evidence either, since an attack's labels may arrive late.
+- **Fix:** That rule is undone. It left out the rows that a model most needs, against the documented rule of 0.3.0, whereas
+  wrong labels train with a `label_rate` finding. The days after an attack are [told from a rewrite](rewrite-of-other-rows.md) by their rows.
+- **Test:** `tests/member/test_label_excess.py`. `test_label_fault_lasts_until_the_labels_are_repaired` again expects an excess to be used.
+- **Still open:** An excess of any size below an inversion trains, as in 0.3.0, and is left out if corrected to no fraud at all
+  (`tests/known_issues/test_label_counts.py`).

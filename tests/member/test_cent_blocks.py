@@ -8,12 +8,23 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import extend_consent
-from tests.member.support import WindowBank, convert_to_cents
+from tests.member.support import ROW_COUNT, WindowBank, convert_to_cents
 
 
 def run_window(bank, change=None, changed_days=()):
     days = [bank.draw_table(change if day in changed_days else None, 200, 10) for day in range(30)]
     pq.write_table(pa.concat_tables(days), bank.paths[0])
+    bank.run_job()
+    return bank.row_count
+
+
+def export_yen_block(bank, cent_rows=slice(0)):
+    def convert_amounts(columns):
+        amounts = np.r_[(150 * columns["amount"][:300]).round(), columns["amount"][300:]]
+        amounts[cent_rows] = (100 * amounts[cent_rows]).round()
+        return {"amount": amounts}
+
+    pq.write_table(bank.draw_table(convert_amounts, 6000, 300), bank.paths[0])
     bank.run_job()
     return bank.row_count
 
@@ -77,3 +88,23 @@ def test_added_file_does_not_end_the_fault(tmp_path):
     bank.add_day(row_count=40, fraud_count=40)
     assert run_window(bank, convert_to_cents, [26, 27, 28]) == 40
     assert run_window(bank) == 6040
+
+
+@pytest.mark.parametrize("day_count", [1, 3])
+def test_repaired_file_with_a_steady_block_is_used(tmp_path, day_count):
+    bank = WindowBank(tmp_path, day_count=day_count)
+    assert export_yen_block(bank) == export_yen_block(bank)
+    assert export_yen_block(bank, slice(None)) == (day_count - 1) * ROW_COUNT
+    assert export_yen_block(bank) == (day_count - 1) * ROW_COUNT + 6000
+
+
+@pytest.mark.parametrize("added_row_count", [0, 40])
+def test_repaired_days_in_cents_beside_a_steady_block_are_used(tmp_path, added_row_count):
+    bank = WindowBank(tmp_path, day_count=1)
+    export_yen_block(bank)
+    assert export_yen_block(bank, slice(4800, None)) == 0
+    if added_row_count:
+        bank.add_day(row_count=added_row_count, fraud_count=added_row_count)
+    bank.restart()
+    assert export_yen_block(bank, slice(4600, 5800)) == added_row_count
+    assert export_yen_block(bank) == added_row_count + 6000

@@ -191,7 +191,7 @@ class LabelSequence:
             self.bank.restart()
         self.bank.run_job()
         paths = (item.path.rpartition(b"/")[2] for item in self.bank.checked.job.partitions)
-        faults = "lost", "inverted", "offset", "excessive"
+        faults = "lost", "inverted", "offset"
         return (
             {day for day, state in self.states.items() if state not in faults},
             {int(path.split(b"-")[1]) for path in paths if path.startswith(b"day")},
@@ -207,3 +207,57 @@ def test_label_fault_lasts_until_the_labels_are_repaired(tmp_path, seed):
     for _ in range(12):
         expected_days, used_days = sequence.run_day()
         assert used_days == expected_days, sequence.states
+
+
+def export_tables(bank, tables, name_format):
+    """Replace the source with `tables`, and assert that a job uses all their rows."""
+    source, export_id = bank.directory / "data", bank.generator.bytes(8).hex()
+    shutil.rmtree(source, ignore_errors=True)
+    source.mkdir()
+    for index, table in enumerate(tables):
+        name = name_format.format(index=index, export=export_id, file=bank.generator.bytes(8).hex())
+        pq.write_table(table, source / f"{name}.parquet")
+    bank.run_job()
+    assert bank.row_count == sum(map(len, tables)), bank.checked.faults
+
+
+@pytest.mark.parametrize(
+    ("layout", "name_format"),
+    [
+        ("late_labels", "part-{index:05}"),
+        *((name, "part-{index:05}-{export}") for name in ("late_labels", "sorted", "any_order")),
+    ],
+)
+@pytest.mark.parametrize("seed", range(3))
+def test_valid_parts_of_a_moving_window_are_used(tmp_path, seed, layout, name_format):
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    row_counts = bank.generator.integers(2000, 3200, 11)
+    days = [bank.draw_table(None, count, count // 40) for count in row_counts]
+    for start in range(7):
+        tables = days[start : start + 5]
+        if layout != "sorted":
+            tables[-1] = replace_column(tables[-1], "label", np.zeros(len(tables[-1]), bool))
+        if layout == "any_order":
+            tables = [tables[index] for index in bank.generator.permutation(5)]
+        else:
+            window = pa.concat_tables(tables)
+            window = window.sort_by("label") if layout == "sorted" else window
+            tables = [window.slice(index, 1000) for index in range(0, len(window), 1000)]
+        export_tables(bank, tables, name_format)
+
+
+@pytest.mark.parametrize("name_format", ["region-{index}", "region{index}-{export}", "{file}"])
+@pytest.mark.parametrize("seed", range(4))
+def test_valid_days_of_regions_with_attacks_are_used(tmp_path, seed, name_format):
+    """Each file holds one region's latest day. Those with new names have a constant row limit."""
+    bank = WindowBank(tmp_path, seed, day_count=0)
+    for day in range(8):
+        burst_counts = bank.generator.choice([0, 0, 1, 20, 400], 2) * (day > 0)
+        fraud_counts = [*bank.generator.poisson(30, 2), *burst_counts]
+        tables = [
+            bank.draw_table(
+                None, 1200 - 50 * index + day * (name_format == "region-{index}"), count
+            )
+            for index, count in enumerate(fraud_counts)
+        ]
+        export_tables(bank, tables, name_format)

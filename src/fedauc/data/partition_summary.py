@@ -5,10 +5,11 @@ member computes it once per file, before the job if the file is there in time.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,9 +19,10 @@ from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import QUANTILES, Values
 from fedauc.data.errors import DataError
 from fedauc.data.merging import merge_small_batches
-from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.data.partitions import ColumnRequest, Partition, RowCounts, create_selection
 from fedauc.data.profiling import hash_categories, measure_columns, read_texts
 from fedauc.data.spec import normalize_column_name
+from fedauc.data.tables import open_table
 
 SUMMARY_ROW_COUNT = 256  # Per class. No sample is smaller, unless it holds the whole class.
 MAX_HASHED_ROW_COUNT = 4096  # A sample has all fraud rows of a partition with at most this many.
@@ -65,9 +67,7 @@ class PartitionSummary:
     @cached_property
     def fraud_hashes(self) -> list[int]:
         """Distinct, and of 32 bits. They depend on neither the order of rows nor the format."""
-        order = sorted(range(len(self.columns)), key=self.columns.__getitem__)
-        rows = np.ascontiguousarray(np.nan_to_num(self.fraud_cells[order].T, nan=np.inf))
-        return list({xxh32_intdigest(row.data) for row in rows})
+        return list(set(_hash_rows(self.columns, self.fraud_cells)))
 
 
 def summarize_partitions(
@@ -86,6 +86,34 @@ def summarize_partitions(
     added = {column: name for column, name in names.items() if column not in known_columns}
     others = [_measure_samples(partitions, added)] if added else []
     return previous.select_columns(list(names), *others)
+
+
+def count_matching_rows(partition: Partition, fraud_hashes: Collection[int]) -> Counter[int]:
+    """Read the whole file, and count the rows of any label that have each of `fraud_hashes`."""
+    request, expected_hashes = partition.request, set(fraud_hashes)
+    names = _list_columns(request, partition.sample)
+    columns = request.columns or list(names.values())
+    table = open_table(Path(partition.path), [request.label, *columns])
+    counts: Counter[int] = Counter()
+    for batch in map(
+        Batch.complete_columns, table.read_batches(create_selection(request, columns))
+    ):
+        cells = np.empty((len(names), len(batch)), np.float32)
+        for index, ((_, is_numeric), name) in enumerate(names.items()):
+            if is_numeric:
+                with np.errstate(over="ignore"):  # An invalid cell is NaN, and no error.
+                    cells[index] = batch.parse_numbers(name)[0]
+            else:
+                cells[index] = hash_categories(read_texts(batch, name))
+        counts.update(filter(expected_hashes.__contains__, _hash_rows(list(names), cells)))
+    return counts
+
+
+def _hash_rows(columns: list[Column], cells: Values) -> list[int]:
+    """`cells` is [column, row]."""
+    order = sorted(range(len(columns)), key=columns.__getitem__)
+    rows = np.ascontiguousarray(np.nan_to_num(cells[order].T, nan=np.inf))
+    return [xxh32_intdigest(row.data) for row in rows]
 
 
 def _list_columns(request: ColumnRequest, sample: Batch) -> dict[Column, str]:

@@ -108,6 +108,16 @@ class Partition:
         )
 
 
+def create_selection(request: ColumnRequest, columns: Sequence[str]) -> Selection:
+    return Selection(
+        [request.label, *columns],
+        number_columns=columns if request.number_columns is None else request.number_columns,
+        optional_columns=set(columns),
+        withheld_columns=request.withheld_columns,
+        eager_column=request.label,
+    )
+
+
 def read_partition(
     path: Path,
     checksum: str,
@@ -121,13 +131,7 @@ def read_partition(
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
         columns = tuple(key for key in keys if key not in ("", normalize_column_name(label)))
-    selection = Selection(
-        [label, *columns],
-        number_columns=columns if request.number_columns is None else request.number_columns,
-        optional_columns=set(columns),
-        withheld_columns=request.withheld_columns,
-        eager_column=label,
-    )
+    selection = create_selection(request, columns)
     sampler = RowSampler(max_sizes, xxh3_64_intdigest(bytes(path) + checksum.encode()))
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)

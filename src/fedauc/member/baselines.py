@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.data.partitions import ColumnRequest, Partition
 from fedauc.data.spec import LabelValues, normalize_column_name
 from fedauc.data.spellings import compute_key
 from fedauc.member.data_history import (
@@ -72,6 +72,8 @@ class Baselines:
         self._fault_keys: dict[str, set[FindingKey]] = defaultdict(set)
         self._inherited_faults: dict[str, set[str]] = defaultdict(set)
         self.fault_sizes: dict[tuple[str, FindingKey], list[ShiftSizes]] = defaultdict(list)
+        # Of the stored faults of blocks in cents, by the partition's checksum and the column.
+        self.usual_block_sizes: dict[str, dict[str, int]] = defaultdict(dict)
         for fault in self.faults:
             if (partition := by_path.get(fault.path)) and _may_be_rewrite(partition, fault):
                 if fault.column:
@@ -109,10 +111,19 @@ class Baselines:
             frozenset(self._inherited_faults.get(partition.path, ())),
         )
 
-    def get_previous_counts(self, partition: Partition) -> RowCounts | None:
-        """Return the counts of the file's last used version, if it may have the same rows."""
+    def get_previous_record(self, partition: Partition) -> PartitionRecord | None:
+        """Return the file's last used version, if it may have the same rows."""
         record = self.previous_records.get(partition.path)
-        return record.row_counts if record and _may_be_rewrite(partition, record) else None
+        return record if record and _may_be_rewrite(partition, record) else None
+
+    def list_sibling_records(self, record: PartitionRecord) -> list[PartitionRecord]:
+        """Return the other partitions of the last job that has `record`."""
+        for job in reversed(self.recent_jobs):
+            records = job.superseded_partitions + job.partitions
+            others = [item for item in records if item.checksum != record.checksum]
+            if len(others) < len(records):
+                return others
+        return []
 
     def get_passed_columns(self, partition: Partition) -> frozenset[str]:
         """Return the columns on which `partition` passed an earlier job with this label."""
@@ -133,6 +144,8 @@ class Baselines:
         key = fault.kind, fault.column
         self._fault_keys[checksum].add(key)
         self.fault_sizes[checksum, key].append(fault.shift_sizes)
+        if fault.usual_block_size is not None:
+            self.usual_block_sizes[checksum][fault.column] = fault.usual_block_size
 
     def _has_same_labels(self, job: JobRecord) -> bool:
         """Other `label_values` are equivalent if the job's remaining files have the same counts.

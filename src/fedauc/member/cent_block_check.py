@@ -8,15 +8,22 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from statistics import median_low
+from typing import NamedTuple
 
 import numpy as np
 
 from fedauc.data.column_statistics import Values
 from fedauc.data.partitions import Partition
 from fedauc.data.spec import MAX_TEXT_LENGTH, normalize_column_name
+from fedauc.member.baselines import Baselines
 from fedauc.member.data_history import JobRecord
 from fedauc.member.file_end_check import SAMPLE_ROW_COUNT
-from fedauc.member.partition_profiles import PartitionFinding, PartitionProfile, PartitionWindow
+from fedauc.member.partition_profiles import (
+    FindingKey,
+    PartitionFinding,
+    PartitionProfile,
+    PartitionWindow,
+)
 from fedauc.protocol.data_report import DataFinding
 
 MIN_BLOCK_ROW_COUNT = 16  # Of the sample. One day of a 30-day window has about 34.
@@ -28,22 +35,38 @@ MIN_RECORDED_ROW_COUNT = 3
 MIN_GROWTH_STANDARD_ERRORS = 3.0
 
 
+class CentBlockResult(NamedTuple):
+    findings: list[PartitionFinding]
+    sizes: dict[str, int] | None  # For `JobRecord.cent_block_sizes`.
+    usual_sizes: dict[tuple[PartitionProfile, FindingKey], int]  # For each added `FaultRecord`.
+
+
 def check_cent_blocks(
-    window: PartitionWindow, earlier_jobs: Sequence[JobRecord], findings: list[PartitionFinding]
-) -> tuple[list[PartitionFinding], dict[str, int] | None]:
-    """Return `findings` with a fault for each new or unrepaired block, and `cent_block_sizes`.
+    window: PartitionWindow, baselines: Baselines, findings: list[PartitionFinding]
+) -> CentBlockResult:
+    """Add a fault to `findings` for each new or unrepaired block.
 
     A block that the file always has may be in another currency.
     """
     is_single_file = [len(profile.partitions) for profile in window.present] == [1]
     sizes = _measure_blocks(window.present[0].partitions[0], 2) if is_single_file else None
-    new_columns = {key for key, size in (sizes or {}).items() if _is_new(key, size, earlier_jobs)}
     faulty: dict[str, list[PartitionProfile]] = defaultdict(list)
+    usual_sizes: dict[tuple[PartitionProfile, FindingKey], int] = {}
     for profile in window.present:
-        if columns := new_columns | {key for kind, key in profile.state.faults if kind == "scale"}:
-            for column, size in _measure_blocks(profile.partitions[0], 1).items():
-                if column in columns and size >= MIN_BLOCK_ROW_COUNT:
-                    faulty[column].append(profile)
+        partition = profile.partitions[0]
+        stored_sizes = baselines.usual_block_sizes.get(partition.checksum, {})
+        if not (sizes or stored_sizes):
+            continue
+        fault_sizes = _measure_blocks(partition, 1)
+        for column, size in (sizes or _measure_blocks(partition, 2)).items():
+            usual_size = stored_sizes.get(column[:MAX_TEXT_LENGTH])
+            if usual_size is None:
+                usual_size = _compute_usual_size(column, baselines.all_jobs) if sizes else None
+            if usual_size is None or not _has_grown(size, usual_size):
+                continue
+            if fault_sizes.get(column, 0) >= MIN_BLOCK_ROW_COUNT:
+                faulty[column].append(profile)
+                usual_sizes[profile, ("scale", column[:MAX_TEXT_LENGTH])] = usual_size
     for column, profiles in sorted(faulty.items()):
         text = (
             f"column {column!r:.200}: consecutive rows have whole numbers that are about 100 "
@@ -55,17 +78,21 @@ def check_cent_blocks(
         message = DataFinding(kind=key[0], column=key[1], text=text, is_fault=True)
         findings = [item for item in findings if item not in replaced]
         findings.append(PartitionFinding(message, list(dict.fromkeys(profiles))))
-    return findings, sizes
+    return CentBlockResult(findings, sizes, usual_sizes)
 
 
-def _is_new(column: str, size: int, earlier_jobs: Sequence[JobRecord]) -> bool:
-    """The square root of a Poisson count has a variance of about 1/4."""
+def _compute_usual_size(column: str, earlier_jobs: Sequence[JobRecord]) -> int | None:
     sizes = [
         job.cent_block_sizes.get(column, 0)
         for job in earlier_jobs
         if job.cent_block_sizes is not None and column in (job.column_keys or ())
     ]
-    growth = math.sqrt(size) - math.sqrt(median_low(sizes or [size]))
+    return median_low(sizes) if sizes else None
+
+
+def _has_grown(size: int, usual_size: int) -> bool:
+    """The square root of a Poisson count has a variance of about 1/4."""
+    growth = math.sqrt(size) - math.sqrt(usual_size)
     return math.sqrt(2) * growth >= MIN_GROWTH_STANDARD_ERRORS
 
 

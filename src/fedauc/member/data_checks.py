@@ -31,6 +31,7 @@ from fedauc.member.data_history import (
     ProfileRecord,
 )
 from fedauc.member.file_end_check import check_file_end, profile_file_end
+from fedauc.member.lost_labels import map_previous_counts
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_profiles import (
     CheckState,
@@ -79,7 +80,7 @@ def check_partitions(
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
     results = list(_run_checks(entries, window, baselines, spec, comparison, consent))
-    results, cent_block_sizes = check_cent_blocks(window, baselines.all_jobs, results)
+    results, cent_block_sizes, usual_block_sizes = check_cent_blocks(window, baselines, results)
     for message, profiles in results:
         partitions = [partition for profile in profiles for partition in profile.partitions]
         if consent.allows_finding(message.kind, message.column):
@@ -95,6 +96,7 @@ def check_partitions(
                     *key,
                     os.fsencode(item.path),
                     comparison.measure_shift_sizes(profile, key),
+                    usual_block_sizes.get((profile, key)),
                 )
                 for profile in profiles
                 for item in profile.partitions
@@ -260,7 +262,8 @@ def _run_checks(
         for profile in profiles
     }
     yield from label_checks.check_label_spellings(window, spec)
-    yield from label_checks.check_label_rates(window, baselines)
+    previous_counts = map_previous_counts(entries, baselines)
+    yield from label_checks.check_label_rates(window, baselines, previous_counts)
     yield from label_checks.check_label_signal(
         window, baselines.used_paths, comparison.columns, column_faults
     )

@@ -56,6 +56,7 @@ class FaultRecord(msgspec.Struct, frozen=True, array_like=True):
     column: str
     path: bytes = b""  # A fault is also evidence against a rewrite of the file.
     shift_sizes: ShiftSizes = (0, 0)
+    usual_block_size: int | None = None  # Only for a block in cents: the size that it exceeded.
 
 
 class ProfileRecord(msgspec.Struct, frozen=True):

@@ -31,7 +31,6 @@ WARNING_STANDARD_ERRORS = 3.5
 FAULT_STANDARD_ERRORS = 5.0
 SIGNAL_WARNING_STANDARD_ERRORS = 4.0
 REWRITE_STANDARD_ERRORS = 2.5  # A rewrite with this loss keeps a `label_signal` fault.
-MIN_RELABELLED_SHARE = 0.25
 MIN_RUN_PROBABILITY = 0.001  # Of a run of partitions without fraud.
 
 
@@ -82,15 +81,20 @@ def check_volume(window: PartitionWindow, previous_total: int | None) -> Iterato
             yield PartitionFinding(DataFinding(kind="volume", text=text), profiles)
 
 
-def check_label_rates(window: PartitionWindow, baselines: Baselines) -> Iterator[PartitionFinding]:
-    """A class that nearly vanishes is a fault. So is a rise of fraud that adds no rows."""
+def check_label_rates(
+    window: PartitionWindow, baselines: Baselines, previous_counts: Mapping[str, RowCounts]
+) -> Iterator[PartitionFinding]:
+    """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
+
+    `previous_counts` is the result of `map_previous_counts`.
+    """
     faulty, candidates = _split_known_faults(window, "label_rate")
     share = _compute_usual_fraud_share(baselines)
-    previous = _map_previous_counts(window, baselines, share)
+    previous = {item: previous_counts.get(item.partitions[0].path) for item in candidates}
     comparable = {item: _select_comparable_baselines(item, window.baselines) for item in candidates}
     is_only_partition = len(window.present) == 1
     minima = {
-        item: _compute_min_counts(item, others, previous.get(item), share, is_only_partition)
+        item: _compute_min_counts(item, others, previous[item], share, is_only_partition)
         for item, others in comparable.items()
     }
 
@@ -108,7 +112,6 @@ def check_label_rates(window: PartitionWindow, baselines: Baselines) -> Iterator
             if has_vanished([item], index)
             or (is_general and LABEL_RATE_FACTOR * item.row_counts[index] < minima[item][index])
         ]
-    faulty += [item for item in candidates if _has_relabelled_rows(item, comparable[item])]
     faulty = list(dict.fromkeys(faulty))
     unusual = [
         profile
@@ -278,40 +281,6 @@ def _compute_pair_count(profile: PartitionProfile) -> float:
     return first * second / max(first + second, 1)
 
 
-def _map_previous_counts(
-    window: PartitionWindow, baselines: Baselines, usual_fraud_share: float
-) -> dict[PartitionProfile, RowCounts]:
-    """Return the earlier counts of the changed partitions that hold the same rows again.
-
-    If the source reuses its names, as in `monday.csv`, new rows take the name of old ones. Then no
-    path is new, and as many files gain fraud labels as lose them.
-    """
-    if len(window.present) == 1:
-        return {}
-    previous = {
-        profile: counts
-        for profile in window.changed
-        if (counts := baselines.get_previous_counts(profile.partitions[0]))
-    }
-    gain_count = sum(
-        counts[0]
-        < item.row_counts[0]
-        < LABEL_RATE_FACTOR * usual_fraud_share * sum(item.row_counts)
-        for item, counts in previous.items()
-    )
-    loss_count = sum(
-        LABEL_RATE_FACTOR * item.row_counts[0] < counts[0] for item, counts in previous.items()
-    )
-    may_reuse_names = loss_count <= gain_count and all(
-        item.partitions[0].path in baselines.previous_records for item in window.changed
-    )
-    return {
-        item: counts
-        for item, counts in previous.items()
-        if not may_reuse_names or sum(counts) == sum(item.row_counts) or item.state.inherited_faults
-    }
-
-
 def _compute_usual_fraud_share(baselines: Baselines) -> float:
     """Return the median of the last job's partitions in which fraud is a nonzero minority."""
     shares = [
@@ -348,9 +317,7 @@ def _compute_min_counts(
     total = sum(profile.row_counts)
     if previous:
         # A rewrite has at least the labels that it had, unless it corrects an excess of fraud.
-        # With another row count, it may instead hold the day after an attack.
-        has_lost_labels = not profile.row_counts[0] and sum(previous) == total
-        max_fraud_count = math.inf if has_lost_labels else usual_fraud_share * total
+        max_fraud_count = usual_fraud_share * total if profile.row_counts[0] else math.inf
         own_counts = min(previous[0], max_fraud_count), previous[1]
         if sum(previous) == total:
             return own_counts
@@ -367,24 +334,6 @@ def _compute_min_counts(
         )
         for index, own_count in enumerate(own_counts)
     ]
-
-
-def _has_relabelled_rows(profile: PartitionProfile, baselines: list[PartitionProfile]) -> bool:
-    """An attack adds fraud rows to the usual legitimate ones. Wrong labels replace those."""
-    total = sum(profile.row_counts)
-    share = profile.row_counts[0] / total
-    if share < MIN_RELABELLED_SHARE or not all(
-        share >= LABEL_RATE_FACTOR * old.row_counts[0] / sum(old.row_counts) for old in baselines
-    ):
-        return False
-    if "label_rate" in profile.state.inherited_faults:
-        return True
-    count, min_count = profile.row_counts[1], min(old.row_counts[1] for old in baselines)
-    usual_count = median_low(old.row_counts[1] for old in baselines)
-    # A much smaller partition may be a file of investigated cases.
-    has_usual_size = total >= (1 - MIN_RELABELLED_SHARE) * min_count
-    is_significant = _has_changed(count, usual_count, 1, REWRITE_STANDARD_ERRORS)
-    return has_usual_size and count < min_count and is_significant
 
 
 def _list_unlabelled_profiles(window: PartitionWindow) -> list[PartitionProfile]:
