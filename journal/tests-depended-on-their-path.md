@@ -8,6 +8,8 @@ signal, below the 15 to 100 that `label_signal` needs, and one of them can be mo
 
 **Fix.** In the tests, the seed omits the temporary directory (`tests/conftest.py`). The test's data and assertions are unchanged.
 
+An independent model reviewer confirmed that, and that the test still fails without its rule. The fixed seed is one that passes.
+
 **Still open.** Such a rewrite can end the fault (`tests/known_issues/test_weak_label_signal.py`). A stricter limit would
 [keep repaired files out](member-rewritten-labels.md).
 

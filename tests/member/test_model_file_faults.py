@@ -43,11 +43,13 @@ def wait_for_model(cluster, version):
     return path
 
 
-def test_running_member_repairs_a_zeroed_sector(cluster):
+def test_running_member_repairs_a_zeroed_sector(cluster, tmp_path):
     cluster.client.promote_version(2)
     path = wait_for_model(cluster, 2)
-    path.write_bytes(path.read_bytes()[:-512] + bytes(512))
-    assert load_model(path) != get_member_model(cluster, 2)
+    # The damage is checked on a copy, because the member may repair its own file at once.
+    (copy := tmp_path / path.name).write_bytes(path.read_bytes()[:-512] + bytes(512))
+    assert load_model(copy) != get_member_model(cluster, 2)
+    path.write_bytes(copy.read_bytes())
     wait_for_model(cluster, 2)
 
 
