@@ -7,5 +7,7 @@
 - **Fix:** -1 is also a common code for unknown, so it has no single reading. Scoring checks every cell of a 0/1
   feature, and refuses a table that has -1 and no 1 there. Beside 1, it warns. Members and ONNX graphs still read -1 as
   0.
+- **Second fix:** an independent model tester found that a -1 which a warm start had learned as a level was refused too.
+  The check read the inherited knots and a 512-row sample. It now skips a feature with -1 in `levels`.
 - **Test:** `tests/client/test_cell_readings.py`.
 - **Cost:** A table in which -1 means unknown is refused if none of its rows has 1. Time not measured.

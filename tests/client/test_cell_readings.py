@@ -68,3 +68,24 @@ def test_true_that_is_written_as_minus_one_is_refused(tmp_path, caplog, period):
     for last_cell in 0, -1:
         predict_table(model, pa.table({"is_foreign": [*flags, last_cell]}))
         assert ("if -1 means true" in caplog.text) == (last_cell < 0)
+
+
+@pytest.mark.parametrize("cells", [[0, -1], [0, -1, 1]])
+def test_minus_one_that_a_warm_start_learned_is_scored(tmp_path, caplog, cells):
+    parent = fit_model(tmp_path, "is_foreign", [0, 0, 0, 1] * 50).feature_spec
+    indexes = np.arange(60000)
+    flags = np.where(indexes % 3000 == 1, -1, indexes % 4 == 0)
+    pq.write_table(
+        pa.table({"is_foreign": flags, "label": indexes % 7 == 0}), tmp_path / "new.parquet"
+    )
+    spec = read_holdout(
+        tmp_path / "new.parquet", "label", FeatureSettings(), parent_spec=parent
+    ).spec
+    assert -1 in spec.features[0].levels
+    assert spec.statistics.columns["is_foreign"].distinct_count == 2
+    try:
+        scores = predict_table(create_basis_model(spec), pa.table({"is_foreign": cells}))
+    except DataError:
+        scores = []
+    assert len(set(scores)) == len(cells)
+    assert "if -1 means true" not in caplog.text

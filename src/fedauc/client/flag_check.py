@@ -12,8 +12,8 @@ from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
 logger = logging.getLogger(__name__)
 
 _REASON = (
-    "the model's held-out table has only 0 and 1; if -1 means true, export it as 1, and if it "
-    "means unknown, as an empty cell"
+    "the model has learned only 0 and 1 in this column; if -1 means true, export it as 1, and "
+    "if it means unknown, as an empty cell"
 )
 
 
@@ -28,6 +28,7 @@ class FlagCheck:
             if isinstance(feature, NumericFeature)
             and feature.knots == (0, 1)
             and any(feature.outputs)
+            and -1 not in feature.levels  # A warm start adds levels, and keeps the knots.
             and (column := statistics.get(normalize_column_name(feature.column)))
             and column.distinct_count <= 2
         ]

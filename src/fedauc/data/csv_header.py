@@ -10,8 +10,9 @@ result before a job publishes it.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import compress
 from statistics import median_high
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELLINGS
@@ -19,12 +20,15 @@ from fedauc.data.spellings import FALSE_SPELLINGS, MISSING_SPELLINGS, TRUE_SPELL
 _WIDTH_SAMPLE_ROW_COUNT = 9  # The last rows, because titles may outnumber a small table's rows.
 _MIN_DATA_CELL_COUNT = 3  # A title such as `Exported,2024-01-31` has two.
 _NUMBER = re.compile(r"\W*\d[\W\d]*(e[-+]?\d+)?")  # Also a date, or an amount with a symbol.
+_DATE = re.compile(r"\d{1,4}([-./])\d\d?\1\d{1,4}\b")
 _DIGITS = re.compile(r"\d+")
 _DECIMAL = re.compile(r"-?\d+[.,]\d+")
 _THREE_DIGITS = re.compile(r"(\d\D*){3}")
 _YEAR = re.compile(r"(19|20)\d\d")
 _BOOLEAN_SPELLINGS = {*TRUE_SPELLINGS, *FALSE_SPELLINGS}
 _LABEL_NAMES = {"label", "class", "is_fraud", "isfraud"}  # Unlike `fraud`, they are never a label.
+
+_CellKind = Literal["word", "number", "date"]
 
 
 class _HeaderRank(NamedTuple):
@@ -79,31 +83,54 @@ def find_data_row(title_rows: Sequence[Sequence[str]], rows: Sequence[Sequence[s
     """Return the index of the first title that has the numbers and words of one of `rows`.
 
     It may lack a quarter of that row's cells, as a row of an older export does. A row with more
-    empty cells than usual is like many titles, so a title must also have its empty cells.
+    empty cells than usual is like many titles, so a title must also have its empty cells. If its
+    only numbers are dates, as in `From,2024-01-01,To,2024-01-31`, they match no other numbers.
     """
     row_kinds = {(_list_cell_kinds(row), _list_filled_cells(row)) for row in rows}
     usual_count = median_high([len(_list_cell_kinds(row)) for row in rows if any(row)] or [0])
     for index, title in enumerate(title_rows):
         kinds, cells = _list_cell_kinds(title), list(filter(None, title))
         is_numbering = any(cells == [str(start + n) for n in range(len(cells))] for start in (0, 1))
-        if len(kinds) >= _MIN_DATA_CELL_COUNT and any(kinds) and not is_numbering:
+        if len(kinds) >= _MIN_DATA_CELL_COUNT and set(kinds) != {"word"} and not is_numbering:
             filled_cells = _list_filled_cells(title)
             for pattern, row_filled_cells in row_kinds:
                 if 4 * len(kinds) < 3 * usual_count and filled_cells != row_filled_cells:
                     continue
-                remaining = iter(pattern)
-                if 4 * len(kinds) >= 3 * len(pattern) and all(kind in remaining for kind in kinds):
+                if 4 * len(kinds) >= 3 * len(pattern) and _is_subsequence(kinds, pattern):
+                    return index
+                # The title may also have values in columns that are empty in a usual row.
+                shared_kinds = _list_cell_kinds(list(compress(title, row_filled_cells)))
+                if (
+                    len(title) == len(row_filled_cells)
+                    and len(pattern) >= max(usual_count, _MIN_DATA_CELL_COUNT)
+                    and "number" in pattern
+                    and shared_kinds == pattern
+                ):
                     return index
     return None
+
+
+def _is_subsequence(kinds: Sequence[_CellKind], row_kinds: Sequence[_CellKind]) -> bool:
+    if "number" in kinds:  # An older export may write its dates as plain numbers, or the reverse.
+        kinds = ["number" if kind == "date" else kind for kind in kinds]
+        row_kinds = ["number" if kind == "date" else kind for kind in row_kinds]
+    remaining = iter(row_kinds)
+    return all(kind in remaining for kind in kinds)
 
 
 def _list_filled_cells(row: Sequence[str]) -> tuple[bool, ...]:
     return tuple(bool(_normalize_cell(cell)) for cell in row)
 
 
-def _list_cell_kinds(row: Sequence[str]) -> tuple[bool, ...]:
-    """Return whether each non-empty cell is a number."""
-    return tuple(bool(_NUMBER.fullmatch(cell)) for cell in map(_normalize_cell, row) if cell)
+def _list_cell_kinds(row: Sequence[str]) -> tuple[_CellKind, ...]:
+    """Return the kind of each non-empty cell."""
+    return tuple(_classify_cell(cell) for cell in map(_normalize_cell, row) if cell)
+
+
+def _classify_cell(cell: str) -> _CellKind:
+    if not _NUMBER.fullmatch(cell):
+        return "word"
+    return "date" if _DATE.match(cell) else "number"
 
 
 def _find_table_width(rows: Iterable[Sequence[str]]) -> int:

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedauc.data.csv_header import find_data_row, select_header
+from fedauc.data.csv_padding import DAMAGED_REASON, has_zeroed_sector_before_text
+from fedauc.data.csv_quotes import convert_backslash_escapes
 from fedauc.data.errors import DataError
 from fedauc.data.sources import open_stream, parse_partitions
 from fedauc.data.spec import normalize_column_name
@@ -45,18 +47,23 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
     if (header := _find_header(lines, expected_keys, expected_keys - partition_keys)) is None:
         raise DataError("the file has no CSV header; export it with a row of column names", path)
     delimiter, header_row, line_count, names = header
+    header_data = "".join(lines[:line_count]).encode()
+    if header_data.endswith(b"\0") or has_zeroed_sector_before_text(header_data, delimiter):
+        raise DataError(DAMAGED_REASON, path)
     if header_row > 1:
+        data = "".join(lines[line_count:]).encode()
+        parts = convert_backslash_escapes(data, delimiter.encode(), len(names), is_final=True)
+        sample_lines = io.StringIO(b"".join([header_data, *parts]).decode(), newline="")
         rows: list[list[str]] = []
         with suppress(csv.Error):
-            rows.extend(csv.reader(lines, delimiter=delimiter, skipinitialspace=True))
+            rows.extend(csv.reader(sample_lines, delimiter=delimiter, skipinitialspace=True))
         if (index := find_data_row(rows[: header_row - 1], rows[header_row:])) is not None:
             reason = (
                 f"this row looks like data, but precedes the header in row {header_row}; "
                 "move the header to the first row, or delete the rows above it"
             )
             raise DataError(reason, path, row=index + 1)
-    data_offset = len("".join(lines[:line_count]).encode())
-    data_offset += len(codecs.BOM_UTF8) * sample.startswith(codecs.BOM_UTF8)
+    data_offset = len(header_data) + len(codecs.BOM_UTF8) * sample.startswith(codecs.BOM_UTF8)
     names = [name.strip() for name in names]
     return CsvLayout(delimiter, header_row, data_offset, names)
 

@@ -10,8 +10,7 @@ chunks are parsed concurrently. A line end may be inside a quoted cell, so that 
 The values and the errors therefore do not depend on the chunk size or the thread count.
 """
 
-import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +23,12 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import UNPARSED_COLUMN
 from fedauc.data.csv_layout import NOT_UTF8_REASON, CsvLayout
+from fedauc.data.csv_padding import (
+    DAMAGED_REASON,
+    ZEROED_SECTOR,
+    PaddingCheck,
+    has_zeroed_sector_before_text,
+)
 from fedauc.data.csv_quotes import convert_backslash_escapes, find_stray_quote
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
@@ -33,7 +38,6 @@ CHUNK_BYTES = 1 << 22
 # Arrow converts a block column by column, which is twice as fast if it stays in the L2 cache.
 BLOCK_BYTES = 1 << 19
 MAX_QUOTED_ROW_BYTES = 1 << 22
-_ZEROED_SECTOR = bytes(512)
 
 _ParsedCells = tuple[pa.RecordBatch, list[pyarrow.csv.InvalidRow]]
 
@@ -43,6 +47,8 @@ class _ParsedChunk(NamedTuple):
     invalid_rows: list[pyarrow.csv.InvalidRow]  # Of the wrong length; numbered from 1 per chunk.
     partial_row: bytes  # The last row, if the chunk ends inside one of its quoted cells.
     stray_quote_index: int | None  # Of the first row that joins several rows of the export.
+    has_zeroed_sector: bool = False
+    has_nul_tail: bool = False  # The file ends with this chunk, in a NUL byte.
 
 
 @dataclass(frozen=True)
@@ -62,17 +68,29 @@ class CsvParser:
     ) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64]]]:
         """Yield cells with row numbers. Blank rows of the wrong length are skipped."""
         last_row, partial_row = self.layout.header_row, b""
+        chunk_bytes = min(max_chunk_bytes, CHUNK_BYTES)
+        text_batches = self._read_text_batches(chunk_bytes)
+        padding_check = PaddingCheck(text_batches)
         try:
-            for chunk in self._parse_chunks(thread_count, min(max_chunk_bytes, CHUNK_BYTES)):
+            for chunk in self._parse_chunks(thread_count, chunk_bytes):
                 self._check_rows(chunk, last_row)
                 row_count = chunk.cells.num_rows + len(chunk.invalid_rows)
                 row_numbers = np.arange(last_row + 1, last_row + 1 + row_count)
                 skipped_indexes = [row.number - 1 for row in chunk.invalid_rows]
-                yield chunk.cells, np.delete(row_numbers, skipped_indexes)
+                row_numbers = np.delete(row_numbers, skipped_indexes)
+                if chunk.has_zeroed_sector or chunk.has_nul_tail:
+                    index = padding_check.find_damaged_row(chunk.cells, chunk.has_nul_tail)
+                    if index is not None:
+                        raise DataError(DAMAGED_REASON, self.path, row=int(row_numbers[index]))
+                yield chunk.cells, row_numbers
                 last_row, partial_row = last_row + row_count, chunk.partial_row
         except UnicodeDecodeError as error:
             row_number = last_row + 1 + error.object.count(b"\n", 0, error.start)
             raise DataError(NOT_UTF8_REASON, self.path, row=row_number) from error
+        finally:
+            text_batches.close()
+        if ZEROED_SECTOR in partial_row:
+            raise DataError(DAMAGED_REASON, self.path, row=last_row + 1)
         if partial_row:
             reason, detail = "a quoted cell has no closing quote", f"{partial_row.decode()!r:.80}"
             raise DataError(reason, self.path, row=last_row + 1, detail=detail)
@@ -87,31 +105,42 @@ class CsvParser:
         # cases the last row has too many cells.
         return 'x"' + self.layout.delimiter * len(self.layout.column_names)
 
+    def _read_text_batches(self, chunk_bytes: int) -> Generator[pa.RecordBatch, None, None]:
+        for chunk in CsvParser(self.path, self.layout)._parse_chunks(1, chunk_bytes):
+            yield chunk.cells
+
     def _parse_chunks(self, thread_count: int, chunk_bytes: int) -> Iterator[_ParsedChunk]:
-        partial_row = b""
+        partial_row, has_nul_tail = b"", False
         with ThreadPoolExecutor(thread_count) as executor:
             chunks = self._read_chunks(chunk_bytes)
             for data, future in submit_ahead(executor, self._parse_chunk, chunks, thread_count):
                 chunk = self._parse_chunk(partial_row + data) if partial_row else future.result()
-                yield chunk
+                has_nul_tail = chunk.has_nul_tail
+                yield chunk._replace(has_nul_tail=has_nul_tail and not chunk.partial_row)
                 if len(chunk.partial_row) > MAX_QUOTED_ROW_BYTES:
-                    yield (chunk := self._parse_unclosed_row(chunk.partial_row))
+                    yield (chunk := self._parse_unclosed_row(chunk.partial_row, has_nul_tail))
                 if len(partial_row := chunk.partial_row) > MAX_QUOTED_ROW_BYTES:
                     return
         if partial_row:
-            yield self._parse_unclosed_row(partial_row)
+            yield self._parse_unclosed_row(partial_row, has_nul_tail)
 
-    def _parse_unclosed_row(self, data: bytes) -> _ParsedChunk:
+    def _parse_unclosed_row(self, data: bytes, has_nul_tail: bool) -> _ParsedChunk:
         """No quote closes the cell under RFC 4180, so it may end in a quote that Spark escaped."""
-        data = self._convert_escapes(data)
-        return self._parse_chunk(data + f"{self._sentinel}\n".encode())
+        chunk = self._parse_chunk(data + f"{self._sentinel}\n".encode(), is_final=True)
+        return chunk._replace(has_nul_tail=has_nul_tail)
 
-    def _convert_escapes(self, data: bytes) -> bytes:
-        layout = self.layout
-        return convert_backslash_escapes(data, layout.delimiter.encode(), len(layout.column_names))
+    def _convert_escapes(self, data: bytes, is_final: bool) -> tuple[bytes, bytes]:
+        """Return the rows and the sentinel row, and the partial row that was removed, if any."""
+        if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
+            return data, b""
+        layout, suffix = self.layout, f"{self._sentinel}\n".encode()
+        rows, partial_row = convert_backslash_escapes(
+            data.removesuffix(suffix), layout.delimiter.encode(), len(layout.column_names), is_final
+        )
+        return rows + suffix, partial_row
 
     def _read_chunks(self, chunk_bytes: int) -> Iterator[bytes]:
-        """Yield consecutive whole lines, followed by the sentinel row."""
+        """Yield whole lines followed by the sentinel row, and last any line without a line end."""
         remainder, suffix = b"", f"{self._sentinel}\n".encode()
         with open_stream(Path(self.path)) as file:
             file.read(self.layout.data_offset)
@@ -122,7 +151,7 @@ class CsvParser:
                     remainder = b""
                 remainder += data[end:]
         if remainder:
-            yield remainder + b"\n" + suffix
+            yield remainder
 
     def _check_rows(self, chunk: _ParsedChunk, last_row: int) -> None:
         if chunk.stray_quote_index is not None:
@@ -132,38 +161,44 @@ class CsvParser:
             )
             raise DataError(reason, self.path, row=last_row + 1 + chunk.stray_quote_index)
         for row in chunk.invalid_rows:
+            if ZEROED_SECTOR.decode() in row.text or (chunk.has_nul_tail and row.text[-1:] == "\0"):
+                raise DataError(DAMAGED_REASON, self.path, row=last_row + row.number)
             if row.text.replace(self.layout.delimiter, "").strip():
                 reason = f"expected {row.expected_columns} cells, found {row.actual_columns}"
                 detail = f"{row.text!r:.80}"
                 raise DataError(reason, self.path, row=last_row + row.number, detail=detail)
 
-    def _parse_chunk(self, data: bytes) -> _ParsedChunk:
-        if b"\0" in data and _has_zeroed_sector(data, self.layout.delimiter.encode()):
-            reason = (
-                f"{len(_ZEROED_SECTOR)} or more consecutive bytes are NUL, so the file is damaged"
-            )
-            raise DataError(f"{reason}; export it again", self.path)
+    def _parse_chunk(self, data: bytes, is_final: bool = False) -> _ParsedChunk:
+        has_nul_tail = data.endswith(b"\0")
+        if not data.endswith(b"\n"):  # The end of the file.
+            data += f"\n{self._sentinel}\n".encode()
+        has_zeroed_sector = b"\0" in data and ZEROED_SECTOR in data  # One byte is found faster.
+        if has_zeroed_sector and has_zeroed_sector_before_text(data, self.layout.delimiter):
+            raise DataError(DAMAGED_REASON, self.path)
         if not data.isascii():
             data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
-        data = self._convert_escapes(data)
+        data, removed_row = self._convert_escapes(data, is_final)
         offsets = _find_line_starts(data)
         line_count = len(offsets) - 1  # The last line is the sentinel.
+        needs_all_columns = has_zeroed_sector or has_nul_tail or is_final  # For `PaddingCheck`.
         # Most rows of a small file are sampled, and would be parsed twice.
-        if self.eager_index is not None and 4 * len(data) > CHUNK_BYTES:
+        if self.eager_index is not None and 4 * len(data) > CHUNK_BYTES and not needs_all_columns:
             (column,) = self._parse_cells(data, [self.eager_index])[0].columns
             if len(column) - column.null_count == line_count:  # Each line is a non-empty row.
                 buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
                 lines = pa.Array.from_buffers(pa.large_binary(), line_count, buffers)
-                return _ParsedChunk(
-                    pa.record_batch([column, lines], ["", UNPARSED_COLUMN]), [], b"", None
-                )
+                cells = pa.record_batch([column, lines], ["", UNPARSED_COLUMN])
+                return _ParsedChunk(cells, [], removed_row, None)
         cells, invalid_rows = self._parse_cells(data)
         partial_row = invalid_rows.pop().text.removesuffix(self._sentinel).encode()
         stray_quote_index = None
         if line_count > len(cells) + len(invalid_rows):
             rows, delimiter = data[: offsets[-1] - len(partial_row)], self.layout.delimiter.encode()
             stray_quote_index = find_stray_quote(rows, delimiter, len(self.layout.column_names))
-        return _ParsedChunk(cells, invalid_rows, partial_row, stray_quote_index)
+        partial_row += removed_row
+        return _ParsedChunk(
+            cells, invalid_rows, partial_row, stray_quote_index, has_zeroed_sector, has_nul_tail
+        )
 
     def _parse_cells(self, data: bytes, indexes: Sequence[int] = ()) -> _ParsedCells:
         """Return the columns `indexes`, or all columns."""
@@ -204,15 +239,6 @@ class CsvParser:
         )
         columns = [column.combine_chunks() for column in cells]
         return pa.record_batch(columns, cells.column_names), invalid_rows
-
-
-def _has_zeroed_sector(data: bytes, delimiter: bytes) -> bool:
-    """NUL bytes are the padding of a fixed-width column if they end a cell in most lines."""
-    if _ZEROED_SECTOR not in data:
-        return False
-    lines = data.splitlines()
-    has_padded_column = 2 * sum(b"\0" in line for line in lines) >= len(lines)
-    return not has_padded_column or bool(re.search(rb'\0[^\0"\r\n%b]' % re.escape(delimiter), data))
 
 
 def _find_line_starts(data: bytes) -> NDArray[np.int64]:

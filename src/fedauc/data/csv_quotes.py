@@ -5,51 +5,67 @@ then reads up to the next quote as one cell. If that quote is in the same column
 the joined row has the expected length, and the rows between are lost without an error.
 """
 
-import csv
 import re
+from functools import lru_cache
 
 _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
 
 
-def convert_backslash_escapes(data: bytes, delimiter: bytes, column_count: int) -> bytes:
+def convert_backslash_escapes(
+    data: bytes, delimiter: bytes, column_count: int, is_final: bool
+) -> tuple[bytes, bytes]:
     """Double the quotes in each cell that escapes them with a backslash, as Spark does.
 
-    Such a cell has one reading: under RFC 4180, text would follow its closing quote, or the rest
-    of its row would be invalid.
+    `data` holds whole lines, from the start of a row. Return the converted rows, and the rest, in
+    which a quoted cell is open. `is_final` means that no later line can close a cell.
     """
-    if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
-        return data
-    parts = {b"delimiter": re.escape(delimiter), b"ends": re.escape(delimiter) + b"\r\n"}
-    parts[b"text"] = rb'(?:[^"\\\r\n]|\\[^\r\n])*+'
-    parts[b"prefix"] = rb'(?:[^"\\\r\n]|\\[^"\r\n])*+\\"'  # Up to the first escaped quote.
-    row_end = rb'(?:%(delimiter)b(?:"TEXT"|[^"%(ends)b]*+))*+[\r\n]' % parts
-    parts[b"escaped_row_end"] = row_end.replace(b"TEXT", parts[b"text"])
-    parts[b"standard_row_end"] = row_end.replace(b"TEXT", rb'(?:[^"]|"")*+')
-    pattern = (
-        rb'"(?<![^%(ends)b]")(?:'
-        rb'(?=%(prefix)b(?:[^%(ends)b"]|(?P<ambiguous>)))'
-        rb'(?(ambiguous)(?!(?:[^"]|"")*+"%(standard_row_end)b))'
-        rb'(?P<text>%(text)b)"(?=(?(ambiguous)%(escaped_row_end)b|[%(ends)b]))'
-        rb'|[^"]*(?:""[^"]*)*")'
-    ) % parts
-
-    lines = data.replace(b"\r", b"\n")
-
-    def is_in_complete_row(offset: int) -> bool:
-        """Unlike `pattern`, this accepts a quote inside an unquoted cell, as the parser does."""
-        line = lines[lines.rfind(b"\n", 0, offset) + 1 : lines.find(b"\n", offset)].decode()
-        try:
-            cells = next(csv.reader([line], delimiter=delimiter.decode(), strict=True))
-        except csv.Error:
-            return False
-        return len(cells) == column_count
+    row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, is_final)
 
     def convert_cell(match: re.Match[bytes]) -> bytes:
-        if match["text"] is None or is_in_complete_row(match.start()):
+        if b'\\"' not in (text := match["text"] or b"").replace(b"\\\\", b""):
             return match[0]
-        return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", match["text"]).replace(b'"', b'""')
+        return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", text).replace(b'"', b'""')
 
-    return re.sub(pattern, convert_cell, data)
+    rows, offset = [], 0
+    while (match := row_pattern.match(data, offset)) and "open" not in (match.lastgroup or ""):
+        is_escaped = match.lastgroup in ("escaped", "lenient_escaped")
+        rows.append(cell_pattern.sub(convert_cell, match[0]) if is_escaped else match[0])
+        offset = match.end()
+    return b"".join(rows), data[offset:]
+
+
+@lru_cache(maxsize=32)
+def _compile_patterns(
+    delimiter: bytes, column_count: int, is_final: bool
+) -> tuple[re.Pattern[bytes], re.Pattern[bytes]]:
+    """Return the patterns of a row, and of a cell of a row with backslash escapes.
+
+    A row has the first of these readings that gives `column_count` cells: RFC 4180, backslash
+    escapes, and then each of them with quotes inside unquoted cells, which neither allows.
+    """
+    delimiter = re.escape(delimiter)
+    ends, line_end = delimiter + rb"\r\n", rb"(?:\r\n?+|\n)"
+    standard_text, escaped_text = rb'(?:[^"]++|"")*+', rb'(?:[^"\\]++|\\.)*+'
+    unquoted, lenient_unquoted = rb'[^"%b]*+' % ends, rb'(?!")[^%b]*+' % ends
+
+    def format_row(name: bytes, texts: list[bytes], unquoted_cell: bytes) -> bytes:
+        quoted_cell = b"|".join(b'"%b"(?=[%b])' % (text, ends) for text in texts)
+        cell, count = b"(?>%b|%b)" % (quoted_cell, unquoted_cell), column_count - 1
+        row = b"(?P<%b>%b(?:%b%b){%d}%b)" % (name, cell, delimiter, cell, count, line_end)
+        open_row = rb'(?P<open_%b>(?:%b%b){,%d}"%b\Z)' % (name, cell, delimiter, count, texts[0])
+        return row if is_final else row + b"|" + open_row
+
+    any_cell = b'(?>"%b"[^%b]*+|%b)' % (standard_text, ends, lenient_unquoted)
+    rows = [
+        rb'[^"]*[\r\n]',  # Rows without a quote.
+        format_row(b"standard", [standard_text], unquoted),
+        format_row(b"escaped", [escaped_text], unquoted),
+        format_row(b"lenient_standard", [standard_text], lenient_unquoted),
+        format_row(b"lenient_escaped", [escaped_text, standard_text], lenient_unquoted),
+        b"%b(?:%b%b)*%b" % (any_cell, delimiter, any_cell, line_end),  # As the parser splits it.
+    ]
+    cell = b'"(?<![^%b]")(?:(?P<text>%b)"(?=[%b])|%b")' % (ends, escaped_text, ends, standard_text)
+    return re.compile(b"|".join(rows), re.DOTALL), re.compile(cell, re.DOTALL)
 
 
 def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:
