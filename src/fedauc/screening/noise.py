@@ -22,6 +22,9 @@ MAX_PENALTY = 44  # Above 40, the multiplier is rounded to 0.
 PENALTY_GAIN = 16.0
 LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
 LARGE_MEMBER_EVIDENCE = 1.0  # The log likelihood ratio that such a member has by chance.
+# Below this ratio of `max_noise_norm` to `error_norm`, the test restores only a share of the
+# removed weights. A small reference lacks honest rows, whose offsets would count as noise.
+RESTORATION_NOISE_RATIO = 0.5
 
 
 class NoiseScreen:
@@ -44,10 +47,13 @@ class NoiseScreen:
             is_persistent = find_persistent_offsets(
                 noise, offsets, earlier - multipliers, reference.max_noise_norm
             )
-            noise += (earlier - multipliers) @ offsets
+            min_norm = RESTORATION_NOISE_RATIO * reference.error_norm + float(TINY)
+            restored_share = min(reference.max_noise_norm / min_norm, 1) ** 2
+            restored_weights = restored_share * (earlier - multipliers)
+            noise += restored_weights @ offsets
             variance = float(np.square(noise).mean() + TINY)
             severity = np.log2(max(ratio * variance / screened_variance, 1))
-            offsets *= (earlier * counted_norms / norms)[:, None]
+            offsets *= ((multipliers + restored_weights) * counted_norms / norms)[:, None]
             evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
             if reference.has_sum_noise:
                 # A large honest member's required noise is evidence too. While the excess is
