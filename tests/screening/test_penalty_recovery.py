@@ -74,3 +74,17 @@ def test_penalty_above_the_first_limit_rises_again_without_an_outlying_norm(seed
     offsets[3:20, 0] = OFFSET
     rounds.compute_mean_multipliers(4, common_offset=offsets)
     assert rounds.leader._penalties["reference"][3] > initial_penalty
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_lasting_offsets_do_not_raise_a_noise_penalty_with_a_small_reference(seed):
+    rounds, initial_penalty = create_rounds(seed, gradients=False), 24
+    rounds.reference_factor, rounds.fixed_shards = 1 / 16, rounds.draw_gradients(16)
+    rounds.class_weights[:] = 100
+    penalties = {"noise": bytes([initial_penalty] * 6).ljust(MEMBER_COUNT, b"\0")}
+    state = ScreeningState(penalties=penalties, noise_limit=0.02, missed_ratio=1.2)
+    rounds.restore_state(msgspec.msgpack.encode(state))
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    offsets[:6, 0] = 8 * OFFSET
+    rounds.run_round(common_offset=offsets)
+    assert rounds.leader._penalties["noise"][:6].mean() <= initial_penalty + 2
