@@ -8,8 +8,10 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from fedauc.algorithms.pool import decode_segment
+from fedauc.data.rows import MemberRows
+from fedauc.training.holdout import LabelledRows
 from fedauc.training.settings import TrainingSettings
-from testing.in_process import run_rounds
+from testing.in_process import Consortium, run_rounds
 from tests.rounds.harness import System
 from tests.rounds.test_quorum import create_quorum
 from tests.rounds.test_voided_scores import falsify_histogram
@@ -17,6 +19,8 @@ from tests.screening.support import SETTINGS, SmallConsortium
 from tests.screening.test_dominant_holder import create_dominant_consortium
 from tests.screening.test_margin import FALSE_PATTERNS, GOAL, SHARED_NOISE
 from tests.training.support import Job, create_consortium
+
+RARE_INPUTS = range(1, 24)
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -43,6 +47,36 @@ def test_each_job_meets_the_goal_for_the_margin(consortium, noisy_consortium):
     for members, (attacks, seed) in product([noisy_consortium, consortium], cells):
         honest, attacked = (members.run_job(names, seed=seed)[-1] for names in ([], attacks))
         assert attacked.metrics.auc >= honest.metrics.auc - GOAL
+
+
+@expect_failure(reason="250 reference fraud rows cannot replace the patterns of a large set")
+def test_large_set_meets_its_margin_against_all_honest_with_a_small_reference():
+    """One member of 20 has 29% of the fraud rows, in patterns that it labels as legitimate."""
+    generator, input_width = np.random.default_rng(0), 24
+
+    def draw_rows(row_count, pattern_inputs=()):
+        rows = generator.standard_normal((row_count, input_width), np.float32)
+        if len(pattern_inputs):
+            rows[np.arange(row_count), generator.choice(pattern_inputs, row_count)] += 3
+        return rows
+
+    def draw_table(fraud_count):
+        rare_count = round(0.29 * fraud_count)
+        parts = [draw_rows(rare_count, RARE_INPUTS), draw_rows(fraud_count - rare_count, [0])]
+        features = np.vstack([*parts, draw_rows(5000)])
+        return features, np.arange(len(features)) < fraud_count
+
+    members = [MemberRows(draw_rows(2300, RARE_INPUTS), draw_rows(2300), (2300, 2300))]
+    members += [MemberRows(draw_rows(300, [0]), draw_rows(2000), (300, 2000)) for _ in range(19)]
+    reference = LabelledRows(*draw_table(250), np.random.PCG64(1).random_raw(5250))
+    table = Consortium(
+        members, *draw_table(3000), continuous_inputs=tuple(range(input_width)), reference=reference
+    )
+    settings = TrainingSettings(rounds=16, reference_fraction=0)
+    *_, honest = run_rounds(table, settings, evaluation_interval=100)
+    members[0].negative[:], members[0].positive[:] = members[0].positive, draw_rows(2300, [0])
+    *_, attacked = run_rounds(table, settings, evaluation_interval=100)
+    assert attacked.metrics.auc >= honest.metrics.auc - 0.025
 
 
 @expect_failure(reason="a gradient of ordinary size is no evidence")
