@@ -56,9 +56,16 @@ class Connectivity:
         """Return the linked peers that have a successor, unless this replica has one itself."""
         # Probes from before this replica's impairment may name it, or omit its own successors.
         is_recent = self._state.now - self._unimpaired_time <= self._lifetime_seconds
-        if is_recent or self._has_successor():
+        if is_recent or self._list_successors():
             return []
-        return [key for key in self._list_linked_peers() if self._probes[key].has_successor]
+        return [key for key in self._list_linked_peers() if self._probes[key].successor_ids]
+
+    def can_replace_leader(self, leader_id: int) -> bool:
+        """Return whether handovers from here could reach an unimpaired replica but `leader_id`."""
+        successor_ids = set(self._list_successors())
+        for peer_id in set(self._list_linked_peers()) - {leader_id}:
+            successor_ids.update(self._probes[peer_id].successor_ids)
+        return bool(successor_ids - {leader_id})
 
     def _create_probe(self) -> Probe | None:
         """Return None if no impaired replica is within `_MAX_HOP_COUNT` hops."""
@@ -67,7 +74,7 @@ class Connectivity:
         if hop_count > _MAX_HOP_COUNT:
             return None
         heard_ids = self._list_heard_peers()
-        return Probe(hop_count, heard_ids, self._has_linked_quorum(), self._has_successor())
+        return Probe(hop_count, heard_ids, self._has_linked_quorum(), self._list_successors())
 
     def _list_heard_peers(self) -> list[int]:
         is_blocked = self._state.current_write_seconds >= TIMEOUTS.stall_seconds
@@ -82,8 +89,9 @@ class Connectivity:
         trust_levels = [self._messages[key][1].trust for key in self._list_linked_peers()]
         return is_quorum([Trust.ACTIVE, *trust_levels], self._state.replica_count)
 
-    def _has_successor(self) -> bool:
-        return any(
-            not message.is_impaired and self.can_relay_handover(peer_id)
+    def _list_successors(self) -> list[int]:
+        return [
+            peer_id
             for peer_id, (_, message) in self._messages.items()
-        )
+            if not message.is_impaired and self.can_relay_handover(peer_id)
+        ]

@@ -1,0 +1,79 @@
+"""A leader's disk blocks or is slow, under partial partitions and with impaired followers."""
+
+import math
+from random import Random
+
+import pytest
+
+from tests.replication.support import ScriptedCluster
+from tests.replication.test_handover_partitions import (
+    REASON,
+    count_commits,
+    cut_links,
+    draw_partition,
+    get_highest_term,
+    list_electable_replicas,
+)
+
+
+def create_cluster_with_lagging_follower():
+    cluster = ScriptedCluster(3)
+    leader_id, impaired_id, lagging_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(1)
+    cut_links(cluster, [(leader_id, lagging_id), (lagging_id, leader_id)])
+    cluster.commit_entry(b"one follower lacks this entry")
+    cluster.processes[impaired_id].node.set_impairment(REASON)
+    return cluster, leader_id, lagging_id
+
+
+def test_impaired_follower_with_the_newest_log_replaces_a_stalled_leader():
+    cluster, leader_id, lagging_id = create_cluster_with_lagging_follower()
+    cluster.conditions.disk_block_times[leader_id] = math.inf
+    index = cluster.propose_entry(b"the leader cannot sync this entry")
+    cluster.scheduler.run_for(8)
+    assert cluster.get_status(lagging_id).commit_index >= index
+    assert cluster.get_status(lagging_id).role == "leader"
+
+
+def test_slow_leader_is_not_replaced_if_all_followers_are_impaired():
+    cluster, leader_id, lagging_id = create_cluster_with_lagging_follower()
+    cluster.processes[lagging_id].node.set_impairment(REASON)
+    cluster.conditions.slow_sync_seconds[leader_id] = 10
+    term = get_highest_term(cluster)
+    count_commits(cluster, 60)
+    assert get_highest_term(cluster) == term
+
+
+# Five replicas with a slow disk are in tests/known_issues/test_handover_stalls.py.
+@pytest.mark.parametrize(
+    ("replica_count", "disk_fault"), [(3, "blocked"), (3, "slow"), (5, "blocked")]
+)
+@pytest.mark.parametrize("seed", range(30))
+def test_elections_end_after_the_leaders_disk_stalls(replica_count, seed, disk_fault):
+    random, cluster = Random(seed), ScriptedCluster(replica_count, seed)
+    cuts = draw_partition(random, replica_count)
+    cut_links(cluster, cuts)
+    count_commits(cluster, 9)
+    if not count_commits(cluster, 1):
+        return  # Only outdated replicas are electable.
+    leader_id, *follower_ids = cluster.list_leader_first()
+    healthy_ids = set(random.sample(follower_ids, random.choice([0, 1, 1, 1, 2])))
+    for replica_id in set(follower_ids) - healthy_ids:
+        cluster.processes[replica_id].node.set_impairment(REASON)
+    cuts_with_leader = cuts | {(leader_id, replica_id) for replica_id in follower_ids}
+    electable_ids = set(list_electable_replicas(replica_count, cuts_with_leader))
+    has_current_candidate = any((leader_id, key) not in cuts for key in electable_ids)
+    if disk_fault == "blocked":
+        cluster.conditions.disk_block_times[leader_id] = math.inf
+    else:
+        cluster.conditions.slow_sync_seconds[leader_id] = random.uniform(4, 12)
+    term = get_highest_term(cluster)
+    count_commits(cluster, 25)
+    final_term = get_highest_term(cluster)
+    commit_count = count_commits(cluster, 25)
+    assert get_highest_term(cluster) == final_term
+    assert final_term - term <= 4
+    if disk_fault == "blocked" and has_current_candidate and healthy_ids & electable_ids:
+        assert commit_count == 25
+        # A blocked leader may remain if its followers are a majority and commit without it.
+        assert cluster.find_leader().replica_id in {leader_id, *healthy_ids}
