@@ -7,6 +7,8 @@ from fedauc.replication.offline import ReadOnlyLog
 from tests.replication.support import ScriptedCluster, read_available_entries
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
 
+OVERRIDE_TERM = records.MIN_OVERRIDE_TERM_STEP
+
 
 def write_entries(store, term, count, is_committed=True):
     for _ in range(count):
@@ -20,17 +22,21 @@ def write_entries(store, term, count, is_committed=True):
 
 
 @pytest.mark.parametrize("suffixes", [("",), (".segment", ".index"), (".index",), (".segment",)])
-@pytest.mark.parametrize("follows_override", [False, True])
-def test_entry_of_a_copied_backup_is_never_read_as_committed(suffixes, follows_override):
+@pytest.mark.parametrize(
+    ("stale_term", "new_term"),
+    [(1, 2), (1, OVERRIDE_TERM + 2), (OVERRIDE_TERM + 1, OVERRIDE_TERM + 2)],
+)
+def test_entry_of_a_copied_backup_is_never_read_as_committed(suffixes, stale_term, new_term):
+    follows_override = new_term >= OVERRIDE_TERM
     for common_count in range(1, 5):
         for stale_count in range(1, 6):
             disk, store = create_store()
             write_entries(store, 1, common_count)
-            write_entries(store, 1, stale_count, is_committed=follows_override)
+            write_entries(store, stale_term, stale_count, is_committed=follows_override)
             backup = disk.copy_durable_contents()
             store.truncate_log(common_count + 1)
             store.commit_index = store.metadata.commit_index = common_count
-            write_entries(store, 2 + follows_override * records.MIN_OVERRIDE_TERM_STEP, 9)
+            write_entries(store, new_term, 9)
             expected = read_available_entries(store)
             for name, content in backup.items():
                 if name.endswith(suffixes):

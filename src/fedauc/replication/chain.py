@@ -35,8 +35,8 @@ def link_record(record: Record, successor: Record | None) -> Record:
     commit_index = successor.header.commit_index if is_linked else 0
     if header.term == term or (is_linked and not successor.is_gap) or index <= commit_index:
         return stored
-    # A commit before `fedauc recover` proves nothing about the history after it.
-    if 0 < term - header.term < MIN_OVERRIDE_TERM_STEP:
+    # After a `fedauc recover`, a commit in an earlier term may be of a discarded history.
+    if header.term < term < MIN_OVERRIDE_TERM_STEP:
         commit_index = max(commit_index, header.commit_index)
     return create_gap(index, term, commit_index, stored)
 

@@ -2,11 +2,16 @@
 
 A response never waits for the disk, so a slow sync cannot look like a dead replica. It reports
 only what is durable, and another response follows when the sync completes.
+
+After `fedauc recover`, a leader with a higher term may be of a discarded history. So a follower
+counts in its quorums only once their logs match up to the follower's commit index. If they differ,
+the follower stops only for a leader that a quorum has confirmed without it.
 """
 
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import AppendRejection, AppendRequest, AppendResponse
 from fedauc.replication.quorum import Trust
+from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP
 from fedauc.replication.state import ReplicaState
 from fedauc.timeouts import TIMEOUTS
 
@@ -22,11 +27,16 @@ class Follower:
         self._durable_round_number = 0  # The last round whose term and crash vector are on disk.
         self._reported: tuple[int, int, Trust] | None = None
         self._report_time = self._progress_time = state.now
+        index = self._store.skip_gaps(self._store.commit_index)
+        follows_override = self._store.get_term(index) >= MIN_OVERRIDE_TERM_STEP
+        self._required_match_index = index if follows_override else 0
+        self._has_diverged = False
 
     @property
     def is_leader_stalled(self) -> bool:
         """Whether the leader has long neither committed what is stored here nor sent the rest."""
-        return self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
+        is_overdue = self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
+        return is_overdue or self._has_diverged
 
     def handle_request(self, request: AppendRequest) -> int | None:
         """Return the index of a conflicting entry if the gaps before it may conflict too."""
@@ -52,6 +62,9 @@ class Follower:
             if not follows_match:
                 return index
             if index <= store.last_index:
+                if index <= self._required_match_index and request.recovery_index is None:
+                    self._has_diverged = True
+                    return None
                 if index <= store.commit_index:
                     raise StorageError(
                         f"committed log entries {index} to {store.commit_index} differ from those "
@@ -81,15 +94,19 @@ class Follower:
     def advance_state(self) -> None:
         state = self._state
         durable_index = self._get_durable_index()
-        if self._store.is_metadata_durable:
+        is_same_history = self.matched_index >= self._required_match_index
+        if self._store.is_metadata_durable and is_same_history:
             self._durable_round_number = self._round_number
             if self.recovery_index is not None and durable_index >= self.recovery_index:
                 state.finish_recovery()
-        report = (durable_index, self._durable_round_number, state.trust)
+        trust = state.trust if is_same_history else Trust.LOST
+        report = (durable_index, self._durable_round_number, trust)
         if report != self._reported:
             self._reported, self._report_time = report, state.now
             response = AppendResponse(self.matched_index, durable_index, self._durable_round_number)
-            state.send(self._leader_id, response)
+            message = state.create_message(response)
+            message.trust = trust
+            state.outbox.append((self._leader_id, message))
 
     def _is_waiting_for_leader(self, request: AppendRequest) -> bool:
         store, durable_index = self._store, self._get_durable_index()

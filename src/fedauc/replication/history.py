@@ -1,9 +1,12 @@
 """Tells the histories apart that `fedauc recover` creates.
 
 `recover` can discard committed entries, so across it a higher term does not imply a superset. A
-candidate therefore describes its log as spans between such jumps of the term, and a replica does
-not vote for a log that lacks its own committed entries. The history of a majority wins.
+candidate therefore lists each term of its log since the first `recover`, and a replica does not
+vote for a log that lacks its own committed entries. The history of a majority wins. A range of
+terms would not do, because the terms of two histories can interleave.
 """
+
+from bisect import bisect_left
 
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import Span
@@ -14,17 +17,19 @@ from fedauc.replication.store import LogStore
 class History:
     def __init__(self, store: LogStore) -> None:
         self._store = store
-        self._span_starts: dict[int, tuple[int, int]] = {}  # By last term: (first index, its term).
+        self._first_indexes: dict[int, int] = {}  # By term.
 
     def list_spans(self) -> list[Span]:
         store, spans = self._store, []
         term, index = store.get_last_position()
-        while index:
-            first_index, first_term = self._find_span_start(index, term)
+        while term >= MIN_OVERRIDE_TERM_STEP:
+            first_index = self._find_first_index(index, term)
+            previous_term = store.get_term(first_index - 1)
+            # The term of a gap is only an upper bound.
+            first_term = previous_term if store.is_gap(first_index) else term
             spans.append(Span(first_term, term, index))
-            index = first_index - 1
-            term = store.get_term(index)
-        return spans
+            term, index = previous_term, first_index - 1
+        return [*spans, Span(1, term, index)] if index else spans
 
     def is_contained_in(self, spans: list[Span]) -> bool:
         """Return whether the log that `spans` describes has this replica's committed entries."""
@@ -34,17 +39,19 @@ class History:
             span.first_term <= term <= span.last_term and index <= span.last_index for span in spans
         )
 
-    def _find_span_start(self, last_index: int, last_term: int) -> tuple[int, int]:
-        store = self._store
-        if last_term < MIN_OVERRIDE_TERM_STEP:
-            return 1, 1
-        if last_term in self._span_starts:
-            return self._span_starts[last_term]
-        index = store.find_last_index(last_index, last_term - MIN_OVERRIDE_TERM_STEP) + 1
-        start = index, store.get_term(index)
-        if store.is_complete:  # The term of a gap is only a bound.
-            self._span_starts[last_term] = start
-        return start
+    def _find_first_index(self, last_index: int, term: int) -> int:
+        """Search backward in doubling steps, so that a short term reads only nearby segments."""
+        store, step = self._store, 1
+        # A gap has the term of a later entry, so it can precede the cached index of that term.
+        if store.is_complete and 0 < self._first_indexes.get(term, 0) <= last_index:
+            return self._first_indexes[term]
+        while step < last_index and store.get_term(last_index - step) >= term:
+            step *= 2
+        start_index = max(last_index - step, 0)
+        index = start_index + bisect_left(range(start_index, last_index), term, key=store.get_term)
+        if store.is_complete:
+            self._first_indexes[term] = index
+        return index
 
 
 class ReportedCommit:

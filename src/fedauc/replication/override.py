@@ -3,6 +3,9 @@
 Until such a replica has caught up with a leader, its own log may be empty or stale. So it supports
 only a candidate that reaches every log of which it has heard, also before a restart. It supports
 none before it has heard from all replicas, or from a majority of recovered ones that has a log.
+
+If it knew of no log at `recover`, the operator cannot have chosen a running peer's, which may be
+a stale machine from before a restore. That majority then needs a log on which `recover` was used.
 """
 
 import time
@@ -95,6 +98,7 @@ def write_override(
         metadata.commit_index = metadata.commit_term = 0
     log_term = max(store.get_last_position(), metadata.required_position)[0]
     metadata.override_recovery(log_term, wall_time, random)
+    metadata.awaits_backup = not (log_term or discard_index)
     records.write_metadata(store.filesystem, metadata)
     discarded_indexes = range(
         last_index + 1, max(stored_index, expected_index and discard_index) + 1
@@ -147,6 +151,12 @@ def _describe_missing_peers(state: ReplicaState) -> str:
         return (
             f"waiting for replicas {missing_ids}, or for `fedauc recover` on a majority of "
             f"{majority} that includes the newest log"
+        )
+    if state.metadata.awaits_backup:
+        return (
+            f"waiting for replicas {missing_ids}, because this replica knew of no log at "
+            "`fedauc recover`. In a restore, start the replica that has the backup. Otherwise, if "
+            "the newest surviving log is reachable, repeat `fedauc recover` on this replica"
         )
     return f"waiting for replicas {missing_ids}" if state.now < _PEER_WAIT_SECONDS else ""
 

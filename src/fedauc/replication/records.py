@@ -27,6 +27,7 @@ INDEX_SLOT_BYTES = _INDEX_SLOT.size + _CHECKSUM_BYTES
 _SYNCED_SLOT_SEED = 1
 _UNKNOWN_OFFSET = -1
 MIN_OVERRIDE_TERM_STEP = 10**9
+_MAX_ELECTION_TERM_STEP = 10**8
 _TERMS_PER_SECOND = 10**6
 
 # (start count, random number). The random number separates two starts from the same disk state.
@@ -49,13 +50,24 @@ class Metadata(msgspec.Struct, kw_only=True):
     needs_verification: bool = False
     # The end of the newest log that this replica has heard of, until it has caught up.
     required_position: Position = (0, 0)
+    # With `skips_recovery`: this replica knew of no log, as in a restore from a peer's backup.
+    awaits_backup: bool = False
+
+    def advance_term(self, random: Random) -> None:
+        """Select the term of an election.
+
+        After `fedauc recover`, this term may have been adopted from a discarded history, which has
+        used its successors. So every later election draws its own random step.
+        """
+        follows_override = self.term >= MIN_OVERRIDE_TERM_STEP
+        self.term += random.randint(1, _MAX_ELECTION_TERM_STEP) if follows_override else 1
 
     def override_recovery(self, log_term: int, wall_time: float, random: Random) -> None:
         """Trust the disk at the next start, in a term above any that this disk has missed.
 
         Logs are compared by (index, term). If the new history reused a term of the discarded one,
-        a returning replica would take its own entries for the leader's. `wall_time` orders two
-        restores of one backup, and `random` separates them if the clock is wrong.
+        a returning replica would take its own entries for the leader's. `wall_time` usually orders
+        two restores of one backup, and `advance_term` separates them whatever the clock.
         """
         self.skips_recovery = True
         self.term = random.randrange(_TERMS_PER_SECOND) + max(
