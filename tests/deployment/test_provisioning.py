@@ -1,5 +1,6 @@
 import random
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -12,6 +13,7 @@ from fedauc.deployment.config import (
     load_member_config,
     load_operator_config,
     load_replica_config,
+    save_config,
 )
 from fedauc.deployment.provisioning import (
     Applicant,
@@ -73,6 +75,40 @@ def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, 
     # A directory that never starts has no effect.
     assert not load_operator_config(deployment / "operator").credentials.revocations.serials
     assert not load_roster(deployment / "operator").list_revoked_serials()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reused_replica_output_gets_a_new_key_and_keeps_its_settings(deployment, tmp_path, seed):
+    generator, identities = random.Random(seed), {name: [] for name in "012"}
+    for name in generator.choices("012", k=10):
+        directory = tmp_path / name
+        with suppress(ProvisioningError):
+            enroll_applicants(deployment, [Applicant("replica", name, output_directory=directory)])
+        config = load_replica_config(directory)
+        assert config.credentials.get_client_context()
+        assert all(
+            item.is_revoked(config.credentials.revocations.serials) for item in identities[name]
+        )
+        assert not config.credentials.is_revoked()
+        assert config.allowed_modules == ["models:create"] * len(identities[name])
+        identities[name].append(config.credentials.identity)
+        config.allowed_modules.append("models:create")
+        save_config(config)
+        if generator.random() < 0.3:  # As after an interruption.
+            (directory / "certificate.pem").unlink()
+
+
+@pytest.mark.parametrize(("name", "has_log"), [("1", True), ("2", False)])
+def test_output_keeps_the_key_of_a_started_or_other_replica(deployment, tmp_path, name, has_log):
+    directory = tmp_path / "output"
+    enroll_applicants(deployment, [Applicant("replica", "1", output_directory=directory)])
+    key = (directory / "key.pem").read_bytes()
+    if has_log:
+        (directory / "log").mkdir()
+    with pytest.raises(ProvisioningError, match="is not empty") as error:
+        enroll_applicants(deployment, [Applicant("replica", name, output_directory=directory)])
+    assert "use that" not in str(error.value)
+    assert (directory / "key.pem").read_bytes() == key
 
 
 def test_init_never_overwrites_a_deployment(deployment):

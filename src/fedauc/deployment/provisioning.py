@@ -9,6 +9,7 @@
   changes. A revoked key is never certified again, and a revoked generation is not continued.
 - A directory starts with the operator's revocation list, so its machine never admits those.
   A replica's list adds the other keys of its ID: two machines with one ID could both vote.
+  So a replica's finished output directory gets a new key, because a machine may run its copy.
 - Only `create_deployment` bootstraps logs. A replica directory issued later starts by recovering.
 """
 
@@ -189,7 +190,7 @@ def enroll_applicants(
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
             if key_data is None:
-                key_path.unlink()
+                key_path.unlink(missing_ok=True)
             else:
                 write_private_file(key_path, key_data, is_durable=True)
     for config, files in outputs:
@@ -226,7 +227,7 @@ def _select_key(
     key_owners: Mapping[bytes, set[tuple[Role, str]]],
     operator_directory: Path,
 ) -> tuple[PublicKey, dict[Path, bytes | None]]:
-    """Return the key to certify, and any change of `key_path`: its content, or None to delete."""
+    """Return the key to certify, and the changes of files: their content, or None to delete."""
     public_key = applicant.public_key
     if public_key is not None and encode_public_key(public_key) in revoked_keys:
         raise ProvisioningError("the signing request's key is revoked; create a new request")
@@ -237,6 +238,9 @@ def _select_key(
     is_own = (applicant.role, applicant.name) in key_owners.get(encoded_key, ())
     is_usable = encoded_key not in revoked_keys and (is_own or encoded_key not in key_owners)
     if (directory := applicant.output_directory) is not None:
+        if applicant.public_key is None and _is_replica_output(applicant, operator_directory):
+            key = generate_key()
+            return key.public_key(), {directory / CERTIFICATE_FILE: None, key_path: encode_key(key)}
         # An interrupted command leaves only the key, or an enrolled key without its configuration.
         is_lone_key = _list_files(directory) == [key_path]
         is_unfinished = (is_lone_key and not key_path.lstat().st_mode & 0o077) or (
@@ -247,9 +251,10 @@ def _select_key(
                 directory, applicant.public_key, operator_directory
             )
         if is_own and is_usable and not is_unfinished:
+            advice = "" if applicant.role == "replica" else "use that, or "
             raise ProvisioningError(
                 f"{directory} is not empty: it holds a finished enrollment of {applicant.role} "
-                f"{applicant.name!r}; use that, or name a new directory for a new key"
+                f"{applicant.name!r}; {advice}name a new directory for a new key"
             )
         if not (is_usable and is_unfinished):
             _check_empty(directory)
@@ -264,6 +269,17 @@ def _select_key(
         return public_key, {} if stored_key is None else {key_path: None}
     key = generate_key()
     return key.public_key(), {key_path: encode_key(key)}
+
+
+def _is_replica_output(applicant: Applicant, operator_directory: Path) -> bool:
+    """Return whether the output directory has only an enrollment of this replica, and no log."""
+    directory, config_name = cast(Path, applicant.output_directory), "replica.toml"
+    names = {path.name for path in _list_files(directory)}
+    names -= {KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE, DASHBOARD_PASSWORD_FILE, REVOCATION_FILE}
+    if applicant.role != "replica" or names != {config_name}:
+        return False
+    config, operator = load_replica_config(directory), load_operator_config(operator_directory)
+    return (config.cluster_id, str(config.replica_id)) == (operator.cluster_id, applicant.name)
 
 
 def _is_unfinished_output(directory: Path, public_key: PublicKey, operator_directory: Path) -> bool:
