@@ -18,7 +18,11 @@ from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.member_messages import PROTOCOL_VERSION, require_same_protocol
+from fedauc.protocol.member_messages import (
+    PROTOCOL_VERSION,
+    ProtocolVersionError,
+    require_same_protocol,
+)
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import (
     Connection,
@@ -144,10 +148,10 @@ class ClusterConnection:
                         await self._require_leadership(replica_id)
                     is_leader, reasons[replica_id] = False, "no response"
                     result = await call_and_watch(replica_id)
-                except (UnavailableError, TransportError) as error:
+                except (UnavailableError, TransportError, ProtocolVersionError) as error:
                     reasons[replica_id] = str(error)
                     leader_failed.set()
-                    if isinstance(error, CredentialsRejectedError):
+                    if isinstance(error, CredentialsRejectedError | ProtocolVersionError):
                         rejecting_replicas.add(replica_id)
                         if 2 * len(rejecting_replicas) > len(reasons):
                             raise
