@@ -152,7 +152,7 @@ def _describe_missing_peers(state: ReplicaState) -> str:
             f"waiting for replicas {missing_ids}, or for `fedauc recover` on a majority of "
             f"{majority} that includes the newest log"
         )
-    if state.metadata.awaits_backup:
+    if state.metadata.awaits_backup is True:
         return (
             f"waiting for replicas {missing_ids}, because this replica knew of no log at "
             "`fedauc recover`. In a restore, start the replica that has the backup. Otherwise, if "
