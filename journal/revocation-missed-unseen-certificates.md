@@ -7,22 +7,36 @@ With an older `roster.json`, `revoke` printed "revoked", but a later certificate
 
 **Cause.** A revocation was a list of random serials. Certificates are issued offline, so neither the log nor an older roster has them all.
 
-**Fix.** A certificate has a generation, which is 0 in those of earlier releases. A hash of the role, the name and the generation is a
-negative serial, which the existing lists carry. The leader returns the name's first unrevoked generation, and `enroll` issues the first
-that its directory does not know as revoked. `revoke` sends the roster's generations first, because that needs no leader. It then
-cannot tell whether they were revoked already, so it also revokes the next one, unless the roster has a replacement in it.
+**Fix.** A certificate states its issue time in milliseconds, which is 0 in those of earlier releases. A revocation adds a cutoff for
+the name, encoded as negative serials that the existing lists carry (`fedauc.pki.cutoffs`). The serials that the roster or the log has are still revoked.
+Both times are the operator's clock, raised above every cutoff that is already known.
+
+**Clocks.** Without communication, only a clock orders an enrollment and a revocation. The deployment already requires synchronized clocks.
+With one current `consortium/operator`, the order holds with any clock, and a replica's clock never counts. Otherwise the order can be
+wrong for two commands that are closer together than the difference of their clocks.
+
+**Failed attempt: generation counters.** Each name had a counter, `revoke` covered its current value, and `enroll` took the first value that
+its directory did not know as revoked. An independent model tester found two regressions and two misses:
+
+| Case | Result |
+|---|---|
+| A total restore with an older operator backup | The new replica certificates were already revoked: no leader, or members refused them |
+| Another operator revoked `admin` | The refused directory could not learn of it, so each `enroll admin` issued a revoked certificate |
+| `enroll` after an unconfirmed `revoke`, then another operator's revocation | It missed the higher generation |
+| `revoke` after a restore of older backups | The same |
 
 **Rejected.**
 
 - Revoking the key covers renewals, but no later key.
 - Recording the serials that connect misses a certificate that has not been used yet.
-- A cutoff time depends on the clocks of two machines, and a wrong one lets a certificate survive.
+- One 64-bit serial cannot hold a time and a collision-free hash of the name.
 
-**Tests.** `tests/cli/test_stale_roster.py`. Two tests that compare whole revocation lists now expect the generation serials too.
+**Tests.** `tests/cli/test_revocation_order.py` (the first three cases, and random backups and clocks), `tests/cli/test_stale_roster.py`,
+`tests/pki/test_cutoffs.py`. Two tests that compare whole revocation lists now expect the cutoffs too.
 
-**Cost.** If the authority's directory does not know of a name's revocation, `enroll` issues a certificate that is already revoked;
-before, it certified the revoked key again. Any contact with the cluster corrects the directory, and `job submit` names such members.
-`tests/known_issues/test_certificates.py` shows that case.
-While the roster lists one, a submission also asks each replica for its status, for up to 2 s.
-`revoke` commits two entries instead of one, so a running job can repeat two rounds. Certificates, `roster.json` and
-enrollments have a new optional field. Time was not measured.
+**Open**, in `tests/known_issues/test_certificates.py`: a wrong clock together with a stale roster. And, as in earlier releases, `enroll`
+certifies a revoked key again if its directory has not learned of the revocation.
+
+**Cost.** A revocation adds about 20 serials, at most 45, to every party's list; a repetition adds fewer. A replica sends the list to each member
+that connects, at 9 bytes per serial. While the roster lists a revoked member, a submission also asks each replica for its status, for up to 2 s.
+Certificates, `roster.json` and enrollments have a new optional field.

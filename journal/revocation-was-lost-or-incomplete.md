@@ -8,7 +8,7 @@
 | With an older `roster.json`, `revoke` missed a renewed certificate, and `job submit` dropped a member | The command used only local serials, and the leader enrolled a revoked serial | It adds the member's serials from the log, or the serial that the replica presents. The leader ignores a revoked enrollment |
 | Revoking `admin` always reported a failure | The connection closed before the response | The response goes first. For a repetition, the refusal is the confirmation |
 
-An older roster still missed other certificates, until [generations](revocation-missed-unseen-certificates.md) replaced the serial that a replica presents.
+An older roster still missed other certificates, until [cutoffs](revocation-missed-unseen-certificates.md) replaced the serial that a replica presents.
 
 **Tests.** `tests/cli/test_revoke.py`, `tests/deployment/test_manual_procedures.py`.
 

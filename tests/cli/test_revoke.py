@@ -19,6 +19,7 @@ from fedauc.deployment.provisioning import (
 )
 from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
+from fedauc.pki.cutoffs import list_cutoff_serials
 from fedauc.pki.revocation_list import RevocationList
 from fedauc.rounds.records import MembersEnrolled, decode_record
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
@@ -101,8 +102,8 @@ def test_revocation_keeps_a_replacement_that_is_enrolled_while_it_waits(
     def enroll_replacement(*_):
         enroll_applicants(tmp_path, [Applicant(role, name)])
         certificates = load_roster(tmp_path / "operator").list_certificates(role, name)
-        generation_serial = certificates[-1].identity.generation_serial
-        return [*(item.identity.serial for item in certificates), generation_serial]
+        range_serials = list_cutoff_serials(role, name, certificates[-1].identity.issue_time_ms)
+        return [*(item.identity.serial for item in certificates), *range_serials]
 
     create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])
     enroll_members(tmp_path, [("bank", None)])

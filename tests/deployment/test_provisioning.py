@@ -138,8 +138,9 @@ def test_key_of_a_signing_request_stays_with_the_member(deployment, tmp_path):
         assert Credentials(bank).get_client_context()
         serials.add(Credentials(bank).identity.serial)
     assert len(serials) == 2
-    serials.add(Credentials(bank).identity.generation_serial)
-    assert set(mark_revoked(deployment / "operator", "member", "bank")) == serials
+    revoked_serials = set(mark_revoked(deployment / "operator", "member", "bank"))
+    assert {serial for serial in revoked_serials if serial > 0} == serials
+    assert Credentials(bank).identity.is_revoked(revoked_serials - serials)
     with pytest.raises(ProvisioningError, match="key is revoked"):
         enroll_identity(deployment, "bank", request=bank / "request.pem")
 

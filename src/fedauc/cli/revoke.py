@@ -37,9 +37,11 @@ def revoke_identity(
     is_only_replica = role == "replica" and len(config.replicas) == 1
 
     def revoke_unknown_serials(cluster: Cluster) -> list[int]:
-        """A roster from a backup lacks the certificates and generations that were issued later."""
+        """Revoke the log's serials that the roster lacks, which does not depend on a clock."""
+        if role != "member":
+            return []
         # The roster is read last, so that it has a replacement that was enrolled meanwhile.
-        serials = cluster.list_serials(role, name)
+        serials = _select_certificate_serials(cluster.list_serials(role, name))
         if serials := mark_unlisted_revoked(config.directory, role, name, serials):
             cluster.revoke(serials)
         return serials
@@ -60,20 +62,15 @@ def revoke_identity(
                 "enrolled after it is NOT revoked; run the command again only to revoke that too"
             )
         is_listed = bool(load_roster(config.directory).list_certificates(role, name))
-        if (
-            not is_listed
-            and role == "member"
-            and _select_certificate_serials(cluster.list_serials(role, name))
-        ):
-            serials = []
+        serials = [] if is_listed or role != "member" else cluster.list_serials(role, name)
+        if _select_certificate_serials(serials):
+            serials = mark_unlisted_revoked(config.directory, role, name, serials)
         else:
             serials = mark_revoked(config.directory, role, name)
         identity = config.credentials.identity
         try:
-            if serials:
-                cluster.revoke(serials)
-            # An operator that has just revoked itself had the name's newest generation.
-            if not identity.is_revoked(serials):
+            cluster.revoke(serials)
+            if is_listed:
                 serials = serials + revoke_unknown_serials(cluster)
         except FedaucError as error:
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
@@ -89,4 +86,4 @@ def revoke_identity(
 
 
 def _select_certificate_serials(serials: list[int]) -> list[int]:
-    return [serial for serial in serials if serial > 0]  # A generation serial is negative.
+    return [serial for serial in serials if serial > 0]  # A range serial is negative.

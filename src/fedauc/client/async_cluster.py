@@ -19,6 +19,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
+from fedauc.pki.cutoffs import list_covering_serials, read_clock_ms
 from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
@@ -83,8 +84,8 @@ class AsyncCluster:
         """Return once `serials` are revoked in the log, and at every replica that responds."""
         config = self._connection.config
         identity = config.credentials.identity
-        own_serials = {identity.serial, identity.generation_serial}
-        request = api.RefuseSerials(sorted(set(serials) - own_serials))
+        own_serials = list_covering_serials(identity.role, identity.name, identity.issue_time_ms)
+        request = api.RefuseSerials(sorted(set(serials) - {identity.serial, *own_serials}))
 
         async def notify_replica(replica_id: int) -> None:
             with suppress(FedaucError, TimeoutError, OverflowError):  # `Revoke` reports the error.
@@ -97,7 +98,7 @@ class AsyncCluster:
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
         """Return serials with which `revoke` covers every certificate issued to the name so far."""
-        return await self._call_leader(api.ListSerials(role, name), list[int])
+        return await self._call_leader(api.ListSerials(role, name, read_clock_ms()), list[int])
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.

@@ -6,7 +6,7 @@
 - A key is on disk before the roster records it, and no certificate is written beside another key.
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
-  changes. A revoked key is never certified again, and a revoked generation is not continued.
+  changes. A revoked key is never certified again, and an issue time is after each known cutoff.
 - A directory starts with the operator's revocation list, so its machine never admits those.
   A replica's list adds the other keys of its ID: two machines with one ID could both vote.
   So a replica's finished output directory gets a new key, because a machine may run its copy.
@@ -60,13 +60,8 @@ from fedauc.pki.certificates import (
     check_private,
     read_certificate,
 )
-from fedauc.pki.identity import (
-    Enrollment,
-    Role,
-    find_unrevoked_generation,
-    parse_replica_id,
-    validate_name,
-)
+from fedauc.pki.cutoffs import find_unrevoked_time, read_clock_ms
+from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
 from fedauc.pki.revocation_list import REVOCATION_FILE, RevocationList, encode_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
@@ -146,11 +141,8 @@ def enroll_applicants(
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
-            generation = find_unrevoked_generation(
-                applicant.role,
-                applicant.name,
-                revoked_serials,
-                previous.identity.generation if previous else 0,
+            issue_time_ms = find_unrevoked_time(
+                applicant.role, applicant.name, read_clock_ms(), revoked_serials
             )
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
@@ -172,7 +164,7 @@ def enroll_applicants(
                 password_path = operator.directory / DASHBOARD_PASSWORD_FILE
                 files[DASHBOARD_PASSWORD_FILE] = password_path.read_bytes()
             certificate = authority.issue_certificate(
-                applicant.role, applicant.name, public_key, lifetime, host, generation
+                applicant.role, applicant.name, public_key, lifetime, host, issue_time_ms
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
@@ -323,7 +315,7 @@ def _record_certificate(
         if row_ceilings is None and identity.name in roster.members:
             row_ceilings = roster.members[identity.name].row_ceilings
         roster.members[identity.name] = Enrollment(
-            identity.name, identity.serial, row_ceilings, identity.generation
+            identity.name, identity.serial, row_ceilings, identity.issue_time_ms
         )
 
 

@@ -14,7 +14,9 @@ import msgspec
 
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
-from fedauc.pki.identity import Enrollment, Identity, Role, compute_generation_serial
+from fedauc.pki import cutoffs
+from fedauc.pki.identity import Enrollment, Identity, Role
+from fedauc.pki.revocation_list import RevocationList
 
 ROSTER_FILE = "roster.json"
 
@@ -34,7 +36,7 @@ class Roster(msgspec.Struct, kw_only=True):
     format_version: Literal[1, 2] = 2  # Format 2 adds the role `worker`.
     members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
-    # Revoked generation serials, and revoked serials that only the cluster knew.
+    # The range serials of cutoffs, and revoked serials that only the cluster knew.
     other_revoked_serials: list[int] = []
 
     def list_revoked_serials(self) -> list[int]:
@@ -85,7 +87,7 @@ def edit_roster(operator_directory: Path) -> Iterator[Roster]:
 
 
 def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
-    """Remove a name from the roster. Return the serials of its certificates and generations."""
+    """Remove a name from the roster. Return the serials of its certificates and cutoffs."""
     with edit_roster(operator_directory) as roster:
         certificates = roster.list_certificates(role, name)
         if not certificates:
@@ -96,10 +98,14 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
             certificate.is_revoked = certificate.is_revocation_pending = True
         if role == "member":
             roster.members.pop(name, None)
-        generations = range(max(item.identity.generation for item in certificates) + 1)
-        generation_serials = [compute_generation_serial(role, name, item) for item in generations]
-        roster.add_revoked_serials(generation_serials)
-    return [certificate.identity.serial for certificate in certificates] + generation_serials
+        # `enroll` skips revoked times, so an issue time can be ahead of the clock.
+        known_serials = RevocationList(operator_directory).serials.union(
+            roster.other_revoked_serials
+        )
+        cutoff_ms = cutoffs.find_unrevoked_time(role, name, cutoffs.read_clock_ms(), known_serials)
+        roster.add_revoked_serials(cutoffs.list_cutoff_serials(role, name, cutoff_ms))
+    range_serials = cutoffs.select_range_serials(role, name, roster.other_revoked_serials)
+    return [certificate.identity.serial for certificate in certificates] + range_serials
 
 
 def mark_unlisted_revoked(
@@ -107,12 +113,13 @@ def mark_unlisted_revoked(
 ) -> list[int]:
     """Record and return those of the name's `serials` that cover no replacement in the roster.
 
-    No later enrollment gets a recorded generation, even while its revocation is unconfirmed.
+    No later enrollment gets a recorded time, even while its revocation is unconfirmed.
     """
     with edit_roster(operator_directory) as roster:
         certificates = roster.list_certificates(role, name)
         listed_serials = {item.identity.serial for item in certificates}
-        listed_serials |= {c.identity.generation_serial for c in certificates if not c.is_revoked}
+        for identity in (item.identity for item in certificates if not item.is_revoked):
+            listed_serials.update(cutoffs.list_covering_serials(role, name, identity.issue_time_ms))
         unlisted_serials = [serial for serial in serials if serial not in listed_serials]
         roster.add_revoked_serials(unlisted_serials)
     return unlisted_serials
@@ -124,11 +131,9 @@ def list_superseded_revocations(operator_directory: Path, role: Role, name: str)
     certificates = roster.list_certificates(role, name)
     if all(item.is_revoked for item in certificates):
         return []
-    identities = [item.identity for item in certificates if item.is_revocation_pending]
-    generation_serials = {identity.generation_serial for identity in identities}
-    return [identity.serial for identity in identities] + [
-        serial for serial in roster.other_revoked_serials if serial in generation_serials
-    ]
+    serials = [item.identity.serial for item in certificates if item.is_revocation_pending]
+    range_serials = cutoffs.select_range_serials(role, name, roster.other_revoked_serials)
+    return serials + range_serials if serials else []
 
 
 def clear_pending_revocations(operator_directory: Path, serials: list[int]) -> None:

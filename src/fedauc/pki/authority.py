@@ -3,7 +3,7 @@
 - The authority signs leaf certificates directly. It alone chooses the role and the name: only the
   public key is taken from a signing request.
 - The subject holds the role (OU) and the name (UID, because CN is limited to 64 bytes).
-- A generation above 0 is an alternative name, which other TLS software ignores.
+- The issue time in milliseconds is an alternative name, which other TLS software ignores.
 - Only a replica's or a worker host's certificate can authenticate a server.
 - Keys are ECDSA P-256, which browsers accept for the dashboard (journal/transport.md).
 """
@@ -25,7 +25,7 @@ from fedauc.pki.identity import Identity, Role, validate_name
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 DEFAULT_LIFETIME = timedelta(days=365)
 CLOCK_SKEW_ALLOWANCE = timedelta(hours=1)
-GENERATION_URI_PREFIX = "urn:fedauc:generation:"
+ISSUE_TIME_URI_PREFIX = "urn:fedauc:issued:"
 
 PrivateKey = ec.EllipticCurvePrivateKey
 PublicKey = ec.EllipticCurvePublicKey
@@ -70,7 +70,7 @@ class Authority:
         public_key: PublicKey,
         lifetime: timedelta = DEFAULT_LIFETIME,
         host: str | None = None,
-        generation: int = 0,
+        issue_time_ms: int = 0,
     ) -> x509.Certificate:
         """`host` lets browsers and Prometheus verify a replica. The transport ignores it."""
         validate_name(name)
@@ -91,8 +91,8 @@ class Authority:
             .add_extension(key_identifier, critical=False)
         )
         names = [] if host is None else [_parse_host(host)]
-        if generation:
-            names.append(x509.UniformResourceIdentifier(f"{GENERATION_URI_PREFIX}{generation}"))
+        if issue_time_ms:
+            names.append(x509.UniformResourceIdentifier(f"{ISSUE_TIME_URI_PREFIX}{issue_time_ms}"))
         if names:
             builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
         return builder.sign(self.key, hashes.SHA256())
@@ -162,15 +162,16 @@ def read_identity(certificate: x509.Certificate) -> Identity:
     """Return the identity in a certificate that `Authority.issue_certificate` created."""
     role, name = (str(attribute.value) for attribute in certificate.subject)
     expires_at = certificate.not_valid_after_utc.timestamp()
-    generation = _read_generation(certificate)
-    return Identity(cast(Role, role), name, certificate.serial_number, expires_at, generation)
+    issue_time_ms = _read_issue_time(certificate)
+    return Identity(cast(Role, role), name, certificate.serial_number, expires_at, issue_time_ms)
 
 
-def _read_generation(certificate: x509.Certificate) -> int:
+def _read_issue_time(certificate: x509.Certificate) -> int:
     for extension in certificate.extensions:
         if isinstance(extension.value, x509.SubjectAlternativeName):
             for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
-                return int(uri.removeprefix(GENERATION_URI_PREFIX))
+                if uri.startswith(ISSUE_TIME_URI_PREFIX):
+                    return int(uri.removeprefix(ISSUE_TIME_URI_PREFIX))
     return 0
 
 

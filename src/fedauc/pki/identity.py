@@ -1,11 +1,5 @@
-"""Who a peer is. An identity comes only from a verified certificate, never from a message.
+"""Who a peer is. An identity comes only from a verified certificate, never from a message."""
 
-A name's certificates have the same generation until that generation is revoked. Its *generation
-serial* stands for all of them in a revocation list, so a revocation also covers the certificates
-that neither the revoking operator nor the cluster has seen.
-"""
-
-import hashlib
 import re
 from collections.abc import Container
 from typing import Literal
@@ -13,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from fedauc.errors import FedaucError
+from fedauc.pki.cutoffs import is_time_revoked
 
 Role = Literal["member", "operator", "replica", "worker"]
 
@@ -28,14 +23,12 @@ class Identity(msgspec.Struct, frozen=True):
     name: str  # A replica's name is its decimal id. See `parse_replica_id` for a worker host's.
     serial: int  # Of the certificate; positive and below 2**63.
     expires_at: float  # Unix time.
-    generation: int = 0
-
-    @property
-    def generation_serial(self) -> int:
-        return compute_generation_serial(self.role, self.name, self.generation)
+    issue_time_ms: int = 0  # See `fedauc.pki.cutoffs`. 0 in a certificate of an earlier release.
 
     def is_revoked(self, revoked_serials: Container[int]) -> bool:
-        return self.serial in revoked_serials or self.generation_serial in revoked_serials
+        return self.serial in revoked_serials or is_time_revoked(
+            self.role, self.name, self.issue_time_ms, revoked_serials
+        )
 
 
 class Enrollment(msgspec.Struct, frozen=True):
@@ -44,26 +37,12 @@ class Enrollment(msgspec.Struct, frozen=True):
     name: str
     serial: int  # Of the member's newest certificate.
     row_ceilings: tuple[int, int] | None  # Fraud rows, legitimate rows.
-    generation: int = 0  # Of that certificate.
+    issue_time_ms: int = 0  # Of that certificate.
 
-    @property
-    def generation_serial(self) -> int:
-        return compute_generation_serial("member", self.name, self.generation)
-
-
-def compute_generation_serial(role: Role, name: str, generation: int) -> int:
-    """The result is negative, so that it is no certificate's serial."""
-    digest = hashlib.sha256(f"{role}/{name}/{generation}".encode()).digest()
-    return -1 - (int.from_bytes(digest[:8]) >> 1)
-
-
-def find_unrevoked_generation(
-    role: Role, name: str, revoked_serials: Container[int], min_generation: int = 0
-) -> int:
-    generation = min_generation
-    while compute_generation_serial(role, name, generation) in revoked_serials:
-        generation += 1
-    return generation
+    def is_revoked(self, revoked_serials: Container[int]) -> bool:
+        return self.serial in revoked_serials or is_time_revoked(
+            "member", self.name, self.issue_time_ms, revoked_serials
+        )
 
 
 def validate_name(name: str) -> None:

@@ -198,10 +198,11 @@ class RefuseSerials(Request, frozen=True):
 
 
 class ListSerials(Request, frozen=True):
-    """Returns `list[int]`: the unrevoked generation's serial, and a member's logged serials."""
+    """Returns `list[int]`: a member's logged serials, and the range serials of a cutoff."""
 
     role: Role
     name: str
+    time_ms: int  # By the operator's clock, because a replica's may be wrong.
 
 
 class PutChunk(Request, frozen=True):

@@ -117,11 +117,9 @@ class ReplicatedState(msgspec.Struct):
                 self._end_job(state=record.state, reason=record.reason)
 
     def _revoke_serials(self, serials: list[int]) -> None:
-        """Also add the serial of each enrollment whose generation is revoked."""
+        """Also add the serial of each enrollment that a cutoff covers."""
         revoked_serials = self.revoked_serials.union(serials)
-        revoked_serials |= {
-            member.serial for member in self.roster if member.generation_serial in revoked_serials
-        }
+        revoked_serials |= {item.serial for item in self.roster if item.is_revoked(revoked_serials)}
         added = revoked_serials - self.revoked_serials
         self.revoked_serials.update(added)
         for index, member in enumerate(self.roster):
