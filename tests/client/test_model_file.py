@@ -21,7 +21,7 @@ from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
-from fedauc.protocol.stored_model import create_member_spec
+from fedauc.data.split import IdentifierSketch, Sketch, TableSketch
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
@@ -41,12 +41,46 @@ def holdout(tmp_path_factory):
 
 @pytest.fixture
 def model(holdout):
-    return create_trained_model(create_member_spec(holdout.spec))
+    return create_trained_model(holdout.spec)
+
+
+def remove_private_digests(model):
+    """Clear only the fields that a file may reduce. See test_public_sketches.py for those."""
+    replace, spec = msgspec.structs.replace, model.feature_spec
+    tables = tuple(
+        replace(
+            table,
+            classes=tuple(replace(item, keys=(), tags=()) for item in table.classes),
+            identifiers=tuple(
+                replace(item, digests=b"", cell_bits=tuple(dict(item.cell_bits)), modulus=0)
+                for item in table.identifiers
+            ),
+        )
+        for table in spec.split.tables
+    )
+    return replace(model, feature_spec=replace(spec, split=replace(spec.split, tables=tables)))
+
+
+def assert_round_trip(path, model, allowed_modules=()):
+    save_model(model, path, allowed_modules)
+    loaded = load_model(path)
+    assert remove_private_digests(loaded) == remove_private_digests(model)
+    save_model(loaded, path, allowed_modules)
+    assert load_model(path) == loaded
+
+
+def test_file_keeps_every_other_field_of_a_table_sketch(tmp_path, model):
+    replace, spec = msgspec.structs.replace, model.feature_spec
+    sketches = (Sketch(("amount",), (1, 2)),)
+    identifier = IdentifierSketch("created_at", True, bytes(5), (("amount", b"\0"),), hours=(1, 2))
+    table = TableSketch(spec.split.tables[0].classes, True, bytes(5), sketches, (0,), (identifier,))
+    assert all(msgspec.structs.astuple(table))
+    split = replace(spec.split, sketches=sketches, tables=(table, *spec.split.tables))
+    assert_round_trip(tmp_path / "model", replace(model, feature_spec=replace(spec, split=split)))
 
 
 def test_file_round_trips_and_its_named_tensors_give_the_scores(tmp_path, model, holdout):
-    save_model(model, tmp_path / "model.safetensors")
-    assert load_model(tmp_path / "model.safetensors") == model
+    assert_round_trip(tmp_path / "model.safetensors", model)
     tensors = safetensors.numpy.load_file(tmp_path / "model.safetensors")
     values = holdout.features.astype(np.float64)
     for index in range(3):
@@ -121,7 +155,7 @@ def test_export_does_not_replace_its_input(tmp_path, model):
     save_model(model, path)
     result = CliRunner().invoke(app, ["export", path, "--output", path, "--format", "onnx"])
     assert "would replace the model file" in str(result.exception)
-    assert load_model(path) == model
+    assert remove_private_digests(load_model(path)) == remove_private_digests(model)
 
 
 def test_onnx_gives_the_scores_of_predict_on_raw_rows(tmp_path, model):
@@ -193,11 +227,10 @@ def test_onnx_export_of_a_pytorch_module(tmp_path, holdout, monkeypatch):
     (tmp_path / "trusted_network.py").write_text(MODULE_SOURCE)
     monkeypatch.syspath_prepend(tmp_path)
     allowed_modules = ["trusted_network:create_module"]
-    model = create_trained_model(create_member_spec(holdout.spec), allowed_modules[0])
+    model = create_trained_model(holdout.spec, allowed_modules[0])
     settings = add_module_signature(model.model_settings, holdout.spec.input_width)
     model = msgspec.structs.replace(model, model_settings=settings)
-    save_model(model, tmp_path / "model", allowed_modules)
-    assert load_model(tmp_path / "model") == model
+    assert_round_trip(tmp_path / "model", model, allowed_modules)
     export_onnx(model, tmp_path / "model.onnx", allowed_modules)
     actual = run_onnx(tmp_path / "model.onnx", model, TABLE)
     np.testing.assert_allclose(actual, predict_table(model, TABLE, allowed_modules), atol=1e-5)

@@ -9,6 +9,8 @@ from fedauc.data.holdout import read_holdout
 from fedauc.data.row_hashes import hash_keys
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.split import DIGEST_MODULUS, RowKey, decode_digests
+from fedauc.member import promoted_model
+from fedauc.protocol.promoted_model import decode_stored_model
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
@@ -25,7 +27,15 @@ def count_partial_digests(model, path):
     return count
 
 
-def test_members_model_recognizes_its_table_without_digests_of_partial_rows(tmp_path):
+def test_members_model_recognizes_its_table_without_digests_of_partial_rows(tmp_path, monkeypatch):
+    received = []
+
+    def record_model(data):
+        received.append(model := decode_stored_model(data))
+        return model
+
+    # A member's `save_model` reduces the spec again, so its file hides what the leader sent.
+    monkeypatch.setattr(promoted_model, "decode_stored_model", record_model)
     with run_cluster(tmp_path) as cluster:
         rows, path = pq.read_table(cluster.holdout), tmp_path / "holdout.parquet"
         rows = rows.append_column("txn_id", pa.array(10**10 + np.arange(len(rows))))
@@ -40,6 +50,10 @@ def test_members_model_recognizes_its_table_without_digests_of_partial_rows(tmp_
     save_model(complete, export_path := tmp_path / "exported.safetensors")
     assert load_model(export_path) == delivered
     assert count_partial_digests(delivered, path) == 0 < count_partial_digests(complete, path)
+    assert received
+    for model in received:
+        assert count_partial_digests(model, path) == 0
+        assert model.feature_spec == delivered.feature_spec
     assert evaluate_model(delivered, old) == evaluate_model(complete, old)
     assert evaluate_model(delivered, old).excluded_row_count > 0
     assert evaluate_model(delivered, new).excluded_row_count == 0

@@ -19,6 +19,7 @@ from fedauc.data.row_hashes import (
     compute_tags,
     hash_cells,
     hash_split_values,
+    hash_text,
     map_column_names,
 )
 from fedauc.data.rows import Holdout
@@ -28,6 +29,7 @@ from fedauc.data.split import ROW_DIGEST_COUNT, IdentifierSketch, SplitRule, enc
 MIN_IDENTIFIED_SHARE = (
     0.9  # A column identifies rows if more than this share has a value of its own.
 )
+MIN_DISTINCT_SHARE = 0.999  # Columns identify a row if this share of the rows is distinct in them.
 # A bit of a column with fewer values, or with a more frequent one, could reveal a row's value.
 MIN_BIT_VALUE_COUNT, MAX_BIT_VALUE_SHARE, MAX_BIT_COLUMN_COUNT = 16, 0.5, 32
 # The ID of a card or a customer recurs in new transactions, so it must not match.
@@ -40,6 +42,7 @@ _EXPORT_TIME_NAME = re.compile(r"updat|modif|export|extract|load|ingest|insert|e
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # From 2001 to 2039, in seconds down to nanoseconds. No `YYYYMMDDhhmmss` matches.
 _UNIX_TIME = re.compile(r"((?:1\d|2[01])\d{8})(?:\d{3}){0,3}(?:\.\d+)?")
+_ROW_NUMBER_HASHES = np.array([hash_text(str(number)) for number in range(1, 17)], np.uint64)
 
 
 def list_identifier_candidates(column_names: Iterable[str]) -> list[str]:
@@ -66,10 +69,14 @@ def read_hours(batch: Batch, column: str) -> NDArray[np.float64]:
     return np.fromiter(map(_parse_seconds, texts), np.float64)[indexes] // 3600
 
 
-def compute_cell_bits(batch: Batch, column: str, identifier_hashes: Hashes) -> NDArray[np.bool_]:
+def compute_cell_bits(cell_hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.bool_]:
     """Return one bit per row, which stays the same while its ID and its cell do."""
-    hashes = _hash_column(batch, column)
-    return np.asarray(compute_tags(hashes, identifier_hashes) % 2 == 1)
+    return np.asarray(compute_tags(cell_hashes, identifier_hashes) % 2 == 1)
+
+
+def has_row_numbers(identifier_hashes: Hashes) -> bool:
+    """Return whether an ID is a small integer, as in an export that numbers its rows."""
+    return bool(np.isin(identifier_hashes, _ROW_NUMBER_HASHES).any())
 
 
 def hash_row_identifiers(table: Holdout, rows: NDArray[np.intp], column: str) -> Hashes:
@@ -90,8 +97,14 @@ def create_identifier_sketches(
     features = set(map(normalize_column_name, table.spec.column_names))
     names = map_column_names(table.batches[0])
     sketches: dict[bool, IdentifierSketch] = {}
-    for column in list_identifier_candidates(names[key] for key in sorted(names.keys() - features)):
-        if (is_timestamp := not _is_transaction_id(column)) not in sketches:
+    columns = list_identifier_candidates(names[key] for key in sorted(names.keys() - features))
+    candidates = [(column, not _is_transaction_id(column)) for column in columns]
+    if rule.split_column and not list_identifier_candidates([rule.split_column]):
+        hashes = np.concatenate([hash_identifiers(b, rule.split_column) for b in table.batches])
+        if len(np.unique_counts(hashes).counts) >= MIN_DISTINCT_SHARE * len(hashes):
+            candidates.append((rule.split_column, False))
+    for column, is_timestamp in candidates:
+        if is_timestamp not in sketches:
             hashes = hash_row_identifiers(table, rows, column)
             indexes = np.unique(hashes, return_index=True)[1]  # Their order hides that of the rows.
             indexes = indexes[hashes[indexes] != 0]
@@ -133,18 +146,18 @@ def _encode_cell_bits(
 ) -> tuple[tuple[str, bytes], ...]:
     """`identifier_hashes` are those of the ascending `rows`. `indexes` selects and orders both."""
     batches, cell_bits = list(table.take_rows(rows)), []
-    parts = np.split(identifier_hashes, np.cumsum(list(map(len, batches[:-1])), dtype=int))
     for column in rule.columns:
-        counts = np.unique_counts(np.concatenate([_hash_column(b, column) for b in batches])).counts
+        hashes = np.concatenate([hash_key_cells(batch, column) for batch in batches])
+        counts = np.unique_counts(hashes).counts
         if len(counts) >= MIN_BIT_VALUE_COUNT and counts.max() <= MAX_BIT_VALUE_SHARE * len(rows):
-            bits = [compute_cell_bits(b, column, p) for b, p in zip(batches, parts, strict=True)]
-            cell_bits.append((column, np.packbits(np.concatenate(bits)[indexes]).tobytes()))
+            bits = compute_cell_bits(hashes, identifier_hashes)
+            cell_bits.append((column, np.packbits(bits[indexes]).tobytes()))
         if len(cell_bits) == MAX_BIT_COLUMN_COUNT:
             break
     return tuple(cell_bits)
 
 
-def _hash_column(batch: Batch, column: str) -> Hashes:
+def hash_key_cells(batch: Batch, column: str) -> Hashes:
     name = map_column_names(batch)[normalize_column_name(column)]
     return hash_cells(batch, name, KEY_IGNORED_BIT_COUNT)
 

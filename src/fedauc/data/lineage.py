@@ -17,10 +17,14 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.id_matches import MIN_AGREEING_COLUMN_COUNT, MIN_Z_SCORE, IdMatches, shorten_hashes
 from fedauc.data.identifiers import (
+    MIN_DISTINCT_SHARE,
     MIN_IDENTIFIED_SHARE,
     compute_cell_bits,
+    has_row_numbers,
     hash_identifiers,
+    hash_key_cells,
     read_hours,
 )
 from fedauc.data.row_hashes import (
@@ -35,7 +39,6 @@ from fedauc.data.sketches import (
     MAX_RECURRING_FRAUD_SHARE,
     MAX_RECURRING_KEY_SHARE,
     MAX_ROW_COLLISION_RATE,
-    MIN_DISTINCT_SHARE,
     Mask,
     count_distinct,
     count_occurrences,
@@ -68,10 +71,8 @@ MIN_TAG_MATCH_COUNT = 2
 # Of the share of sampled rows that match with their ID to the share of sampled IDs that recur.
 MIN_TAG_MATCH_RATIO = 0.5
 # Unrelated rows agree in all their bits of a column with a probability of at most 0.75 ** 48.
-MIN_CELL_MATCH_COUNT, MIN_AGREEING_COLUMN_COUNT = 48, 2
-# Shortened digests match other IDs too, so their matches must exceed chance by this many standard
-# deviations, and a column agrees if it does so for this share of the IDs that recur.
-MIN_Z_SCORE, MIN_AGREEING_SHARE = 4, 0.75
+MIN_CELL_MATCH_COUNT = 48
+MIN_WHOLE_TABLE_SHARE = 0.98  # Of the sampled legitimate rows, in a table that is wholly shared.
 _FILTER_SIZE = 1 << 22
 
 
@@ -88,7 +89,8 @@ class _SampledIds(NamedTuple):
     """The rows whose ID may be in an `IdentifierSketch`."""
 
     rows: NDArray[np.intp]
-    cell_bits: dict[str, Mask]  # By column.
+    cells: dict[str, Hashes]  # By column.
+    previous_cells: dict[str, Hashes]  # Those of each row's predecessor in its batch.
 
 
 class BatchHashes(NamedTuple):
@@ -97,7 +99,7 @@ class BatchHashes(NamedTuple):
     key_rows: dict[tuple[RowKey, bool], _KeyRows]  # By key and `is_fraud`.
     identifiers: dict[str, Hashes]
     sampled_ids: dict[str, _SampledIds]
-    hours: dict[str, NDArray[np.float64]]  # By column. NaN for rows that are in no sketch.
+    hours: dict[str, NDArray[np.float64]]  # By column. NaN for rows that need none.
 
 
 class _Evidence(NamedTuple):
@@ -163,7 +165,7 @@ class RowTracer:
         columns = {item.column for item in identifiers}
         self._identifier_columns = columns.difference(self._list_missing(columns))
         self._time_columns = {i.column for i in identifiers if i.hours} & self._identifier_columns
-        self._hours: dict[str, NDArray[np.float64]] = {}  # NaN for rows that are in no sketch.
+        self._hours: dict[str, NDArray[np.float64]] = {}  # NaN for rows that need none.
         self._identifiers: dict[str, Hashes] = {}
         self._identifier_digests: dict[str, Hashes] = {}  # Sorted.
         self._key_rows: dict[tuple[RowKey, bool], _KeyRows] = {}
@@ -181,16 +183,18 @@ class RowTracer:
             hashes = result.identifiers[column]
             is_sampled = self._is_sketched[hashes % _FILTER_SIZE]
             for item in self._shortened_ids.get(column, ()):
-                is_sampled |= np.isin(_shorten_hashes(hashes, item), decode_digests(item.digests))
+                is_sampled |= np.isin(shorten_hashes(hashes, item), decode_digests(item.digests))
             rows = np.flatnonzero(is_sampled)
-            sample = batch.take_rows(rows)
-            bits = {name: compute_cell_bits(sample, name, hashes[rows]) for name in columns}
-            result.sampled_ids[column] = _SampledIds(rows, bits)
+            samples = batch.take_rows(rows), batch.take_rows(np.maximum(rows - 1, 0))
+            cells = ({name: hash_key_cells(item, name) for name in columns} for item in samples)
+            result.sampled_ids[column] = _SampledIds(rows, *cells)
         is_sketched = np.zeros(len(batch), np.bool_)
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
             is_sketched |= self._is_sketched[result.rule_hashes[rule][1] % _FILTER_SIZE]
+        if self._shortened_ids:  # For `_has_replaced_fraud_rows`.
+            is_sketched |= labels
         for column in self._time_columns:
             result.hours[column] = hours = np.full(len(batch), np.nan)
             hours[is_sketched] = read_hours(batch.take_rows(np.flatnonzero(is_sketched)), column)
@@ -226,10 +230,13 @@ class RowTracer:
             self._hours[column] = np.concatenate([batch.hours[column] for batch in batches])
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
         for column, columns in self._bit_columns.items():
-            indexes, bits = zip(*(batch.sampled_ids[column] for batch in batches), strict=True)
+            indexes, *cells = zip(*(batch.sampled_ids[column] for batch in batches), strict=True)
             self._sampled_ids[column] = _SampledIds(
                 np.concatenate(list(map(np.add, indexes, starts))),
-                {name: np.concatenate([part[name] for part in bits]) for name in columns},
+                *(
+                    {n: np.concatenate([part[n] for part in item]) for n in columns}
+                    for item in cells
+                ),
             )
         for key in batches[0].key_rows:
             rows, key_hashes = zip(*(batch.key_rows[key] for batch in batches), strict=True)
@@ -296,7 +303,39 @@ class RowTracer:
         )
         overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
         has_hidden_rows = any(result.has_hidden_rows for result in results)
+        if identified.has_overlap and any(item.modulus for item in table.sketch.identifiers):
+            has_hidden_rows |= self._has_replaced_fraud_rows(table)
         return _Evidence(any(overlaps) if overlaps else None, has_hidden_rows)
+
+    def _has_replaced_fraud_rows(self, table: TrainedTable) -> bool:
+        """Return whether a shared table lacks sampled fraud rows, and has others in their period.
+
+        A model file cannot tell those from changed rows, because its IDs are not linked to a class.
+        """
+        rule, sketches = table.rules[0], {item.is_fraud: item for item in table.sketch.classes}
+        sketched = self._get_sketched_rows(rule)
+        if sketched is None or len(sketches) < 2 or rule.split_column in self._id_columns:
+            return False
+        digests = sketched.hashes % DIGEST_MODULUS  # Of both classes, because labels may change.
+        fraud, legitimate = (
+            np.isin(decode_digests(sketches[is_fraud].digests), digests)
+            for is_fraud in (True, False)
+        )
+        has_period = any(i.hours and i.column in self._hours for i in table.sketch.identifiers)
+        if not has_period and legitimate.mean() < MIN_WHOLE_TABLE_SHARE:
+            return False  # The days that a window has lost and gained may both have more fraud.
+        missing_share = legitimate.mean() - fraud.mean()
+        variance = np.r_[fraud, legitimate].var() * (1 / len(fraud) + 1 / len(legitimate))
+        rows = np.flatnonzero(self._labels)
+        row_count = count_distinct(
+            self._row_digests[rule][rows[self._mark_rows_in_period(table, rows)]]
+        )
+        added_share = row_count / sketches[True].row_count - fraud.mean()
+        return bool(
+            missing_share > MIN_Z_SCORE * np.sqrt(variance)
+            and missing_share / 2 < added_share
+            and (not has_period or added_share < 2 * missing_share)  # Else the source is another.
+        )
 
     def _match_identifiers(
         self, table: TrainedTable, is_trained: Mask
@@ -307,7 +346,6 @@ class RowTracer:
             if (digests := self._identifier_digests.get(identifier.column)) is None:
                 continue
             recurring_share = _estimate_recurring_share(identifier, digests)
-            cell_evidence = self._match_cell_bits(identifier, recurring_share, is_trained)
             match_count, hidden_count, share = 0, 0, 0.0
             for sketch in table.sketch.classes:
                 matches, hidden = self._match_sampled_rows(table, sketch, index, is_trained)
@@ -321,7 +359,14 @@ class RowTracer:
                     share = max(share, is_match[:count].sum() / max(has_tag[:count].sum(), 1))
                 hidden_count += int(hidden.any(axis=0).sum())
             has_matches = match_count >= MIN_TAG_MATCH_COUNT
-            if has_matches and share > MIN_TAG_MATCH_RATIO * recurring_share:
+            is_stable = has_matches and share > MIN_TAG_MATCH_RATIO * recurring_share
+            if identifier.modulus:
+                cell_evidence = self._match_shortened_cell_bits(
+                    table, identifier, recurring_share, is_trained, is_stable
+                )
+            else:
+                cell_evidence = self._match_cell_bits(identifier, is_trained)
+            if is_stable:
                 # A model file may have no keys, which otherwise find the changed rows.
                 has_changed_cells = bool(identifier.modulus) and cell_evidence.has_hidden_rows
                 evidence = _Evidence(True, hidden_count >= MIN_MATCH_COUNT or has_changed_cells)
@@ -372,58 +417,58 @@ class RowTracer:
                 return ~((hours < item.hours[0]) | (hours > item.hours[1]))
         return np.ones(len(rows), np.bool_)
 
-    def _match_cell_bits(
-        self, identifier: IdentifierSketch, recurring_share: float, is_trained: Mask
-    ) -> _Evidence:
+    def _match_cell_bits(self, identifier: IdentifierSketch, is_trained: Mask) -> _Evidence:
         """Return whether unchanged columns show that the rows with a sampled ID are shared.
 
         This finds rows in which so many columns have changed that no key matches.
         """
         if not identifier.cell_bits:
             return _Evidence(None)
-        if identifier.modulus:
-            return self._match_shortened_cell_bits(identifier, recurring_share, is_trained)
-        rows, cell_bits = self._sampled_ids[identifier.column]
-        digests = self._identifiers[identifier.column][rows] % DIGEST_MODULUS
+        rows, cells, _ = self._sampled_ids[identifier.column]
+        hashes = self._identifiers[identifier.column][rows]
         _, stored_indexes, indexes = np.intersect1d(
-            decode_digests(identifier.digests), digests, return_indices=True
+            decode_digests(identifier.digests), hashes % DIGEST_MODULUS, return_indices=True
         )
         agreeing_count = sum(
             np.array_equal(
                 np.unpackbits(np.frombuffer(bits, np.uint8))[stored_indexes],
-                cell_bits[column][indexes],
+                compute_cell_bits(cells[column], hashes)[indexes],
             )
             for column, bits in identifier.cell_bits
-            if column in cell_bits
+            if column in cells
         )
         if len(indexes) < MIN_CELL_MATCH_COUNT or agreeing_count < MIN_AGREEING_COLUMN_COUNT:
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
 
     def _match_shortened_cell_bits(
-        self, identifier: IdentifierSketch, recurring_share: float, is_trained: Mask
+        self,
+        table: TrainedTable,
+        identifier: IdentifierSketch,
+        recurring_share: float,
+        is_trained: Mask,
+        is_stable: bool,
     ) -> _Evidence:
-        """A row whose ID matches a digest by chance agrees with half of its bits."""
-        rows, cell_bits = self._sampled_ids[identifier.column]
-        hashes, indexes = np.unique(self._identifiers[identifier.column][rows], return_index=True)
-        stored, digests = decode_digests(identifier.digests), _shorten_hashes(hashes, identifier)
-        starts, ends = stored.searchsorted(digests), stored.searchsorted(digests, "right")
-        is_outside = ~is_trained[rows[indexes]]
-        min_sum = MIN_AGREEING_SHARE * recurring_share * len(stored)
-        agreeing_count, hidden_count = 0, 0
-        for column, bits in identifier.cell_bits:
-            if column in cell_bits:
-                signs = np.where(np.unpackbits(np.frombuffer(bits, np.uint8)), 1, -1)
-                totals = np.r_[0, signs.cumsum()]
-                votes = (totals[ends] - totals[starts]) * np.where(
-                    cell_bits[column][indexes], 1, -1
-                )
-                if _has_positive_mean(votes) and votes.sum() >= min_sum:
-                    agreeing_count += 1
-                    hidden_count += _has_positive_mean(votes[is_outside])
-        if agreeing_count < MIN_AGREEING_COLUMN_COUNT:
+        """`is_stable`: tags show that the IDs are stable, even if they look like row numbers."""
+        if not identifier.cell_bits:
             return _Evidence(None)
-        return _Evidence(True, hidden_count >= MIN_AGREEING_COLUMN_COUNT)
+        rows, cells, previous_cells = self._sampled_ids[identifier.column]
+        hashes = self._identifiers[identifier.column]
+        matches = IdMatches(identifier, hashes[rows], cells, previous_cells, is_trained[rows])
+        is_trusted = is_stable or not has_row_numbers(hashes)
+        is_split_column = identifier.column == table.rules[0].split_column
+        # In a sorted column, equal row numbers of unrelated tables have nearly the same values.
+        is_agreeing = matches.mark_agreeing_columns(recurring_share)
+        has_overlap = is_agreeing.sum() >= MIN_AGREEING_COLUMN_COUNT and (
+            is_trusted or (is_agreeing & ~matches.is_sorted).any()
+        )
+        if not has_overlap and (is_trusted or is_split_column):
+            has_overlap = matches.has_shared_rows(~matches.is_sorted | is_trusted & is_split_column)
+        return (
+            _Evidence(True, matches.has_hidden_rows(is_agreeing))
+            if has_overlap
+            else _Evidence(None)
+        )
 
     def _match_sampled_rows(
         self, table: TrainedTable, sketch: ClassSketch, identifier_index: int, is_trained: Mask
@@ -623,19 +668,10 @@ def _estimate_recurring_share(identifier: IdentifierSketch, sorted_digests: Hash
         return float(_mark_members(stored, sorted_digests).mean())
     distinct = sorted_digests[np.r_[True, sorted_digests[1:] != sorted_digests[:-1]]]
     counts = np.bincount(
-        _shorten_hashes(distinct, identifier).astype(np.intp), minlength=identifier.modulus
+        shorten_hashes(distinct, identifier).astype(np.intp), minlength=identifier.modulus
     )
     share = counts[stored].mean() - counts.mean()
     return float(min(share, 1)) if share > MIN_Z_SCORE * counts.std() / len(stored) ** 0.5 else 0.0
-
-
-def _shorten_hashes(hashes: Hashes, identifier: IdentifierSketch) -> Hashes:
-    return hashes % DIGEST_MODULUS % np.uint64(identifier.modulus)
-
-
-def _has_positive_mean(votes: NDArray[np.int64]) -> bool:
-    """Return whether the sum of `votes` exceeds what random signs would give."""
-    return bool(votes.sum() > MIN_Z_SCORE * np.sqrt(votes @ votes))
 
 
 def _has_few_values(sorted_digests: Hashes) -> bool:

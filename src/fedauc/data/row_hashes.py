@@ -43,7 +43,7 @@ def hash_split_values(batch: Batch, split_column: str | None) -> Hashes:
         return np.zeros(len(batch), np.uint64)
     name = map_column_names(batch)[normalize_column_name(split_column)]
     spellings, indexes = batch.read_categories(name)
-    return np.fromiter(map(_hash_text, spellings), np.uint64)[indexes]
+    return np.fromiter(map(hash_text, spellings), np.uint64)[indexes]
 
 
 def hash_whole_rows(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes:
@@ -121,7 +121,7 @@ def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
     is_present = ~np.isnan(numbers)
     if is_text is not None:
         spellings, indexes = batch.read_categories(column)
-        cells[is_text] = np.fromiter(map(_hash_text, spellings), np.uint64)[indexes[is_text]]
+        cells[is_text] = np.fromiter(map(hash_text, spellings), np.uint64)[indexes[is_text]]
         is_present |= is_text
     cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
     return np.asarray(_mix_bits(cells) * is_present)
@@ -144,7 +144,7 @@ def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
 
 
 @lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.
-def _hash_text(text: str) -> int:
+def hash_text(text: str) -> int:
     """Return 0 for a missing value."""
     key = compute_canonical_key(text)
     if match := _TIMESTAMP.fullmatch(key):  # Writers differ in separators and trailing zeros.

@@ -11,7 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedauc.data.identifiers import create_identifier_sketches, hash_row_identifiers
+from fedauc.data.identifiers import (
+    MIN_DISTINCT_SHARE,
+    create_identifier_sketches,
+    hash_row_identifiers,
+)
 from fedauc.data.row_hashes import (
     KEY_IGNORED_BIT_COUNT,
     Hashes,
@@ -44,8 +48,7 @@ MAX_RECURRENCE = 1e-3  # The expected count of a sketched row in a new table of 
 MAX_ROW_COLLISION_RATE = 0.05
 MAX_KEY_COLLISION_RATE = 0.4  # Above this, not even a match of every digest is significant.
 MINIMAL_KEY_COLLISION_RATE = 0.01
-# Columns identify a row if this share of this many rows is distinct in them.
-MIN_DISTINCT_SHARE, DISTINCT_SAMPLE_ROW_COUNT = 0.999, 4096
+DISTINCT_SAMPLE_ROW_COUNT = 4096  # The rows to which `MIN_DISTINCT_SHARE` applies for a key.
 # A model file has a key's digest only if a guess finds its values with at most this probability.
 MAX_PUBLIC_KEY_PROBABILITY = 2.0**-56
 # The same for a whole row's tags, which give its ID to whoever has inverted its one 40-bit digest.
