@@ -46,7 +46,7 @@ def try_count_excluded_rows(spec, table):
     return None
 
 
-@pytest.mark.parametrize(("seed", "column_count"), list(enumerate([3, 4, 5])))
+@pytest.mark.parametrize(("seed", "column_count"), list(enumerate([3, 4, 5, 2, 1])))
 @pytest.mark.parametrize("changed_share", [0.15, 0.25])
 def test_change_of_some_rows_is_refused(tmp_path, seed, column_count, changed_share):
     spec = create_file_spec(tmp_path, table := create_window(seed, 0, column_count))

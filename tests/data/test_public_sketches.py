@@ -56,6 +56,21 @@ def test_no_digest_covers_few_values(tmp_path, column_count):
         assert not np.isin(hashes[is_empty] % DIGEST_MODULUS, decode_digests(key.digests)).any()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_monotonic_functions_of_one_column_make_no_digest_public(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    amounts = generator.lognormal(3.5, 1, 10_000).round(2)
+    values = [amounts, (1.08 * amounts).round(2), 0.25 + 0.029 * amounts, -amounts, 1 / amounts]
+    values += [np.log1p(amounts), (amounts - 55) / 70, generator.integers(0, 24, len(amounts))]
+    columns = {f"x{index}": item for index, item in enumerate(values)}
+    table = pa.table(columns | {"label": generator.random(len(amounts)) < 0.05})
+    _, sketch = export_sketch(tmp_path, renumber_rows(table, 10**8))
+    assert len(sketch.classes) == 2
+    for item in sketch.classes:
+        assert not item.keys
+        assert not any(b"".join(item.tags))
+
+
 def test_difference_of_two_keys_depends_on_their_common_columns(tmp_path):
     table = create_rows(0, 12)
     holdout, sketch = export_sketch(tmp_path, table)

@@ -17,3 +17,12 @@ def test_rows_of_a_narrow_table_cannot_be_enumerated_in_a_members_model(tmp_path
     spec = create_member_spec(read_table(tmp_path, candidates[:2000]).spec)
     for item in spec.split.tables[0].classes:
         assert not np.isin(guesses, decode_digests(item.digests)).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns count as independent")
+def test_periodic_functions_of_one_column_make_no_key_public(tmp_path):
+    seconds = np.random.default_rng(0).permutation(86_400)[:10_000]
+    columns = {f"x{index}": np.sin(seconds / (100 + 37 * index)) for index in range(12)}
+    table = pa.table(columns | {"label": np.arange(len(seconds)) % 5 == 0})
+    spec = create_member_spec(read_table(tmp_path, table).spec)
+    assert not any(item.keys for item in spec.split.tables[0].classes)

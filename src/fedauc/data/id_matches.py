@@ -57,7 +57,7 @@ class IdMatches:
 
     def mark_agreeing_columns(self, recurring_share: float) -> Mask:
         min_sum = MIN_AGREEING_SHARE * recurring_share * self._digest_count
-        return np.logical_and(_mark_positive_means(self._votes), self._votes.sum(axis=1) >= min_sum)
+        return np.asarray(_mark_positive_means(self._votes) & (self._votes.sum(axis=1) >= min_sum))
 
     def has_shared_rows(self, column_mask: Mask) -> bool:
         """Return whether rows agree beyond chance in the columns of `column_mask` together."""
@@ -80,6 +80,10 @@ class IdMatches:
 
 def shorten_hashes(hashes: Hashes, sketch: IdentifierSketch) -> Hashes:
     return hashes % DIGEST_MODULUS % np.uint64(sketch.modulus)
+
+
+def count_remainders(hashes: Hashes, sketch: IdentifierSketch) -> NDArray[np.intp]:
+    return np.bincount(shorten_hashes(hashes, sketch).astype(np.intp), minlength=sketch.modulus)
 
 
 def _mark_positive_means(votes: NDArray[np.int64]) -> Mask:

@@ -17,7 +17,14 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
-from fedauc.data.id_matches import MIN_AGREEING_COLUMN_COUNT, MIN_Z_SCORE, IdMatches, shorten_hashes
+from fedauc.data.id_matches import (
+    MIN_AGREEING_COLUMN_COUNT,
+    MIN_LIKELIHOOD_RATIO,
+    MIN_Z_SCORE,
+    IdMatches,
+    count_remainders,
+    shorten_hashes,
+)
 from fedauc.data.identifiers import (
     MIN_DISTINCT_SHARE,
     MIN_IDENTIFIED_SHARE,
@@ -304,23 +311,44 @@ class RowTracer:
         overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
         has_hidden_rows = any(result.has_hidden_rows for result in results)
         if identified.has_overlap and any(item.modulus for item in table.sketch.identifiers):
-            has_hidden_rows |= self._has_replaced_fraud_rows(table)
+            has_hidden_rows |= self._has_replaced_rows(table)
         return _Evidence(any(overlaps) if overlaps else None, has_hidden_rows)
 
-    def _has_replaced_fraud_rows(self, table: TrainedTable) -> bool:
-        """Return whether a shared table lacks sampled fraud rows, and has others in their period.
-
-        A model file cannot tell those from changed rows, because its IDs are not linked to a class.
-        """
-        rule, sketches = table.rules[0], {item.is_fraud: item for item in table.sketch.classes}
-        sketched = self._get_sketched_rows(rule)
-        if sketched is None or len(sketches) < 2 or rule.split_column in self._id_columns:
+    def _has_replaced_rows(self, table: TrainedTable) -> bool:
+        """Return whether a shared table lacks sampled rows that it has not merely dropped."""
+        sketched = self._get_sketched_rows(table.rules[0])
+        if sketched is None or table.rules[0].split_column in self._id_columns:
             return False
         digests = sketched.hashes % DIGEST_MODULUS  # Of both classes, because labels may change.
-        fraud, legitimate = (
-            np.isin(decode_digests(sketches[is_fraud].digests), digests)
-            for is_fraud in (True, False)
+        classes = table.sketch.classes
+        matches = {c.is_fraud: np.isin(decode_digests(c.digests), digests) for c in classes}
+        shares = [1 - matches[item.is_fraud].mean() for item in classes]
+        missing_share = float(np.average(shares, weights=[item.row_count for item in classes]))
+        return self._has_ids_of_missing_rows(table, missing_share) or (
+            len(matches) == 2
+            and self._has_replaced_fraud_rows(table, matches[True], matches[False])
         )
+
+    def _has_ids_of_missing_rows(self, table: TrainedTable, missing_share: float) -> bool:
+        """Return whether all shortened digests match, which a drop of those rows would prevent."""
+        items = [item for item in table.sketch.identifiers if item.column in self._identifiers]
+        log_probability = 0.0
+        for item in items:
+            hashes, stored = self._identifiers[item.column], decode_digests(item.digests)
+            is_unused = count_remainders(hashes, item) == 0
+            if is_unused[stored].any():
+                return False
+            # Other rows may have a dropped row's timestamp or row number.
+            if not item.is_timestamp and (len(items) > 1 or not has_row_numbers(hashes)):
+                log_probability = len(stored) * np.log1p(-missing_share * is_unused.mean())
+        return bool(log_probability < -np.log(MIN_LIKELIHOOD_RATIO))
+
+    def _has_replaced_fraud_rows(self, table: TrainedTable, fraud: Mask, legitimate: Mask) -> bool:
+        """Return whether fraud rows are missing, and others are in their period.
+
+        A model file cannot tell those from changed rows, because its IDs are not linked to a class.
+        `fraud` and `legitimate` mark the sampled rows that are present.
+        """
         has_period = any(i.hours and i.column in self._hours for i in table.sketch.identifiers)
         if not has_period and legitimate.mean() < MIN_WHOLE_TABLE_SHARE:
             return False  # The days that a window has lost and gained may both have more fraud.
@@ -328,9 +356,10 @@ class RowTracer:
         variance = np.r_[fraud, legitimate].var() * (1 / len(fraud) + 1 / len(legitimate))
         rows = np.flatnonzero(self._labels)
         row_count = count_distinct(
-            self._row_digests[rule][rows[self._mark_rows_in_period(table, rows)]]
+            self._row_digests[table.rules[0]][rows[self._mark_rows_in_period(table, rows)]]
         )
-        added_share = row_count / sketches[True].row_count - fraud.mean()
+        old_count = next(item.row_count for item in table.sketch.classes if item.is_fraud)
+        added_share = row_count / old_count - fraud.mean()
         return bool(
             missing_share > MIN_Z_SCORE * np.sqrt(variance)
             and missing_share / 2 < added_share
@@ -667,9 +696,7 @@ def _estimate_recurring_share(identifier: IdentifierSketch, sorted_digests: Hash
     if not identifier.modulus:
         return float(_mark_members(stored, sorted_digests).mean())
     distinct = sorted_digests[np.r_[True, sorted_digests[1:] != sorted_digests[:-1]]]
-    counts = np.bincount(
-        shorten_hashes(distinct, identifier).astype(np.intp), minlength=identifier.modulus
-    )
+    counts = count_remainders(distinct, identifier)
     share = counts[stored].mean() - counts.mean()
     return float(min(share, 1)) if share > MIN_Z_SCORE * counts.std() / len(stored) ** 0.5 else 0.0
 

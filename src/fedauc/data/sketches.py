@@ -53,6 +53,7 @@ DISTINCT_SAMPLE_ROW_COUNT = 4096  # The rows to which `MIN_DISTINCT_SHARE` appli
 MAX_PUBLIC_KEY_PROBABILITY = 2.0**-56
 # The same for a whole row's tags, which give its ID to whoever has inverted its one 40-bit digest.
 MAX_PUBLIC_ROW_PROBABILITY = 2.0**-48
+MAX_RANK_CORRELATION = 0.99  # Above this, one column may be computed from the other.
 MAX_COLLISION_RATIO = 4  # Of a key's equal pairs to those that independent columns would have.
 
 Mask = NDArray[np.bool_]
@@ -63,6 +64,7 @@ class _ClassSample(NamedTuple):
     cells: Hashes  # See `_hash_sample`.
     selected: NDArray[np.intp]  # The indexes in `cells` of the rows of `sketch.digests`.
     identifiers: list[Hashes]  # Of those rows, for each identifier column.
+    groups: NDArray[np.intp]  # See `_group_correlated_columns`.
 
     @property
     def scale(self) -> float:
@@ -75,8 +77,10 @@ def create_table_sketch(
     row_digests = whole_row_hashes % DIGEST_MODULUS
     identifiers = create_identifier_sketches(table, rule, row_digests, is_reference)
     columns = [identifier.column for identifier in identifiers]
+    first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
+    groups = _group_correlated_columns(table, rule, np.sort(first_rows))
     fraud, legitimate = (
-        _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns)
+        _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns, groups)
         for is_fraud in (True, False)
     )
     numeric = {
@@ -91,14 +95,13 @@ def create_table_sketch(
         may_be_card = is_minimal or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask])
         fraud_keys.append((mask, 1.0 if may_be_card else MAX_RECURRING_FRAUD_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
-    first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
     cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)
     # Text and discrete numbers tell a card's transactions apart, and are rarely recomputed.
     is_discrete = ~is_numeric | (np.array(list(map(count_distinct, cells))) <= MAX_LEVEL_COUNT)
     for mask in (masks := _list_identifying_keys(cells, is_numeric)):
         fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
-    for mask in _merge_keys(masks, legitimate.cells):
+    for mask in _merge_keys(masks, legitimate.cells, groups):
         fraud_keys.append((mask, MAX_RECURRING_KEY_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     sketches = _add_keys(fraud, rule, fraud_keys), _add_keys(legitimate, rule, legitimate_keys)
@@ -118,14 +121,15 @@ def _sample_class(
     is_reference: Mask,
     is_fraud: bool,
     identifier_columns: list[str],
+    groups: NDArray[np.intp],
 ) -> _ClassSample:
     rows, row_digests = np.flatnonzero(table.labels == is_fraud), whole_row_hashes % DIGEST_MODULUS
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
     sample = rows[first_indexes[:SAMPLE_ROW_COUNT]]  # Distinct rows, in the order of their digests.
     cells = _hash_sample(table, rule, sample, 0)
     is_eligible = is_reference[sample] & (counts[: len(sample)] == counts.min())
-    probabilities = _estimate_row_probabilities(cells)
-    is_rare = is_eligible & (probabilities * len(counts) <= MAX_RECURRENCE)
+    probabilities = np.array(list(map(_estimate_value_probabilities, cells)))
+    is_rare = is_eligible & (probabilities.prod(axis=0) * len(counts) <= MAX_RECURRENCE)
     row_collision_rate = estimate_collision_rate(row_digests[rows])
     if is_rare.sum() >= KEY_DIGEST_COUNT or row_collision_rate > MAX_ROW_COLLISION_RATE:
         is_eligible = is_rare
@@ -133,12 +137,13 @@ def _sample_class(
     hashes = whole_row_hashes[sample[selected]]
     identifiers = [hash_row_identifiers(table, sample[selected], c) for c in identifier_columns]
     tags = _encode_tags(hashes, identifiers)
-    public_mask = np.packbits(probabilities[selected] <= MAX_PUBLIC_ROW_PROBABILITY).tobytes()
+    row_probabilities = _combine_probabilities(probabilities[:, selected], groups)
+    public_mask = np.packbits(row_probabilities <= MAX_PUBLIC_ROW_PROBABILITY).tobytes()
     sketch = ClassSketch(
         is_fraud, len(counts), encode_digests(hashes), row_collision_rate, (), tags, public_mask
     )
     cells = _hash_sample(table, rule, sample, KEY_IGNORED_BIT_COUNT)
-    return _ClassSample(sketch, cells, selected, identifiers)
+    return _ClassSample(sketch, cells, selected, identifiers, groups)
 
 
 def _encode_tags(hashes: Hashes, identifiers: list[Hashes]) -> tuple[bytes, ...]:
@@ -159,7 +164,10 @@ def _add_keys(
         if collision_rate <= MAX_KEY_COLLISION_RATE:
             key = KeySketch(np.packbits(mask).tobytes(), b"", collision_rate, share)
             hashes, columns = hashes[rows], np.flatnonzero(mask[:-1])  # An ID may be known.
-            is_public = probabilities[columns].prod(axis=0) <= MAX_PUBLIC_KEY_PROBABILITY
+            key_probabilities = _combine_probabilities(
+                probabilities[columns], sample.groups[columns]
+            )
+            is_public = key_probabilities <= MAX_PUBLIC_KEY_PROBABILITY
             if is_public.any():
                 key = replace(key, public_mask=np.packbits(is_public).tobytes())
                 hashes = hash_salted_key(cells[columns], cells[-1], key.get_row_key(rule))
@@ -184,12 +192,32 @@ def _hash_sample(
     return cells
 
 
-def _estimate_row_probabilities(cells: Hashes) -> NDArray[np.float64]:
-    """Return the probability that a new row equals each row, if the columns are independent."""
-    probabilities = np.ones(cells.shape[1])
-    for hashes in cells:
-        probabilities *= _estimate_value_probabilities(hashes)
-    return probabilities
+def _group_correlated_columns(
+    table: Holdout, rule: SplitRule, rows: NDArray[np.intp]
+) -> NDArray[np.intp]:
+    """Return a group per column of `_hash_sample`. A monotonic function has its input's."""
+    batches, ranks = list(table.take_rows(rows)), np.zeros((len(rule.columns) + 1, len(rows)))
+    for column_ranks, column in zip(ranks, map(normalize_column_name, rule.columns), strict=False):
+        values = np.concatenate([b.parse_numbers(map_column_names(b)[column])[0] for b in batches])
+        is_number = ~np.isnan(values)
+        ordered = np.sort(values := values[is_number])
+        sums = ordered.searchsorted(values) + ordered.searchsorted(values, "right")
+        column_ranks[is_number] = sums - len(values)  # Their mean is 0.
+        column_ranks /= max(float(np.linalg.norm(column_ranks)), 1)
+    groups = np.arange(len(ranks))
+    for first, second in np.argwhere(np.triu(abs(ranks @ ranks.T) > MAX_RANK_CORRELATION, 1)):
+        groups[groups == groups[second]] = groups[first]
+    return groups
+
+
+def _combine_probabilities(
+    probabilities: NDArray[np.float64], groups: NDArray[np.intp]
+) -> NDArray[np.float64]:
+    """Return each row's probability from those of its cells, if the `groups` are independent."""
+    result = np.ones(probabilities.shape[1])
+    for group in np.unique(groups):
+        result *= probabilities[groups == group].min(axis=0)
+    return result
 
 
 def _estimate_value_probabilities(hashes: Hashes) -> NDArray[np.float64]:
@@ -242,12 +270,14 @@ def _list_identifying_keys(cells: Hashes, is_numeric: Mask) -> list[Mask]:
     return masks[:MAX_GROUP_COUNT]
 
 
-def _merge_keys(masks: list[Mask], cells: Hashes) -> list[Mask]:
+def _merge_keys(masks: list[Mask], cells: Hashes, groups: NDArray[np.intp]) -> list[Mask]:
     """Return disjoint unions of `masks` that have enough values for a model file in most rows."""
     unions, union = [], np.zeros(len(cells), np.bool_)
     for mask in masks:
         union = union | mask
-        probabilities = _estimate_row_probabilities(cells[:-1][union[:-1]])
+        columns = np.flatnonzero(union[:-1])
+        values = np.array(list(map(_estimate_value_probabilities, cells[columns])))
+        probabilities = _combine_probabilities(values, groups[columns])
         if np.quantile(probabilities, 0.75) <= MAX_PUBLIC_KEY_PROBABILITY:
             unions.append(union)
             union = np.zeros_like(union)
