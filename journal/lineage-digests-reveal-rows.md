@@ -41,5 +41,6 @@ on a loaded host). One table's sketch takes 43 kB in the log instead of 38 kB, a
 `load_model` no longer returns a spec equal to that of `get_model`.
 
 ## Open
-Whole rows of few values can be enumerated (`tests/known_issues/test_lineage_privacy.py`). The probability assumes independent columns.
+Whole rows of few values can be enumerated (`tests/known_issues/test_lineage_privacy.py`). The probability assumes independent columns,
+except for [monotonic functions](derived-columns-reveal-rows.md).
 A model of 0.3.0 keeps its sketches, without which it would halve every table.
