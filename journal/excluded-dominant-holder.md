@@ -8,6 +8,6 @@
 - **Fix:** A member keeps 1/16 of its weight if a class's sum cannot be opened without it, unless the score screen or the norm
   screen excludes it. The job then takes its steps, and reaches an AUC of 0.78 instead of staying at 0.69. The member is still named.
   If those two screens exclude it, the error names screening and the share of the rows that a sum needs.
-- **Test:** `tests/screening/test_dominant_holder.py`.
+- **Test:** `tests/screening/test_dominant_holder.py`. The cost below is an expected failure in `tests/known_issues/test_hostile_members.py`.
 - **Cost:** The rule on spreading lowers the other members to match, so such a holder keeps most of its class. If it is hostile, the job
   now finishes instead of failing, and only validation and the promotion check limit the harm. No margin covers a member of that size.

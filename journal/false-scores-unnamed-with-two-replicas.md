@@ -22,4 +22,4 @@ and reversed, or if a mean is outside the members' typical range. The evidence f
   So one round's products cannot name it. Smaller groups without a cause would expose honest members. Intersecting random groups over many rounds
   was not tried.
 - **Extreme scores of a small member with only fraud rows, without sum noise.** It becomes a suspect, but is not named in five rounds, also with three replicas.
-- **Reversed labels with 33 fraud rows.** That member never became a suspect. Three replicas name it only in its 13th round. The cause was not traced.
+- **Reversed labels with 33 fraud rows.** That member never became a suspect. Three replicas name it only in its 13th round. [One cause is fixed](reversed-labels-with-full-weight.md).

@@ -19,7 +19,15 @@ and [masking.md](masking.md) have the measurements and the earlier attempts.
 | A penalty rises while the sum with all removed weights would have twice the squared discrepancy, in that member's direction | A constant offset regains at most 1/16 in 60 rounds. `input_injection@1` is unchanged, because its members' cosines are about 0.4 |
 | A penalty above the first limit can rise again without an outlying norm | `input_injection@1` on regional-300, seeds 401-406: mean AUC .9678 before, .9689 after. Those seeds chose it |
 
-The second rule now needs a z-score above 4. Without that, as it was measured, a repaired member recovered too slowly.
+The second rule now needs a z-score above 2. Without a threshold, as it was measured, a repaired member recovered too slowly. A threshold of 4 had
+disabled the rule for 17 colluders of 60, whose z-scores are 2 to 3, and its test had been weakened to 9 with twice the offset. The test is restored.
+
+| Threshold; 30 seeds | Seeds that pass the restored test | Rounds until a repaired member has 0.9 of its weight: mean; worst |
+|---|---|---|
+| 4 | 0 | 19.2; 24 |
+| 2. Chosen | 30 | 20.9; 25 |
+| None | 30 | 21.8; 25 |
+
 A second pass with the exact discrepancy was not tried: it needs another exchange with the screener in each round.
 
 **An honest holder of a pattern that the reference lacks.** A hostile member can invent the same rows and run the honest code on them. The coordinators then
