@@ -52,7 +52,8 @@ def detect_layout(path: Path, expected_columns: Collection[str]) -> CsvLayout | 
         raise DataError(DAMAGED_REASON, path)
     if header_row > 1:
         data = "".join(lines[line_count:]).encode()
-        parts = convert_backslash_escapes(data, delimiter.encode(), len(names), is_final=True)
+        converted = convert_backslash_escapes(data, delimiter.encode(), len(names), is_final=True)
+        parts = converted.rows, converted.partial_row
         sample_lines = io.StringIO(b"".join([header_data, *parts]).decode(), newline="")
         rows: list[list[str]] = []
         with suppress(csv.Error):

@@ -29,7 +29,13 @@ from fedauc.data.csv_padding import (
     PaddingCheck,
     has_zeroed_sector_before_text,
 )
-from fedauc.data.csv_quotes import convert_backslash_escapes, find_stray_quote
+from fedauc.data.csv_quotes import (
+    UNQUOTED_ESCAPE_REASON,
+    ConvertedRows,
+    EscapeEvidence,
+    convert_backslash_escapes,
+    find_stray_quote,
+)
 from fedauc.data.errors import DataError
 from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.sources import open_stream
@@ -47,6 +53,7 @@ class _ParsedChunk(NamedTuple):
     invalid_rows: list[pyarrow.csv.InvalidRow]  # Of the wrong length; numbered from 1 per chunk.
     partial_row: bytes  # The last row, if the chunk ends inside one of its quoted cells.
     stray_quote_index: int | None  # Of the first row that joins several rows of the export.
+    escape_evidence: EscapeEvidence
     has_zeroed_sector: bool = False
     has_nul_tail: bool = False  # The file ends with this chunk, in a NUL byte.
 
@@ -70,10 +77,14 @@ class CsvParser:
         last_row, partial_row = self.layout.header_row, b""
         chunk_bytes = min(max_chunk_bytes, CHUNK_BYTES)
         text_batches = self._read_text_batches(chunk_bytes)
-        padding_check = PaddingCheck(text_batches)
+        padding_check, evidence = PaddingCheck(text_batches), EscapeEvidence()
         try:
             for chunk in self._parse_chunks(thread_count, chunk_bytes):
                 self._check_rows(chunk, last_row)
+                evidence = evidence.merge_evidence(chunk.escape_evidence)
+                if evidence.has_escaped_row and evidence.unquoted_escape_row:
+                    detail = f"{evidence.unquoted_escape_row.decode()!r:.80}"
+                    raise DataError(UNQUOTED_ESCAPE_REASON, self.path, detail=detail)
                 row_count = chunk.cells.num_rows + len(chunk.invalid_rows)
                 row_numbers = np.arange(last_row + 1, last_row + 1 + row_count)
                 skipped_indexes = [row.number - 1 for row in chunk.invalid_rows]
@@ -129,15 +140,15 @@ class CsvParser:
         chunk = self._parse_chunk(data + f"{self._sentinel}\n".encode(), is_final=True)
         return chunk._replace(has_nul_tail=has_nul_tail)
 
-    def _convert_escapes(self, data: bytes, is_final: bool) -> tuple[bytes, bytes]:
+    def _convert_escapes(self, data: bytes, is_final: bool) -> ConvertedRows:
         """Return the rows and the sentinel row, and the partial row that was removed, if any."""
         if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
-            return data, b""
+            return ConvertedRows(data)
         layout, suffix = self.layout, f"{self._sentinel}\n".encode()
-        rows, partial_row = convert_backslash_escapes(
+        converted = convert_backslash_escapes(
             data.removesuffix(suffix), layout.delimiter.encode(), len(layout.column_names), is_final
         )
-        return rows + suffix, partial_row
+        return converted._replace(rows=converted.rows + suffix)
 
     def _read_chunks(self, chunk_bytes: int) -> Iterator[bytes]:
         """Yield whole lines followed by the sentinel row, and last any line without a line end."""
@@ -177,7 +188,7 @@ class CsvParser:
             raise DataError(DAMAGED_REASON, self.path)
         if not data.isascii():
             data.decode()  # Validates UTF-8, and reports the position of an invalid byte.
-        data, removed_row = self._convert_escapes(data, is_final)
+        data, removed_row, evidence = self._convert_escapes(data, is_final)
         offsets = _find_line_starts(data)
         line_count = len(offsets) - 1  # The last line is the sentinel.
         needs_all_columns = has_zeroed_sector or has_nul_tail or is_final  # For `PaddingCheck`.
@@ -188,7 +199,7 @@ class CsvParser:
                 buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
                 lines = pa.Array.from_buffers(pa.large_binary(), line_count, buffers)
                 cells = pa.record_batch([column, lines], ["", UNPARSED_COLUMN])
-                return _ParsedChunk(cells, [], removed_row, None)
+                return _ParsedChunk(cells, [], removed_row, None, evidence)
         cells, invalid_rows = self._parse_cells(data)
         partial_row = invalid_rows.pop().text.removesuffix(self._sentinel).encode()
         stray_quote_index = None
@@ -197,7 +208,13 @@ class CsvParser:
             stray_quote_index = find_stray_quote(rows, delimiter, len(self.layout.column_names))
         partial_row += removed_row
         return _ParsedChunk(
-            cells, invalid_rows, partial_row, stray_quote_index, has_zeroed_sector, has_nul_tail
+            cells,
+            invalid_rows,
+            partial_row,
+            stray_quote_index,
+            evidence,
+            has_zeroed_sector,
+            has_nul_tail,
         )
 
     def _parse_cells(self, data: bytes, indexes: Sequence[int] = ()) -> _ParsedCells:

@@ -7,13 +7,39 @@ the joined row has the expected length, and the rows between are lost without an
 
 import re
 from functools import lru_cache
+from itertools import islice
+from typing import NamedTuple
 
 _NUMBER = re.compile(rb"[-+]?\d[\d.,]*")
+_ESCAPED_READINGS = ("escaped", "lenient_escaped")
+UNQUOTED_ESCAPE_REASON = (
+    'quoted cells escape a quote as \\", and \\" in an unquoted cell may be an escape or text; '
+    'export with quoting, which writes a quote inside a cell as ""'
+)
+
+
+class EscapeEvidence(NamedTuple):
+    """A file with both is ambiguous: pandas escapes quotes in unquoted cells, and Spark never."""
+
+    has_escaped_row: bool = False
+    unquoted_escape_row: bytes = b""  # The first with a backslash before each unquoted quote.
+
+    def merge_evidence(self, later: "EscapeEvidence") -> "EscapeEvidence":
+        return EscapeEvidence(
+            self.has_escaped_row or later.has_escaped_row,
+            self.unquoted_escape_row or later.unquoted_escape_row,
+        )
+
+
+class ConvertedRows(NamedTuple):
+    rows: bytes
+    partial_row: bytes = b""
+    escape_evidence: EscapeEvidence = EscapeEvidence()
 
 
 def convert_backslash_escapes(
     data: bytes, delimiter: bytes, column_count: int, is_final: bool
-) -> tuple[bytes, bytes]:
+) -> ConvertedRows:
     """Double the quotes in each cell that escapes them with a backslash, as Spark does.
 
     `data` holds whole lines, from the start of a row. Return the converted rows, and the rest, in
@@ -26,12 +52,18 @@ def convert_backslash_escapes(
             return match[0]
         return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", text).replace(b'"', b'""')
 
-    rows, offset = [], 0
+    rows, offset, has_escaped_row, unquoted_escape_row = [], 0, False, b""
     while (match := row_pattern.match(data, offset)) and "open" not in (match.lastgroup or ""):
-        is_escaped = match.lastgroup in ("escaped", "lenient_escaped")
+        is_escaped = match.lastgroup in _ESCAPED_READINGS
+        has_escaped_row |= is_escaped
+        if not unquoted_escape_row and "lenient" in (match.lastgroup or ""):
+            unquoted_text = cell_pattern.sub(b"", match[0])
+            if unquoted_text.count(b'"') == unquoted_text.count(b'\\"') > 0:
+                unquoted_escape_row = match[0]
         rows.append(cell_pattern.sub(convert_cell, match[0]) if is_escaped else match[0])
         offset = match.end()
-    return b"".join(rows), data[offset:]
+    evidence = EscapeEvidence(has_escaped_row, unquoted_escape_row)
+    return ConvertedRows(b"".join(rows), data[offset:], evidence)
 
 
 @lru_cache(maxsize=32)
@@ -81,10 +113,30 @@ def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | 
         lines = data[start : data.find(b"\n", match.end())].splitlines()
         rows = [line.split(delimiter) for line in lines if line.strip()]
         # A writer that escapes quotes never puts text after a closing quote.
-        if match[1].strip() or _are_data_rows(rows, column_count):
+        if (
+            match[1].strip()
+            or _are_data_rows(rows, column_count)
+            or _starts_with_escaped_row(lines, delimiter, column_count)
+        ):
             return len(data[: match.start() + 1].splitlines()) - 1 - joined_line_count
         joined_line_count += line_count - 1
     return None
+
+
+def _starts_with_escaped_row(lines: list[bytes], delimiter: bytes, column_count: int) -> bool:
+    """Return whether the first line is a row with backslash escapes, and more rows follow it.
+
+    Two lines of the header's length may be one valid row, so they also need a column of numbers.
+    """
+    if b'\\"' not in lines[0]:
+        return False
+    row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, True)
+    match = row_pattern.match(lines[0] + b"\n")
+    if not match or match.lastgroup not in _ESCAPED_READINGS:
+        return False
+    first_lines = islice(filter(bytes.strip, lines), 3)
+    rows = [cell_pattern.sub(b"", line + b"\n")[:-1].split(delimiter) for line in first_lines]
+    return list(map(len, rows)) == [column_count] * 3 or _are_data_rows(rows[:2], column_count)
 
 
 def _are_data_rows(rows: list[list[bytes]], column_count: int) -> bool:

@@ -55,7 +55,8 @@ def sample_numbers(
     chunks = (
         CsvParser(path, layout).parse_rows(max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
     )
-    for chunk_index, (cells, _) in enumerate(chunks, start=1):
+    # A chunk has no rows while a quoted cell may be open, as after Spark's `"TV 32\""`.
+    for chunk_index, cells in enumerate((cells for cells, _ in chunks if len(cells)), start=1):
         text = pa.concat_arrays(cells.select(indexes).columns).fill_null("")
         is_plain = _match_cells(text, r"([-+]?[0-9.,][-+0-9eE.,]*)?", len(indexes)).all(axis=1)
         plain_indexes -= set(np.compress(~is_plain, indexes).tolist())
