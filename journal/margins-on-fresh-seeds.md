@@ -115,6 +115,8 @@ the restored sum had the lasting offsets of honest members whose rows the refere
 threshold is below half of the reference's error. That job then has .9733, and the bold runs lose .0261 and .0211. [results.md](../docs/results.md#release-040-on-fresh-seeds) has this second build, on seeds that tuned nothing.
 
 On seed 23203 with 250 rows, the honest job still fell from .9736 to .9669. The largest penalty alone causes that, by excluding honest members.
+So that penalty now rises from 38 to 44 with the restored share, and the job has .9727. On seeds 23301-23304, which tuned nothing, such honest jobs have a mean of .9721 before
+all changes and after them, and differ by -.0022 to +.0013. Seed 23102's attack costs .0252. The grid was not repeated.
 
 **Tests.** `tests/screening/test_penalty_recovery.py`.
 

@@ -88,3 +88,13 @@ def test_lasting_offsets_do_not_raise_a_noise_penalty_with_a_small_reference(see
     offsets[:6, 0] = 8 * OFFSET
     rounds.run_round(common_offset=offsets)
     assert rounds.leader._penalties["noise"][:6].mean() <= initial_penalty + 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_noise_penalty_excludes_no_member_with_a_small_reference(seed):
+    rounds = create_rounds(seed, gradients=False, reference=False)
+    rounds.reference_factor = 1 / 16
+    state = ScreeningState(noise_limit=0.02, missed_ratio=50)
+    rounds.restore_state(msgspec.msgpack.encode(state))
+    multipliers = [rounds.run_round(8 * draw_noise(rounds)).multipliers[0] for _ in range(10)]
+    assert min(multipliers) == 1 / 16

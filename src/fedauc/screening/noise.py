@@ -18,7 +18,9 @@ from fedauc.screening.cohort import RANDOM, Cohort, Vector, find_persistent_offs
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
-MAX_PENALTY = 44  # Above 40, the multiplier is rounded to 0.
+# Above 40, the multiplier is rounded to 0. The limit rises with the restored share of the weights,
+# because a small reference cannot replace the rows of an excluded honest member.
+SMALL_REFERENCE_MAX_PENALTY, MAX_PENALTY = 38, 44
 PENALTY_GAIN = 16.0
 LARGE_SHARE = 1 / 16  # Of a class, and so of the variance of its required noise.
 LARGE_MEMBER_EVIDENCE = 1.0  # The log likelihood ratio that such a member has by chance.
@@ -63,5 +65,6 @@ class NoiseScreen:
                 evidence[is_large] = evidence[is_large].clip(max=severity**2 / 2)
             changes = np.rint(PENALTY_GAIN * severity * evidence - 1)
             changes[is_persistent] = changes[is_persistent].clip(min=1)
-            penalties[:] = (penalties + changes * cohort.has_rows).clip(0, MAX_PENALTY)
+            limit = np.interp(restored_share, (0, 1), (SMALL_REFERENCE_MAX_PENALTY, MAX_PENALTY))
+            penalties[:] = (penalties + changes * cohort.has_rows).clip(0, np.rint(limit))
         return np.asarray(PENALTY_FACTOR**penalties)
