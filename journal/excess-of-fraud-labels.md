@@ -13,5 +13,7 @@
 - **Fix:** That rule is undone. It left out the rows that a model most needs, against the documented rule of 0.3.0, whereas
   wrong labels train with a `label_rate` finding. The days after an attack are [told from a rewrite](rewrite-of-other-rows.md) by their rows.
 - **Test:** `tests/member/test_label_excess.py`. `test_label_fault_lasts_until_the_labels_are_repaired` again expects an excess to be used.
-- **Still open:** An excess of any size below an inversion trains, as in 0.3.0, and is left out if corrected to no fraud at all
-  (`tests/known_issues/test_label_counts.py`).
+- **Still open:** An excess of any size below an inversion trains, as in 0.3.0. If it is corrected to no fraud at all,
+  the file is left out. 0.3.0 does that only for the same path and row count, and uses the correction otherwise, so this is a regression.
+  The rows are those of an attack that loses its labels, which 0.3.0 trains on
+  (`tests/known_issues/test_label_counts.py`, `test_rewritten_partitions.py`).

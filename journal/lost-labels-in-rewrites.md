@@ -1,0 +1,24 @@
+# Rewritten files with wrong labels trained
+
+- **Found by:** an independent model tester, in the [comparison of rows](rewrite-of-other-rows.md).
+
+| Symptom | Cause | Fix in `member/lost_labels.py` |
+|---|---|---|
+| A file of 60% fraud, rewritten with every label 1, trained | It mostly held the fraud rows of a replaced file, its own predecessor, like a part of a sorted window | No exception for a file with the size and three quarters of the fraud rows of one replaced file, unless the export was sorted |
+| A file that lost its labels trained beside a copy of its fraud rows | Rows that were fraud elsewhere counted as moved | They have moved only if the file no longer has them |
+| A moving window in numbered parts lost every label without a finding | A file was matched only against the record of its name | After an export that replaces most files, each replaced record is matched against all changed files with little fraud together. The history keeps the matched records while a file is left out |
+| Inverted labels trained in a renamed file beside many cases | A renamed predecessor gave no legitimate count | It does if the file has its fraud rows |
+| Lost labels with doubled rows trained | Each row had to occur once | Or as often as the row count has multiplied |
+
+- **Failed attempts:** Taking only a part of the usual size for a sorted one left out the short last part in 1 of 12 valid growing
+  windows. Giving a part its predecessor's count once that one's rows had lost their labels gained nothing: the remaining part was identical to
+  the unlabelled newest day of the previous job.
+- **Test:** `tests/member/test_rewritten_partitions.py`. Of 264 valid histories of seven jobs (nine layouts, fixed and new names),
+  the same number per layout leave out a file before and after: 31, all with fixed names and parts of 1,000 rows.
+- **Cost:** A bank that exports its whole window anew has its parts without labels read again in each job, up to twice.
+- **Still open** (`tests/known_issues/test_rewritten_partitions.py`):
+  - A day whose labels no job has seen is like a day with late labels, so it trains.
+  - A file that alone gets a wholly new name is not matched, since each new day with late labels would be read twice.
+  - A [corrected excess](excess-of-fraud-labels.md) is left out, now also in a moving window.
+  - A first export in cents, repaired in part, trains as in 0.3.0. No fix was tried: without an earlier job, the rest is like a
+    [steady block in yen](repaired-file-with-currency-block.md).
