@@ -8,19 +8,14 @@
 **Cause.** Only the leader left declining members out of the quorum ([earlier fix](missing-handover.md)). So each of the two was
 unreachable while it led, and healthy once it had resigned.
 
-**Fix.** The replicated state holds the members whose decline is committed, until a version has their update. Every replica ranks a set
-of members from that state alone: no quorum, a quorum that needs declining members, or one that does not. The middle rank exists because
-a member may have resumed in the open round. The leader also records a decline that repeats an earlier one after an update; it
-used to drop that as a duplicate.
+**Failed attempt.** The replicated state held the committed declines, and every replica judged the quorum from those alone. The case then had
+one handover, after 4 s, and 600 random topologies had no loop. Another independent model tester found three new stalls, each with only
+one cut between members and the leader: a member that resumes after its decline, a decline after an update of the open round, and a
+seventh decline, which is not committed before the job's end. So it was undone. tests/coordinator/test_handover_declines.py has those three cases.
 
-**Tests.** tests/coordinator/test_handover_declines.py drives the log with the real health rule. Four of its cases fail with the
-earlier rule. Its property held on 600 random topologies with declining and silent members. The tester's case now has one handover,
-after 3.9 and 4.1 s.
+**Untried.** Commit a member's resumption as well, or resign to the peer that the leader's health rule named.
 
-**Cost.** A decline affects a handover only once it is committed, up to 5 s later. The state has a new field, so an older checkpoint
-is ignored and the log is replayed once.
-
-**Open** (tests/known_issues/test_handover_stalls.py). A connected member that neither declines nor sends updates still completes the
+**Open** (tests/known_issues/test_handover_stalls.py). The loop remains; 0.3.0 stalls there without elections. A connected member that neither declines nor sends updates still completes the
 leader's quorum. No fix was tried. Ranking by the members of recent versions was rejected: a hostile member could
 answer quickly, leave the leader, and so cause an election although slower members complete the quorum. Ranking by the leader's own
 timers would depend on the role again.

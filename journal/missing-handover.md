@@ -19,8 +19,8 @@ both cases.
 silent.
 
 **An independent model tester's check of this fix.** A member that had declined the job still counted towards the
-quorum, so the leader kept its role. The leader then left those out
-(`test_member_that_has_declined_does_not_complete_the_leaders_quorum`), but followers did not, which caused
+quorum, so the leader kept its role. The leader now leaves those out
+(`test_member_that_has_declined_does_not_complete_the_leaders_quorum`). Followers do not know the declines, which can cause
 [endless handovers](decline-handover-loop.md).
 
 **The successor needed a direct link.** An independent model tester let a large holder reach only replica B, and cut the link

@@ -21,7 +21,7 @@ blocked leader, 23 stopped commits despite an electable, unimpaired replica befo
 **Open** (tests/known_issues/test_handover_stalls.py). Both also occur without this fix.
 
 - If all followers are impaired, a blocked leader that they need for a commit is not replaced. Operators' writes then wait too.
-- With a disk that takes 4 to 12 s per sync, elections can repeat while the fault lasts, with commits between them. An impaired leader
+- With a disk that takes 4 to 12 s per sync, elections can repeat while the fault lasts. With real processes, at most one version committed in 80 s, as with 0.3.0. An impaired leader
   resigns to a replica whose election needs the slow disk, and an impaired replica wins first. The property test found it in 27 of 250
   partitions of five replicas, the same ones with and without the fix. Three linked replicas show it if the slow one is the only
   unimpaired one. No fix was tried.

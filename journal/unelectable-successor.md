@@ -42,3 +42,8 @@ A direct handover waits for a few ticks of probes, and an indirect one for two e
   it needs no impairment, and predates da542ba. A fix needs replication without a leader.
 - A replica that restarts without a link to the leader has no committed roster, so it reports no members and is never chosen.
   A fix needs reports that identify members without the roster's indexes. It was not attempted.
+
+**Also open: a flapping link.** An independent model tester took the successor's only link down for 2 s of every 6 s. With three replicas,
+26 and 37 versions committed in 80 s, with gaps of up to 20 s, against 69 with 0.3.0; with five, 18 against 67 before the indirect handover. That handover has no
+backoff. It stays, because without it a job can wait for ever. Untried: a backoff after each short term
+(tests/known_issues/test_handover_stalls.py).

@@ -3,7 +3,6 @@ from hypothesis import strategies as st
 
 from fedauc.coordinator.expected_quorum import ExpectedQuorum
 from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health, MemberBits, pack_bits
-from fedauc.rounds.report_collector import MAX_DELAY_SECONDS
 from tests.rounds.harness import System
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}
@@ -76,7 +75,7 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
         first, second = (len(names) <= 3 and "a" not in names for names in absences)
         members = [ROSTER.keys() - names for names in absences]
         expected = [second and not first, first and not second]
-        assert run_intervals(create_replicas(quorum.rank_members), members) == expected
+        assert run_intervals(create_replicas(quorum.is_quorum), members) == expected
 
     check_absences()
     system.send_updates()
@@ -86,9 +85,8 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
 def test_member_that_has_declined_does_not_complete_the_leaders_quorum():
     system = System([(50, 200)] * 10)
     system.start_job()
-    rank_members, members = ExpectedQuorum(system.coordinator).rank_members, ["abcdefg", ROSTER]
-    assert run_intervals(create_replicas(rank_members), members) == [False, False]
+    is_quorum, members = ExpectedQuorum(system.coordinator).is_quorum, ["abcdefg", ROSTER]
+    assert run_intervals(create_replicas(is_quorum), members) == [False, False]
     system.members[0].session.decline_job(1, "column 'label' is missing")
     system.run_until_idle()
-    system.run_until_idle(MAX_DELAY_SECONDS)
-    assert run_intervals(create_replicas(rank_members), members) == [True, False]
+    assert run_intervals(create_replicas(is_quorum), members) == [True, False]

@@ -1,12 +1,7 @@
-"""The running job's quorum as committed state predicts it, so that followers can judge it too.
-
-The result must not depend on the replica's role: a replica that is unreachable only while it leads
-would receive the leadership back after each handover.
-"""
+"""The running job's quorum as committed state predicts it, so that followers can judge it too."""
 
 import numpy as np
 
-from fedauc.coordinator.health import pack_bits
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job
 from fedauc.rounds.coordinator import Coordinator
@@ -15,21 +10,9 @@ from fedauc.rounds.quorum import Quorum
 
 class ExpectedQuorum:
     def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
         self._state, self._archive = coordinator.state, coordinator.archive
         self._cached: tuple[int, Quorum] | None = None  # With the applied index.
-
-    def rank_members(self, member_bits: int) -> int:
-        """Return 0 for no quorum, 1 for one that needs members that have declined, and else 2.
-
-        A member may have resumed since its decline, which only the next version shows.
-        """
-        if not self.is_quorum(member_bits):
-            return 0
-        if not (names := self._state.declined_members):
-            return 2
-        roster = self._state.roster
-        declined_bits = pack_bits(index for index, item in enumerate(roster) if item.name in names)
-        return 1 + self.is_quorum(member_bits & ~declined_bits)
 
     def is_quorum(self, member_bits: int) -> bool:
         """Bit i stands for the member with roster index i. Without a running job, return False."""
@@ -44,6 +27,10 @@ class ExpectedQuorum:
         member_count = len(quorum.is_member)
         data = member_bits.to_bytes(max(member_bits.bit_length(), member_count) // 8 + 1, "little")
         is_set = np.unpackbits(np.frombuffer(data, np.uint8), count=member_count, bitorder="little")
+        if declines := self._coordinator.get_job_status(
+            job
+        ).declined_members:  # Only on the leader.
+            is_set[[item.name in declines for item in self._state.roster[:member_count]]] = 0
         return quorum.find_shortfall(is_set.astype(np.bool_)) is None
 
     def _create_quorum(self, job: Job) -> Quorum:

@@ -51,10 +51,10 @@ class _Report:
 
 class Health:
     def __init__(
-        self, broadcast: Callable[[bytes], None], rank_members: Callable[[int], int]
+        self, broadcast: Callable[[bytes], None], is_quorum: Callable[[int], bool]
     ) -> None:
-        """`rank_members` is `ExpectedQuorum.rank_members`, which is 0 if no job runs."""
-        self._broadcast, self._rank_members = broadcast, rank_members
+        """`is_quorum` takes a bit set of members, and is false if no job runs."""
+        self._broadcast, self._is_quorum = broadcast, is_quorum
         self._reports: dict[int, _Report] = {}
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
@@ -95,14 +95,11 @@ class Health:
     def _describe_missing_members(self, own_bits: int, peer_bits: int, roster_bits: int) -> str:
         """Return an empty text if the members that only the peer has are too few to matter."""
         missing_count = (peer_bits & ~own_bits).bit_count()
-        if not missing_count:
-            return ""
-        own_rank, peer_rank = self._rank_members(own_bits), self._rank_members(peer_bits)
-        if own_rank > peer_rank:
+        if not missing_count or self._is_quorum(own_bits) > self._is_quorum(peer_bits):
             return ""
         if 2 * missing_count > roster_bits.bit_count():
             return "most members"
-        if peer_rank > own_rank:
+        if self._is_quorum(peer_bits) > self._is_quorum(own_bits):
             return "members that the quorum needs"
         return ""
 

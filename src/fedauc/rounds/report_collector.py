@@ -34,7 +34,6 @@ class ReportCollector:
         self._newest: dict[_Key, DataReport | Decline] = {}
         self._unrecorded: dict[_Key, DataReport | Decline] = {}
         self._deferred_keys: set[_Key] = set()  # Their newest message needs a reserved record.
-        self._declined_members: set[str] = set()  # They have a `Decline` in `_newest`.
         self._recorded_counts: Counter[_Key] = Counter()
 
     def add_message(self, name: str, message: DataReport | Decline, now: float) -> None:
@@ -42,8 +41,6 @@ class ReportCollector:
         if message.job_id != self.job_id or message == self._newest.get(key):
             return
         self._newest[key] = message
-        if isinstance(message, Decline):
-            self._declined_members.add(name)
         if self._recorded_counts[key] < MAX_RECORDED_MESSAGES - RESERVED_MESSAGE_COUNT:
             self._unrecorded[key] = message
             self.deadline = min(self.deadline, now + MAX_DELAY_SECONDS)
@@ -54,20 +51,17 @@ class ReportCollector:
         self, record: VersionCommitted | JobAborted, roster: Sequence[Enrollment]
     ) -> None:
         """Pass the deferred messages that must precede `record` in the log to `create_record`."""
-        if not (self._deferred_keys or self._declined_members):
+        if not self._deferred_keys:
             return
         is_final = isinstance(record, JobAborted) or record.snapshot.is_final
         updates = [] if isinstance(record, JobAborted) else record.updates
         updated_names = {roster[update.member_index].name for update in updates}
-        for name in self._declined_members & updated_names:
-            # The update ends the decline, so an equal one that follows must be recorded again.
-            del self._newest[name, Decline]
-            self._deferred_keys.discard((name, Decline))
-        self._declined_members -= updated_names
         for key in sorted(self._deferred_keys, key=lambda key: (key[0], key[1].__name__)):
             has_update = key[0] in updated_names
             remaining_count = MAX_RECORDED_MESSAGES - self._recorded_counts[key]
-            if (is_final and remaining_count) or (has_update and remaining_count > 1):
+            if has_update and key[1] is Decline:  # The update ends the decline.
+                self._deferred_keys.remove(key)
+            elif (is_final and remaining_count) or (has_update and remaining_count > 1):
                 self._deferred_keys.remove(key)
                 self._unrecorded[key] = self._newest[key]
 

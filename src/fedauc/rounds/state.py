@@ -58,7 +58,6 @@ class ReplicatedState(msgspec.Struct):
     manual_promotions: list[ManualPromotion] = []
     report_indexes: list[int] = []  # The log indexes of the newest job's `MembersReported`.
     members_with_new_data: set[str] = set()  # In the newest job.
-    declined_members: set[str] = set()  # In the newest job, until a version has their update.
     # Each member's newest declaration in a finished job, unless it was empty or was revoked.
     usual_row_counts: dict[int, tuple[int, int]] = {}
 
@@ -105,7 +104,6 @@ class ReplicatedState(msgspec.Struct):
                 self.members_with_new_data.update(
                     name for name, report in record.reports.items() if report.has_new_data
                 )
-                self.declined_members.update(record.declines)
                 self.report_indexes.append(self.applied_index)
                 self._update_job()
             case VersionPromoted():
@@ -164,7 +162,7 @@ class ReplicatedState(msgspec.Struct):
             ignored_columns=record.feature_spec.ignored_columns,
         )
         self.jobs.append(job)
-        self.members_with_new_data, self.declined_members, self.report_indexes = set(), set(), []
+        self.members_with_new_data, self.report_indexes = set(), []
         self.chunk_indexes = dict(record.chunk_indexes) if isinstance(record, JobStarted) else {}
         self.snapshot_index = self.applied_index
         self.pool_indexes = {}
@@ -177,10 +175,6 @@ class ReplicatedState(msgspec.Struct):
             )
         self._require_running_job(record.job_id)
         self.accepted.update({update.member_index: update for update in record.updates})
-        if self.declined_members:
-            self.declined_members -= {
-                self.roster[item.member_index].name for item in record.updates
-            }
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         self.version_index = self.snapshot_index = self.applied_index
         if isinstance(record, VersionCommitted):
