@@ -103,3 +103,13 @@ def test_zeroed_runs_of_equal_length_are_refused(tmp_path, width):
             end = len(data) - 2 - index * row_bytes
             damaged[end - run_bytes : end] = bytes(run_bytes)
         assert "NUL" in read_rows(tmp_path / "rows.csv", bytes(damaged)), seed
+
+
+@pytest.mark.parametrize("line_count", [2, 3, 6])
+@pytest.mark.parametrize("gap_row_count", [1, 2, 20])
+def test_escaped_final_quote_of_a_multiline_cell_joins_no_rows(tmp_path, line_count, gap_row_count):
+    first_note = "Order:\n" * (line_count - 1) + 'Samsung TV 32"'
+    notes = [first_note, *["refund"] * gap_row_count, 'Monitor 27"']
+    rows = [[f"t{index}", "1.5", "Book", "Bonn", note] for index, note in enumerate(notes)]
+    actual = read_rows(tmp_path / "rows.csv", format_escaped_csv(rows))
+    assert isinstance(actual, str) or len(actual) == len(rows)

@@ -124,14 +124,16 @@ def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | 
 
 
 def _starts_with_escaped_row(lines: list[bytes], delimiter: bytes, column_count: int) -> bool:
-    """Return whether the first line is a row with backslash escapes, and more rows follow it.
+    """Return whether the first backslash escape is in the last line of a row, and more rows follow.
 
     Two lines of the header's length may be one valid row, so they also need a column of numbers.
     """
-    if b'\\"' not in lines[0]:
+    stop = next((index for index, line in enumerate(lines, 1) if b'\\"' in line), None)
+    if stop is None:
         return False
+    lines = [b"\n".join(lines[:stop]), *lines[stop:]]
     row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, True)
-    match = row_pattern.match(lines[0] + b"\n")
+    match = row_pattern.fullmatch(lines[0] + b"\n")
     if not match or match.lastgroup not in _ESCAPED_READINGS:
         return False
     first_lines = islice(filter(bytes.strip, lines), 3)
