@@ -9,7 +9,8 @@
   within members, and an AUC of .545 against .611 with `sum_noise = 0` (.485 against .603 with `reference_fraction = 0`). Its batches have few distinct rows, so they count as short and lose weight.
   All members then weigh about the same in both classes, which removes the signal of a column that differs between members.
   Generated coarse tables whose members have one distribution lost at most .003.
-- **Still open.** `tests/known_issues/test_frequent_legitimate_rows.py`, `test_frequent_fraud_rows.py` and `test_coarse_columns.py`.
+- **Fix for jobs with step rows.** The first of the partial results below; the next table precedes it. Tests: `tests/training/test_coarse_columns.py` and `test_frequent_fraud_rows.py`.
+- **Still open** with `reference_fraction = 0`. `tests/known_issues/test_frequent_legitimate_rows.py`, `test_frequent_fraud_rows.py` and `test_coarse_columns.py`.
 
 | AUC, mean (worst) of five seeds, in one process | Default | `sum_noise = 0` |
 |---|---|---|
