@@ -36,3 +36,7 @@
   The fares stay at .857, and six other public tables change by -.001 to +.002 (three seeds). It has no effect with `reference_fraction = 0`.
 - **A short batch keeps its weight.** `labour` has .607, and .600 with `reference_fraction = 0` (three seeds). But one member could then raise everyone's noise.
   A limit relative to the other members' row weights is untried.
+
+**A test became an expected failure again.** With the distinct rows' weight, `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise`
+gives .55 against its limit of .5. Two independent model reviewers found that it had passed only for its seed: seeds 0 to 7 gave .41 to .85, with a mean of .67 before
+the change and .68 after. Its limit and seed are unchanged in `tests/known_issues/test_false_pattern_seeds.py`.
