@@ -1,6 +1,7 @@
 # A model file misjudged tables that its version judged correctly
 
 - **Found by:** an independent tester of [lineage-digests-reveal-rows.md](lineage-digests-reveal-rows.md), which caused all three.
+- **Partly undone** by [unchanged-tables-refused.md](unchanged-tables-refused.md): the second fix, and ways 2 and 3 below. The counts here precede that.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -127,3 +127,31 @@ def test_members_model_recognizes_few_shared_fraud_rows_without_tags(tmp_path):
     spec = create_member_spec(read_table(tmp_path, old).spec)
     shared = old.filter(old["label"])[:30]
     assert count_excluded_rows(spec, pa.concat_tables([shared, create_rows(1, 2)])) > 0
+
+
+@pytest.mark.parametrize("has_empty_cells", [False, True])
+def test_monotonic_functions_with_missing_cells_make_no_key_public(tmp_path, has_empty_cells):
+    generator = np.random.default_rng(0)
+    amounts = generator.lognormal(3.5, 1, 10_000).round(2)
+    values = [(1.08 * amounts).round(2), 0.25 + 0.029 * amounts, -amounts, 1 / amounts]
+    values += [np.log1p(amounts), (amounts - 55) / 70]
+    columns = {
+        f"x{index}": pa.array(item, mask=generator.random(len(item)) < 0.03 * has_empty_cells)
+        for index, item in enumerate(values)
+    }
+    columns |= {"amount": amounts, "hour": generator.integers(0, 24, len(amounts))}
+    table = pa.table(columns | {"label": generator.random(len(amounts)) < 0.05})
+    spec = export_spec(tmp_path, read_table(tmp_path, table).spec)
+    assert not any(item.keys for item in spec.split.tables[0].classes)
+
+
+@pytest.mark.parametrize("has_empty_cells", [False, True])
+def test_monotonic_functions_in_later_rows_make_no_key_public(tmp_path, has_empty_cells):
+    generator = np.random.default_rng(0)
+    amounts = generator.lognormal(3.5, 1, 10_000).round(2)
+    is_empty = np.arange(len(amounts)) < 4200 * has_empty_cells
+    columns = {f"x{power}": pa.array(amounts**power, mask=is_empty) for power in range(2, 8)}
+    columns |= {"amount": amounts, "hour": generator.integers(0, 24, len(amounts))}
+    table = pa.table(columns | {"label": generator.random(len(amounts)) < 0.05})
+    spec = export_spec(tmp_path, read_table(tmp_path, table).spec)
+    assert not any(item.keys for item in spec.split.tables[0].classes)

@@ -8,12 +8,17 @@ import pytest
 
 from fedauc.data import sketches
 from fedauc.errors import FedaucError
-from tests.data.support import replace_column
 from tests.data.test_lineage import read_table
 from tests.data.test_lineage_histories import scale_columns
-from tests.data.test_model_file_lineage import change_rows, create_window, try_count_excluded_rows
+from tests.data.test_model_file_lineage import (
+    change_rows,
+    create_day,
+    create_window,
+    try_count_excluded_rows,
+)
 from tests.data.test_public_sketches import create_rows, export_spec
 from tests.data.test_row_identifiers import count_excluded_rows
+from tests.data.test_unchanged_tables import create_card_day
 
 EXPECTED_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="digests of so few values would reveal the rows"
@@ -39,8 +44,16 @@ def test_few_shared_legitimate_rows_of_a_narrow_table_are_recognized(tmp_path, i
 
 
 @pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
-def test_changed_fraud_rows_in_a_window_without_timestamps_are_not_measured(tmp_path, is_file):
-    old, new = (create_window(0, day, 4).drop_columns("created_at") for day in (0, 2))
+@pytest.mark.parametrize(("seed", "column_count"), list(enumerate([2, 4, 5])))
+@pytest.mark.parametrize("first_day", [0, 2])
+@pytest.mark.parametrize("dropped_columns", [[], ["created_at"]])
+def test_changed_fraud_rows_are_not_measured(
+    tmp_path, seed, column_count, first_day, dropped_columns, is_file
+):
+    old, new = (
+        create_window(seed, day, column_count).drop_columns(dropped_columns)
+        for day in (0, first_day)
+    )
     spec = read_table(tmp_path, old).spec
     spec = export_spec(tmp_path, spec) if is_file else spec
     assert try_count_excluded_rows(spec, change_rows(new, new["label"].to_numpy())) is None
@@ -64,11 +77,37 @@ def test_sketch_without_public_masks_detects_changed_rows(tmp_path, monkeypatch,
     assert try_count_excluded_rows(spec, change_rows(table)) is None
 
 
-@pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
-def test_new_fraud_rows_in_the_period_of_a_shared_table_are_accepted(tmp_path, is_file):
-    old, other = (create_window(seed, 0, 4) for seed in range(2))
-    other = replace_column(other, "id", 10**9 + np.arange(len(other))).filter(other["label"])
-    spec = read_table(tmp_path, old).spec
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no key lacks the changed column")
+@pytest.mark.parametrize("is_file", [False, True])
+def test_few_changed_rows_of_one_continuous_column_are_not_measured(tmp_path, is_file):
+    spec = read_table(tmp_path, table := create_window(4, 0, 1)).spec
     spec = export_spec(tmp_path, spec) if is_file else spec
-    table = pa.concat_tables([old.filter(~old["label"].to_numpy()), other.select(old.column_names)])
-    assert try_count_excluded_rows(spec, table) is not None
+    is_changed = np.random.default_rng(4).random(len(table)) < 0.15
+    assert try_count_excluded_rows(spec, change_rows(table, is_changed)) is None
+
+
+@pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+def test_changed_rows_with_only_sorted_columns_unchanged_are_not_measured(tmp_path, is_file):
+    spec = read_table(tmp_path, table := create_day(0, 0, 1)).spec
+    spec = export_spec(tmp_path, spec) if is_file else spec
+    assert try_count_excluded_rows(spec, change_rows(table)) is None
+
+
+@pytest.mark.parametrize("is_file", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize(
+    ("seed", "first_day", "column"),
+    [*((*case, "booking_key") for case in enumerate([0, 2, 4, 4])), (2, 4, "id")],
+)
+def test_split_column_finds_changed_rows(tmp_path, seed, first_day, column, is_file):
+    old, new = (
+        create_window(seed, day, 4).rename_columns({"id": column}) for day in (0, first_day)
+    )
+    spec = read_table(tmp_path, old, split_column=column).spec
+    spec = export_spec(tmp_path, spec) if is_file else spec
+    assert try_count_excluded_rows(spec, change_rows(new))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the card's columns form a key")
+def test_recurring_cards_with_a_key_of_card_columns_are_no_shared_rows(tmp_path):
+    old, new = (create_card_day(day, np.arange(3000), ("credit_limit", "income")) for day in (0, 1))
+    assert try_count_excluded_rows(read_table(tmp_path, old, split_column="card_id").spec, new) == 0

@@ -97,14 +97,8 @@ def create_identifier_sketches(
     features = set(map(normalize_column_name, table.spec.column_names))
     names = map_column_names(table.batches[0])
     sketches: dict[bool, IdentifierSketch] = {}
-    columns = list_identifier_candidates(names[key] for key in sorted(names.keys() - features))
-    candidates = [(column, not _is_transaction_id(column)) for column in columns]
-    if rule.split_column and not list_identifier_candidates([rule.split_column]):
-        hashes = np.concatenate([hash_identifiers(b, rule.split_column) for b in table.batches])
-        if len(np.unique_counts(hashes).counts) >= MIN_DISTINCT_SHARE * len(hashes):
-            candidates.append((rule.split_column, False))
-    for column, is_timestamp in candidates:
-        if is_timestamp not in sketches:
+    for column in list_identifier_candidates(names[key] for key in sorted(names.keys() - features)):
+        if (is_timestamp := not _is_transaction_id(column)) not in sketches:
             hashes = hash_row_identifiers(table, rows, column)
             indexes = np.unique(hashes, return_index=True)[1]  # Their order hides that of the rows.
             indexes = indexes[hashes[indexes] != 0]

@@ -19,7 +19,6 @@ from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.id_matches import (
     MIN_AGREEING_COLUMN_COUNT,
-    MIN_LIKELIHOOD_RATIO,
     MIN_Z_SCORE,
     IdMatches,
     count_remainders,
@@ -79,7 +78,6 @@ MIN_TAG_MATCH_COUNT = 2
 MIN_TAG_MATCH_RATIO = 0.5
 # Unrelated rows agree in all their bits of a column with a probability of at most 0.75 ** 48.
 MIN_CELL_MATCH_COUNT = 48
-MIN_WHOLE_TABLE_SHARE = 0.98  # Of the sampled legitimate rows, in a table that is wholly shared.
 _FILTER_SIZE = 1 << 22
 
 
@@ -200,8 +198,6 @@ class RowTracer:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
             is_sketched |= self._is_sketched[result.rule_hashes[rule][1] % _FILTER_SIZE]
-        if self._shortened_ids:  # For `_has_replaced_fraud_rows`.
-            is_sketched |= labels
         for column in self._time_columns:
             result.hours[column] = hours = np.full(len(batch), np.nan)
             hours[is_sketched] = read_hours(batch.take_rows(np.flatnonzero(is_sketched)), column)
@@ -310,61 +306,7 @@ class RowTracer:
         )
         overlaps = [result.has_overlap for result in results if result.has_overlap is not None]
         has_hidden_rows = any(result.has_hidden_rows for result in results)
-        if identified.has_overlap and any(item.modulus for item in table.sketch.identifiers):
-            has_hidden_rows |= self._has_replaced_rows(table)
         return _Evidence(any(overlaps) if overlaps else None, has_hidden_rows)
-
-    def _has_replaced_rows(self, table: TrainedTable) -> bool:
-        """Return whether a shared table lacks sampled rows that it has not merely dropped."""
-        sketched = self._get_sketched_rows(table.rules[0])
-        if sketched is None or table.rules[0].split_column in self._id_columns:
-            return False
-        digests = sketched.hashes % DIGEST_MODULUS  # Of both classes, because labels may change.
-        classes = table.sketch.classes
-        matches = {c.is_fraud: np.isin(decode_digests(c.digests), digests) for c in classes}
-        shares = [1 - matches[item.is_fraud].mean() for item in classes]
-        missing_share = float(np.average(shares, weights=[item.row_count for item in classes]))
-        return self._has_ids_of_missing_rows(table, missing_share) or (
-            len(matches) == 2
-            and self._has_replaced_fraud_rows(table, matches[True], matches[False])
-        )
-
-    def _has_ids_of_missing_rows(self, table: TrainedTable, missing_share: float) -> bool:
-        """Return whether all shortened digests match, which a drop of those rows would prevent."""
-        items = [item for item in table.sketch.identifiers if item.column in self._identifiers]
-        log_probability = 0.0
-        for item in items:
-            hashes, stored = self._identifiers[item.column], decode_digests(item.digests)
-            is_unused = count_remainders(hashes, item) == 0
-            if is_unused[stored].any():
-                return False
-            # Other rows may have a dropped row's timestamp or row number.
-            if not item.is_timestamp and (len(items) > 1 or not has_row_numbers(hashes)):
-                log_probability = len(stored) * np.log1p(-missing_share * is_unused.mean())
-        return bool(log_probability < -np.log(MIN_LIKELIHOOD_RATIO))
-
-    def _has_replaced_fraud_rows(self, table: TrainedTable, fraud: Mask, legitimate: Mask) -> bool:
-        """Return whether fraud rows are missing, and others are in their period.
-
-        A model file cannot tell those from changed rows, because its IDs are not linked to a class.
-        `fraud` and `legitimate` mark the sampled rows that are present.
-        """
-        has_period = any(i.hours and i.column in self._hours for i in table.sketch.identifiers)
-        if not has_period and legitimate.mean() < MIN_WHOLE_TABLE_SHARE:
-            return False  # The days that a window has lost and gained may both have more fraud.
-        missing_share = legitimate.mean() - fraud.mean()
-        variance = np.r_[fraud, legitimate].var() * (1 / len(fraud) + 1 / len(legitimate))
-        rows = np.flatnonzero(self._labels)
-        row_count = count_distinct(
-            self._row_digests[table.rules[0]][rows[self._mark_rows_in_period(table, rows)]]
-        )
-        old_count = next(item.row_count for item in table.sketch.classes if item.is_fraud)
-        added_share = row_count / old_count - fraud.mean()
-        return bool(
-            missing_share > MIN_Z_SCORE * np.sqrt(variance)
-            and missing_share / 2 < added_share
-            and (not has_period or added_share < 2 * missing_share)  # Else the source is another.
-        )
 
     def _match_identifiers(
         self, table: TrainedTable, is_trained: Mask
@@ -489,10 +431,10 @@ class RowTracer:
         # In a sorted column, equal row numbers of unrelated tables have nearly the same values.
         is_agreeing = matches.mark_agreeing_columns(recurring_share)
         has_overlap = is_agreeing.sum() >= MIN_AGREEING_COLUMN_COUNT and (
-            is_trusted or (is_agreeing & ~matches.is_sorted).any()
+            is_stable or (is_agreeing & ~matches.is_sorted).any()
         )
         if not has_overlap and (is_trusted or is_split_column):
-            has_overlap = matches.has_shared_rows(~matches.is_sorted | is_trusted & is_split_column)
+            has_overlap = matches.has_shared_rows(~matches.is_sorted)
         return (
             _Evidence(True, matches.has_hidden_rows(is_agreeing))
             if has_overlap

@@ -54,6 +54,7 @@ MAX_PUBLIC_KEY_PROBABILITY = 2.0**-56
 # The same for a whole row's tags, which give its ID to whoever has inverted its one 40-bit digest.
 MAX_PUBLIC_ROW_PROBABILITY = 2.0**-48
 MAX_RANK_CORRELATION = 0.99  # Above this, one column may be computed from the other.
+MIN_CORRELATION_ROW_COUNT = 32  # In fewer common rows, two columns may be correlated by chance.
 MAX_COLLISION_RATIO = 4  # Of a key's equal pairs to those that independent columns would have.
 
 Mask = NDArray[np.bool_]
@@ -77,8 +78,9 @@ def create_table_sketch(
     row_digests = whole_row_hashes % DIGEST_MODULUS
     identifiers = create_identifier_sketches(table, rule, row_digests, is_reference)
     columns = [identifier.column for identifier in identifiers]
-    first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
-    groups = _group_correlated_columns(table, rule, np.sort(first_rows))
+    step = len(row_digests) // DISTINCT_SAMPLE_ROW_COUNT + 1  # A column may be empty in old rows.
+    spread_rows = step * np.unique(row_digests[::step], return_index=True)[1]
+    groups = _group_correlated_columns(table, rule, np.sort(spread_rows))
     fraud, legitimate = (
         _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns, groups)
         for is_fraud in (True, False)
@@ -95,6 +97,7 @@ def create_table_sketch(
         may_be_card = is_minimal or _has_dependent_columns(legitimate.cells[mask], pair_rates[mask])
         fraud_keys.append((mask, 1.0 if may_be_card else MAX_RECURRING_FRAUD_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
+    first_rows = np.unique(row_digests[:DISTINCT_SAMPLE_ROW_COUNT], return_index=True)[1]
     cells = _hash_sample(table, rule, first_rows, KEY_IGNORED_BIT_COUNT)
     # Text and discrete numbers tell a card's transactions apart, and are rarely recomputed.
     is_discrete = ~is_numeric | (np.array(list(map(count_distinct, cells))) <= MAX_LEVEL_COUNT)
@@ -202,10 +205,15 @@ def _group_correlated_columns(
         is_number = ~np.isnan(values)
         ordered = np.sort(values := values[is_number])
         sums = ordered.searchsorted(values) + ordered.searchsorted(values, "right")
-        column_ranks[is_number] = sums - len(values)  # Their mean is 0.
-        column_ranks /= max(float(np.linalg.norm(column_ranks)), 1)
+        column_ranks[is_number] = sums  # Positive, so that 0 marks an empty cell.
+    # Each pair of columns is compared in the rows in which both have a number.
+    is_present = np.sign(ranks)
+    counts, totals = is_present @ is_present.T, ranks @ is_present.T
+    covariances = counts * (ranks @ ranks.T) - totals * totals.T
+    variances = counts * (ranks**2 @ is_present.T) - totals**2
+    is_correlated = covariances**2 > MAX_RANK_CORRELATION**2 * variances * variances.T
     groups = np.arange(len(ranks))
-    for first, second in np.argwhere(np.triu(abs(ranks @ ranks.T) > MAX_RANK_CORRELATION, 1)):
+    for first, second in np.argwhere(is_correlated & (counts >= MIN_CORRELATION_ROW_COUNT)):
         groups[groups == groups[second]] = groups[first]
     return groups
 
