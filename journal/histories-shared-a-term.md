@@ -25,4 +25,5 @@ a given term with a probability of at most 10^-8.
 `test_entry_of_a_copied_backup_is_never_read_as_committed`.
 
 **Cost.** After a `recover`, the difference of two terms no longer counts elections, and of two simultaneous candidates
-the one with the higher term deposes the other. A damaged header at a change of term needs more headers from a peer.
+the one with the higher term deposes the other. A damaged header at a change of term made every earlier entry a gap, which
+[could block its repair](repair-waited-after-recover.md).

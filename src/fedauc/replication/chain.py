@@ -8,7 +8,7 @@ So the last entry defines the log, and an earlier entry belongs to it only with 
 - An entry that follows it through such links records it as committed.
 
 An entry without a proof becomes a gap. It stays on disk as the gap's `candidate`, until a peer's
-header confirms or replaces it.
+header confirms or replaces it, or the repair of a later header supplies the proof.
 """
 
 from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, Header, Record, create_gap

@@ -388,8 +388,30 @@ class LogStore:
 
     def _queue_header_repair(self, first_index: int, index: int) -> None:
         # Consecutive gaps are filled in order, because each record starts where the last one ends.
-        if index == first_index or not self.is_gap(index - 1):
+        # A lost header after a candidate is requested too, because it may prove that candidate.
+        if (
+            index == first_index
+            or not self.is_gap(index - 1)
+            or (self.get_stored_header(index - 1) and not self.get_stored_header(index))
+        ):
             self._mark_damaged(index, "header")
+
+    def _relink_predecessors(self, header: Header) -> None:
+        """Link the gaps before the proven `header` again, as a start would."""
+        start_index, successor = header.entry_index, Record(header, 0)
+        while self.is_gap(start_index - 1):
+            first_index, gap = self.locate_record(start_index - 1)
+            if (successor := chain.link_record(gap, successor)) == gap:
+                break
+            self._replace_record(first_index, successor)
+            start_index -= 1
+        for index in range(start_index, header.entry_index):
+            if not self.is_gap(index):
+                self.damaged_parts.pop((index, "header"), None)
+            if self.is_gap(index) or index > self.durable_index:
+                self.scrub_entry(index)
+            else:
+                self.unverified_index = max(self.unverified_index, index)
 
     def _replace_record(self, first_index: int, record: Record) -> None:
         """Replace a gap in memory."""
@@ -400,6 +422,11 @@ class LogStore:
 
     def _fill_gap(self, first_index: int, header: Header) -> None:
         index = header.entry_index
+        if header.previous_term:  # A header of format 1 or 2 proves no predecessor.
+            self._relink_predecessors(header)
+        if index > first_index and self.is_gap(index - 1):
+            del self.damaged_parts[index, "header"]  # Requested again once its offset is known.
+            return
         segment_records = self._sealed_records_with_gaps.get(first_index, self._active_records)
         offset = records.get_end_offset(segment_records[: index - first_index])
         record = segment_records[index - first_index].stored_record
