@@ -132,6 +132,41 @@ def test_discarded_history_shares_no_term_and_gets_no_quorum(seed):
     check_returning_replicas(seed)
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
+    cluster = ScriptedCluster(3, seed)
+    scheduler, checker = cluster.scheduler, cluster.checker
+    cluster.override_recovery(1)
+    scheduler.run_for(8)
+    cluster.read_from_all(cluster.commit_entry(b"common"))
+    scheduler.run_for(1)
+    checker.check_election = checker.check_commit = lambda *_: None
+    cluster.isolate_replica(0)
+    for replica_id in (1, 2):
+        stop_and_override(cluster, replica_id, clock_offset_seconds=86_400)
+    cluster.start_all_replicas()
+    old_leader = cluster.processes[find_live_leader(cluster, (1, 2))]
+    scheduler.run_for(3)
+    old_leader.pause()
+    replaced_id = 3 - old_leader.replica_id
+    cluster.replace_disk(replaced_id, {})
+    scheduler.run_for(1)
+    cluster.isolate_replica(old_leader.replica_id)
+    cluster.start_replica(replaced_id)
+    scheduler.run_for(6)
+    cluster.override_recovery(replaced_id)
+    live_ids = {0, replaced_id}
+    find_live_leader(cluster, live_ids)
+    scheduler.run_for(3)
+    assert old_leader.store.metadata.term > cluster.get_status(0).term
+    for replica_id in cluster.processes:
+        stop_on_storage_error(cluster, replica_id)
+    cluster.intercept = None
+    old_leader.resume()
+    scheduler.run_for(15)
+    assert cluster.processes.keys() == live_ids
+
+
 @pytest.mark.parametrize("workload_name", ["log", "files"])
 @pytest.mark.parametrize("seed", range(10))
 def test_fault_schedule_with_the_terms_that_follow_an_override(monkeypatch, workload_name, seed):
