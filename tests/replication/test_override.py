@@ -148,6 +148,9 @@ def test_status_names_the_other_history_after_all_replicas_restart():
     cluster.start_all_replicas()
     cluster.scheduler.run_for(5)
     assert "replicas [2] have a history without" in cluster.get_status(0).detail
+    cluster.stop_replica(2)
+    cluster.scheduler.run_for(10)
+    assert "have a history without" not in cluster.get_status(0).detail
 
 
 def roll_back_to_override(is_third_replica_informed):

@@ -11,9 +11,11 @@ def describe_unavailability(
     state: ReplicaState, leader: Leader | None, follower: Follower | None
 ) -> str:
     """Return an empty string if there is none."""
-    if state.leader_id is None and state.diverged_peer_ids:
+    reachable = state.get_reachable_replicas(4 * state.election_timeout_seconds)
+    diverged_ids = sorted(state.diverged_peer_ids.intersection(reachable))
+    if state.leader_id is None and diverged_ids:
         return (
-            f"after `fedauc recover`, replicas {sorted(state.diverged_peer_ids)} have a history "
+            f"after `fedauc recover`, replicas {diverged_ids} have a history "
             f"without this replica's committed entry {state.store.commit_index}. Stop the replicas "
             "of one history, and move their log directories away"
         )
@@ -29,7 +31,6 @@ def describe_unavailability(
     if state.store.damaged_parts:
         index, part = next(iter(state.store.damaged_parts))
         detail = f"waiting for a peer's copy of the damaged {part} of entry {index}"
-        reachable = state.get_reachable_replicas(4 * state.election_timeout_seconds)
         missing_ids = [key for key in state.peer_ids if key not in reachable]
         if leader and missing_ids and index > state.store.commit_index:
             detail += (
