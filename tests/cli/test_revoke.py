@@ -36,6 +36,13 @@ def enroll_member(cluster, name):
     return load_member_config(cluster.directory / "members" / name).credentials.identity.serial
 
 
+def list_name_serials(directory, role, name):
+    """Return the serials of the name's certificates, and of a cutoff at the last issue time."""
+    certificates = load_roster(directory / "operator").list_certificates(role, name)
+    range_serials = list_cutoff_serials(role, name, certificates[-1].identity.issue_time_ms)
+    return [*(item.identity.serial for item in certificates), *range_serials]
+
+
 def publish_roster(cluster):
     """Return the names of a new job's members."""
     cluster.client.cancel_job(cluster.submit_job(rounds=1000).job_id)
@@ -99,18 +106,35 @@ def test_submission_with_a_stale_roster_keeps_the_newer_ceilings(cluster):
 def test_revocation_keeps_a_replacement_that_is_enrolled_while_it_waits(
     tmp_path, monkeypatch, role, name
 ):
-    def enroll_replacement(*_):
+    def enroll_replacement(_):
         enroll_applicants(tmp_path, [Applicant(role, name)])
-        certificates = load_roster(tmp_path / "operator").list_certificates(role, name)
-        range_serials = list_cutoff_serials(role, name, certificates[-1].identity.issue_time_ms)
-        return [*(item.identity.serial for item in certificates), *range_serials]
 
     create_deployment(tmp_path, [ReplicaAddress("localhost", i, i + 1, i + 2) for i in (1, 4, 7)])
     enroll_members(tmp_path, [("bank", None)])
+    monkeypatch.setattr(Cluster, "revoke", revoke := Mock(side_effect=enroll_replacement))
+    monkeypatch.setattr(Cluster, "list_serials", lambda *_: list_name_serials(tmp_path, role, name))
+    revoke_identity(tmp_path, name, role)
+    roster = load_roster(tmp_path / "operator")
+    revoke.assert_called_once_with(serials := roster.list_revoked_serials())
+    certificates = roster.list_certificates(role, name)
+    assert [item.identity.is_revoked(serials) for item in certificates] == [True, False]
+
+
+def test_revocation_of_an_unlisted_name_keeps_a_replacement_that_is_enrolled_while_it_waits(
+    tmp_path, monkeypatch
+):
+    def enroll_replacement(_, role, name):
+        enroll_applicants(tmp_path, [Applicant(role, name)])
+        return [1000, *list_name_serials(tmp_path, role, name)]
+
+    create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
     monkeypatch.setattr(Cluster, "revoke", revoke := Mock())
     monkeypatch.setattr(Cluster, "list_serials", enroll_replacement)
-    revoke_identity(tmp_path, name, role)
-    revoke.assert_called_once_with(load_roster(tmp_path / "operator").list_revoked_serials())
+    revoke_identity(tmp_path, "bank")
+    roster = load_roster(tmp_path / "operator")
+    revoke.assert_called_once_with(serials := roster.list_revoked_serials())
+    (replacement,) = roster.list_certificates("member", "bank")
+    assert 1000 in serials and not replacement.identity.is_revoked(serials)
 
 
 def test_repeated_revocation_covers_a_certificate_that_the_roster_lacks(tmp_path, monkeypatch):
