@@ -1,18 +1,21 @@
 import asyncio
+import random
 import signal
 from contextlib import ExitStack
 from functools import partial
 from itertools import combinations
 from types import NoneType, SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from fedauc.client.connection import ClusterConnection
-from fedauc.coordinator.revocations import RevocationExchange
+from fedauc.coordinator.peers import MESSAGE_PATH, Peers, Topic
+from fedauc.coordinator.revocations import RevocationExchange, serve_revocations
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import RevocationList
+from fedauc.pki.revocation_list import RevocationList, decode_serials
 from fedauc.protocol import operator_messages as api
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
@@ -54,7 +57,12 @@ def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
             asyncio.get_running_loop().call_soon(peers[peer_id].handlers[topic], sender_id, data)
 
     peers = [
-        SimpleNamespace(handlers={}, peer_ids={*range(5)} - {id_}, send=partial(send_message, id_))
+        SimpleNamespace(
+            handlers={},
+            peer_ids={*range(5)} - {id_},
+            send=partial(send_message, id_),
+            get_connection=lambda *_: Mock(),  # A message is only lost with its connection.
+        )
         for id_ in range(5)
     ]
     lists = [RevocationList(tmp_path / str(id_)) for id_ in range(5)]
@@ -73,3 +81,35 @@ def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
 
     asyncio.run(send_requests())
     assert not any(MEMBER_SERIAL in item.serials for item in lists)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_each_peer_connection_carries_each_serial_once(tmp_path, seed):
+    generator, revocations = random.Random(seed), RevocationList(tmp_path)
+    peers = Peers(SimpleNamespace(replica_id=0, replicas=[None] * 2))
+    RevocationExchange(revocations, peers)
+    nonce, connections = bytes(16), []
+    for _ in range(60):
+        action = generator.choice(["connect", "close", "revoke"]) if connections else "connect"
+        if action == "connect":
+            connections.append(Mock(path=MESSAGE_PATH))
+            peers.add_connection(1, connections[-1])
+        elif action == "close":
+            connections.pop(generator.randrange(len(connections))).on_close("closed")
+        else:
+            revocations.add_serials(generator.sample(range(-100, 100), 5))
+        if connections:
+            connections[0].on_message(bytes([Topic.REVOCATION_QUERY]) + nonce + b"[]")
+            messages = [call.args[0] for call in connections[-1].send.call_args_list]
+            assert messages[-1].startswith(bytes([Topic.REVOCATION_REPLY]) + nonce)
+            serials = [x for data in messages for x in decode_serials(data[1:].removeprefix(nonce))]
+            assert sorted(serials) == sorted(revocations.serials)
+
+
+def test_worker_host_receives_each_serial_once(tmp_path):
+    revocations, connection = RevocationList(tmp_path), Mock()
+    revocations.add_serials([1, 2])
+    serve_revocations(revocations, connection)
+    revocations.add_serials([2, 3])
+    reports = [decode_serials(call.args[0]) for call in connection.send.call_args_list]
+    assert reports == [{1, 2}, {3}]

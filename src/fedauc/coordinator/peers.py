@@ -114,9 +114,13 @@ class Peers:
             logger.info("connected to replica %d", peer_id)
 
     def send(self, peer_id: int, data: bytes, topic: Topic = Topic.LOG) -> None:
-        path = LOG_PATH if topic == Topic.LOG else MESSAGE_PATH
-        if connections := self._connections[peer_id, path]:
-            connections[-1].send(bytes([topic]) + data)
+        if connection := self.get_connection(peer_id, topic):
+            connection.send(bytes([topic]) + data)
+
+    def get_connection(self, peer_id: int, topic: Topic) -> Connection | None:
+        """Return the connection that `send` currently uses for `topic`."""
+        connections = self._connections[peer_id, LOG_PATH if topic == Topic.LOG else MESSAGE_PATH]
+        return connections[-1] if connections else None
 
     def count_replicated_bytes(self) -> int:
         return sum(

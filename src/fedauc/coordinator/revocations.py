@@ -1,11 +1,14 @@
 """Exchanges revocation lists between replicas, which needs neither a leader nor a complete log.
 
 Worker hosts also receive the other replicas' lists, because their own may not know its revocation.
+A connection carries each serial once. It delivers in order, so the receiver of any message has the
+sender's whole list.
 """
 
 import asyncio
 import secrets
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from fedauc.client.connection import CONTROL_LIMITS, UnavailableError
 from fedauc.coordinator.peers import Peers, Topic
@@ -22,7 +25,9 @@ from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, maintain_connection
 
 REVOCATION_PATH = "/revocations"
-_NONCE_BYTES = 16  # A query and its replies are a nonce, followed by the sender's list.
+_NONCE_BYTES = 16  # A query and its replies are a nonce, followed by the unsent serials.
+
+_sent_serials: WeakKeyDictionary[Connection, frozenset[int]] = WeakKeyDictionary()
 
 
 class RevocationExchange:
@@ -75,17 +80,27 @@ class RevocationExchange:
     def _send_list(
         self, peer_id: int, topic: Topic = Topic.REVOCATIONS, nonce: bytes = b""
     ) -> None:
-        self._peers.send(peer_id, nonce + encode_serials(self._revocations.serials), topic)
+        if connection := self._peers.get_connection(peer_id, topic):
+            data = _encode_unsent_serials(self._revocations, connection)
+            self._peers.send(peer_id, nonce + data, topic)
 
     def _merge_list(self, peer_id: int, data: bytes) -> None:
         self._revocations.add_serials(decode_serials(data))
 
 
+def _encode_unsent_serials(revocations: RevocationList, connection: Connection) -> bytes:
+    """Record the list as sent on `connection`, so the caller must send the result on it."""
+    serials = revocations.serials
+    unsent_serials = serials.difference(_sent_serials.get(connection, ()))
+    _sent_serials[connection] = serials
+    return encode_serials(unsent_serials)
+
+
 def serve_revocations(revocations: RevocationList, connection: Connection) -> None:
-    """Send the list on `connection` now, and after each change."""
+    """Send the list on `connection` now, and the new serials after each change."""
 
     def send_list() -> None:
-        connection.send(encode_serials(revocations.serials))
+        connection.send(_encode_unsent_serials(revocations, connection))
 
     revocations.listeners.add(send_list)
     connection.closed.add_done_callback(lambda _: revocations.listeners.remove(send_list))
