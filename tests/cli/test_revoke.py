@@ -185,6 +185,13 @@ def test_revocation_of_the_only_replica_asks_for_a_new_key(tmp_path, monkeypatch
     assert "new key" in str(failure.value) and "repeat" not in str(failure.value)
 
 
+def test_revocation_of_the_only_replica_is_confirmed(tmp_path):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        result = cluster.run_command("revoke", cluster.directory, "0", "--role=replica")
+    assert (result.returncode, result.stderr) == (0, "")
+    assert "new key" in result.stdout
+
+
 def test_operator_can_revoke_itself_repeatedly(cluster):
     arguments = "revoke", cluster.directory, "admin", "--role=operator"
     results = [cluster.run_command(*arguments) for _ in range(2)]

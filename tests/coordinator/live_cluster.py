@@ -89,13 +89,15 @@ def run_members(directory, member_files):
 
 
 @contextmanager
-def run_cluster(root, idle_member_names=(), host="127.0.0.1", settings=SMALL_CONSORTIUM):
+def run_cluster(
+    root, idle_member_names=(), host="127.0.0.1", settings=SMALL_CONSORTIUM, replica_count=3
+):
     """The members in `idle_member_names` are enrolled, but no process runs them."""
     data_directory, directory = root / "data", root / "deployment"
     write_consortium(data_directory, settings)
     member_files = list_member_files(data_directory)
     with ExitStack() as stack:
-        ports = [[reserve_port(stack) for _ in range(3)] for _ in range(3)]
+        ports = [[reserve_port(stack) for _ in range(3)] for _ in range(replica_count)]
         create_deployment(directory, [ReplicaAddress(host, *triple) for triple in ports])
         members = [(name, (5000, 50_000)) for name in member_files]
         enroll_members(directory, members + [(name, (10, 10)) for name in idle_member_names])

@@ -19,7 +19,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
-from fedauc.pki.cutoffs import list_covering_serials, read_clock_ms
+from fedauc.pki.cutoffs import list_covering_serials, read_clock_ms, select_range_serials
 from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
@@ -92,7 +92,10 @@ class AsyncCluster:
                 call = self._connection.call_replica(replica_id, request, NoneType)
                 await asyncio.wait_for(call, TIMEOUTS.status_seconds)
 
-        await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
+        # The only replica would report its own revocation, and the client would then refuse it
+        # before `Revoke`. It has no peer to notify, and learns `serials` from its log.
+        if len(config.replicas) > 1 or not select_range_serials("replica", "0", serials):
+            await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
         await self._call_leader(api.Revoke(serials), NoneType)
         config.credentials.revocations.add_serials(serials)
 
