@@ -2,6 +2,7 @@ import shutil
 import ssl
 import time
 
+import msgspec
 import pytest
 
 from fedauc.api import Cluster
@@ -10,6 +11,8 @@ from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_
 from fedauc.deployment.roster import mark_revoked
 from fedauc.pki.authority import Authority, decode_key, encode_certificate
 from fedauc.pki.certificates import Credentials, read_certificate
+from fedauc.pki.cutoffs import list_cutoff_serials
+from fedauc.timeouts import TIMEOUTS
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 
 
@@ -130,3 +133,13 @@ def test_enrollment_follows_a_revocation_after_a_fast_clock_is_corrected(tmp_pat
     serials = mark_revoked(tmp_path / "copy", "operator", "bob")
     set_clock(3)
     assert not enroll_operator().is_revoked(serials)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a status has the whole list")
+def test_status_after_2000_revocations_fits_its_timeout_at_one_megabit(tmp_path):
+    cutoffs_ms = {f"bank{index}": 1_800_000_000_000 + 997 * index for index in range(2000)}
+    serials = [x for item in cutoffs_ms.items() for x in list_cutoff_serials("member", *item)]
+    with run_cluster(tmp_path) as cluster:
+        cluster.client.revoke(serials)
+        byte_count = len(msgspec.msgpack.encode(cluster.get_leader()))
+    assert byte_count / 125_000 < TIMEOUTS.status_seconds
