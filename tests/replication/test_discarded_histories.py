@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedauc.replication import records
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.history import History
+from fedauc.replication.messages import AppendRequest, Entry
 from fedauc.replication.quorum import count_majority
 from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP
 from testing.deterministic.override_schedule import stop_and_override
@@ -132,8 +133,8 @@ def test_discarded_history_shares_no_term_and_gets_no_quorum(seed):
     check_returning_replicas(seed)
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
+def check_resumed_leader(seed, old_start_count, live_start_count):
+    """The counts are the starts of the replaced replica in each history."""
     cluster = ScriptedCluster(3, seed)
     scheduler, checker = cluster.scheduler, cluster.checker
     cluster.override_recovery(1)
@@ -142,18 +143,29 @@ def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
     scheduler.run_for(1)
     checker.check_election = checker.check_commit = lambda *_: None
     cluster.isolate_replica(0)
-    for replica_id in (1, 2):
-        stop_and_override(cluster, replica_id, clock_offset_seconds=86_400)
-    cluster.start_all_replicas()
-    old_leader = cluster.processes[find_live_leader(cluster, (1, 2))]
-    scheduler.run_for(3)
+    for _ in range(old_start_count):
+        for replica_id in (1, 2):
+            stop_and_override(cluster, replica_id, clock_offset_seconds=86_400)
+        cluster.start_all_replicas()
+        old_leader = cluster.processes[find_live_leader(cluster, (1, 2))]
+        scheduler.run_for(3)
     old_leader.pause()
+    # An entry in flight to replica 0, with the crash vector and confirmation of before the pause.
+    old_node = old_leader.node
+    previous_index = cluster.processes[0].store.last_index
+    entries = [Entry(old_node.store.get_term(previous_index + 1), b"")]
+    previous_term = old_node.store.get_term(previous_index)
+    delayed_message = old_node.state.create_message(
+        AppendRequest(previous_index, previous_term, entries, 0, 0, 0, 1, previous_index + 1)
+    )
     replaced_id = 3 - old_leader.replica_id
     cluster.replace_disk(replaced_id, {})
     scheduler.run_for(1)
     cluster.isolate_replica(old_leader.replica_id)
-    cluster.start_replica(replaced_id)
-    scheduler.run_for(6)
+    for _ in range(live_start_count):
+        cluster.start_replica(replaced_id)
+        scheduler.run_for(6)
+        cluster.stop_replica(replaced_id)
     cluster.override_recovery(replaced_id)
     live_ids = {0, replaced_id}
     find_live_leader(cluster, live_ids)
@@ -162,9 +174,22 @@ def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
     for replica_id in cluster.processes:
         stop_on_storage_error(cluster, replica_id)
     cluster.intercept = None
+    survivor = cluster.processes[0]
+    survivor.execute_action(survivor.node.receive_message, old_leader.replica_id, delayed_message)
+    assert 0 in cluster.processes
+    for _ in range(200):  # The parts of a large message must not postpone the election.
+        survivor.node.handle_partial_message(old_leader.replica_id)
+        scheduler.run_for(0.05)
+    assert any(cluster.processes[key].node.leader for key in live_ids)
+    assert cluster.get_status(0).term > old_leader.store.metadata.term
     old_leader.resume()
     scheduler.run_for(15)
     assert cluster.processes.keys() == live_ids
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
+    check_resumed_leader(seed, old_start_count=1, live_start_count=3)
 
 
 @pytest.mark.parametrize("workload_name", ["log", "files"])

@@ -38,7 +38,7 @@ class Follower:
         is_overdue = self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
         return is_overdue or self._has_diverged
 
-    def handle_request(self, request: AppendRequest) -> int | None:
+    def handle_request(self, request: AppendRequest, has_current_vector: bool) -> int | None:
         """Return the index of a conflicting entry if the gaps before it may conflict too."""
         store = self._store
         self._round_number = max(self._round_number, request.round_number)
@@ -62,7 +62,9 @@ class Follower:
             if not follows_match:
                 return index
             if index <= store.last_index:
-                if index <= self._required_match_index and request.recovery_index is None:
+                # A confirmation under an older crash vector may precede a `fedauc recover`.
+                is_confirmed = has_current_vector and request.recovery_index is not None
+                if index <= self._required_match_index and not is_confirmed:
                     self._has_diverged = True
                     return None
                 if index <= store.commit_index:
