@@ -2,7 +2,7 @@
 
 - **Found by:** an independent model tester, in the [comparison of rows](rewrite-of-other-rows.md).
 
-| Symptom | Cause | Fix in `member/lost_labels.py` |
+| Symptom | Cause | Attempt in `member/lost_labels.py`, since undone |
 |---|---|---|
 | A file of 60% fraud, rewritten with every label 1, trained | It mostly held the fraud rows of a replaced file, its own predecessor, like a part of a sorted window | No exception for a file with the size and three quarters of the fraud rows of one replaced file, unless the export was sorted |
 | A file that lost its labels trained beside a copy of its fraud rows | Rows that were fraud elsewhere counted as moved | They have moved only if the file no longer has them |
@@ -13,12 +13,11 @@
 - **Failed attempts:** Taking only a part of the usual size for a sorted one left out the short last part in 1 of 12 valid growing
   windows. Giving a part its predecessor's count once that one's rows had lost their labels gained nothing: the remaining part was identical to
   the unlabelled newest day of the previous job.
-- **Test:** `tests/member/test_rewritten_partitions.py`. Of 264 valid histories of seven jobs (nine layouts, fixed and new names),
-  the same number per layout leave out a file before and after: 31, all with fixed names and parts of 1,000 rows.
-- **Cost:** A bank that exports its whole window anew has its parts without labels read again in each job, up to twice.
-- **Still open** (`tests/known_issues/test_rewritten_partitions.py`):
-  - A day whose labels no job has seen is like a day with late labels, so it trains.
-  - A file that alone gets a wholly new name is not matched, since each new day with late labels would be read twice.
-  - A [corrected excess](excess-of-fraud-labels.md) is left out, now also in a moving window.
+- **Why it was undone:** Another independent model tester found four kinds of valid export that it left out: a file of cases that drops its cleared
+  ones, unlabelled transactions whose alerts expire, two windows sorted by label, and a file that is replaced during a job. Those need no faulty export,
+  and the first left a bank without fraud rows for four jobs. `tests/member/test_valid_label_layouts.py` has the first three.
+- **Untried:** Require that the same rows changed their label, and use the first read of a file that changes during the second.
+- **Still open** (`tests/known_issues/test_rewritten_partitions.py`): the five cases above, of which 0.3.0 finds the first two, and these.
+  - A [corrected excess](excess-of-fraud-labels.md) is left out.
   - A first export in cents, repaired in part, trains as in 0.3.0. No fix was tried: without an earlier job, the rest is like a
     [steady block in yen](repaired-file-with-currency-block.md).

@@ -24,7 +24,7 @@ least 90% of the rows remain. The predecessor's counts and faults, also those of
 excess of fraud as such a gain missed lost labels in 5 of 60 random sequences.
 
 **Limits.** Names that are random throughout are matched by unique row counts, if most files have such a match
-(`tests/member/test_renamed_files.py`). One that also gains a row is [found by its rows](lost-labels-in-rewrites.md). An [excess of fraud](excess-of-fraud-labels.md) is no fault.
+(`tests/member/test_renamed_files.py`). One that also gains a row has no predecessor. An [excess of fraud](excess-of-fraud-labels.md) is no fault.
 [A comparison of the rows](rewrite-of-other-rows.md) has since replaced the exception for reused names.
 
 **Test.** `test_label_fault_lasts_until_the_labels_are_repaired`, and the last three tests of `tests/member/test_baselines.py`.

@@ -7,3 +7,5 @@
 - **Test.** `tests/screening/test_reversed_labels.py`.
 - **Cost.** None was found: 30 all-honest jobs on ten public tables named nobody.
 - **Open.** With 33 fraud rows and half of them overlapping, the reversal is often below the required z-score. See `tests/known_issues/test_unnamed_members.py`.
+- **Caused by this fix, and open.** An independent model tester's honest holder of a pattern whose fraud rows score slightly below its legitimate rows
+  was named in 16 of 24 versions, with an unchanged AUC (`tests/known_issues/test_honest_pattern_holder.py`). With a stronger pattern, it was named before the fix too.

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.member.support import ROW_COUNT, WindowBank
+from tests.member.test_renamed_files import count_excluded_rows
 
 
 def mark_known_issue(reason):
@@ -65,3 +66,8 @@ def test_findings_do_not_separate_two_shares_within_one_quarter(tmp_path):
         return bank.report.findings
 
     assert report_findings(75) == report_findings(95)
+
+
+@mark_known_issue("a random name with another row count has no predecessor")
+def test_renamed_file_that_gains_rows_and_loses_its_labels_is_not_used(tmp_path):
+    assert count_excluded_rows(tmp_path, has_day_prefix=False, late_row_count=20) == ROW_COUNT + 22

@@ -34,10 +34,6 @@ def test_renamed_file_that_loses_its_labels_is_not_used(tmp_path, has_day_prefix
     assert count_excluded_rows(tmp_path, has_day_prefix) == ROW_COUNT + 2
 
 
-def test_renamed_file_that_gains_rows_and_loses_its_labels_is_not_used(tmp_path):
-    assert count_excluded_rows(tmp_path, has_day_prefix=False, late_row_count=20) == ROW_COUNT + 22
-
-
 def test_file_that_loses_its_labels_and_gains_a_row_is_not_used(tmp_path):
     bank = WindowBank(tmp_path, day_count=0)
     for fraud_count in (0, 2, 3, 1, 40):

@@ -9,14 +9,14 @@ import dataclasses
 import math
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from fedauc.data.column_statistics import MIN_ROW_COUNT
 from fedauc.data.partition_summary import summarize_partitions
-from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
+from fedauc.data.partitions import Partition, sum_row_counts
 from fedauc.data.spec import FeatureSpec
 from fedauc.member import label_checks
 from fedauc.member.baselines import Baselines
@@ -31,7 +31,7 @@ from fedauc.member.data_history import (
     ProfileRecord,
 )
 from fedauc.member.file_end_check import check_file_end, profile_file_end
-from fedauc.member.lost_labels import find_previous_labels
+from fedauc.member.lost_labels import map_previous_counts
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_profiles import (
     CheckState,
@@ -79,10 +79,7 @@ def check_partitions(
     window = _create_window(entries, baselines, spec)
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
-    previous_counts, lost_records = find_previous_labels(entries, baselines)
-    results = list(
-        _run_checks(entries, window, baselines, previous_counts, spec, comparison, consent)
-    )
+    results = list(_run_checks(entries, window, baselines, spec, comparison, consent))
     results, cent_block_sizes, usual_block_sizes = check_cent_blocks(window, baselines, results)
     for message, profiles in results:
         partitions = [partition for profile in profiles for partition in profile.partitions]
@@ -147,7 +144,9 @@ def check_partitions(
         row_count=sum(sum_row_counts(list(records))),
         partitions=[records[partition] for partition in used],
         column_sets=list(column_sets),
-        superseded_partitions=_list_superseded_records(baselines, left_out_paths, lost_records),
+        superseded_partitions=[
+            record for path, record in baselines.previous_records.items() if path in left_out_paths
+        ],
         profile=_encode_profile(checked[-1], baselines) if checked else None,
         other_profiles=_encode_partition_kinds(
             passed, baselines, comparison, is_aging=bool(checked) and not left_out_paths
@@ -185,16 +184,6 @@ def _create_window(
         [job.holdout_magnitudes for job in baselines.recent_jobs],
         baselines.fault_sizes,
     )
-
-
-def _list_superseded_records(
-    baselines: Baselines, left_out_paths: Collection[str], lost_records: list[PartitionRecord]
-) -> list[PartitionRecord]:
-    """`lost_records` come first, so that a later record of the same path is the predecessor."""
-    records = [item for path, item in baselines.previous_records.items() if path in left_out_paths]
-    checksums = {record.checksum for record in records}
-    others = [item for item in lost_records if left_out_paths and item.checksum not in checksums]
-    return others + records
 
 
 def _merge_faults(
@@ -260,7 +249,6 @@ def _run_checks(
     entries: Sequence[CacheEntry],
     window: PartitionWindow,
     baselines: Baselines,
-    previous_counts: Mapping[str, RowCounts],
     spec: FeatureSpec,
     comparison: HoldoutComparison,
     consent: Consent,
@@ -274,6 +262,7 @@ def _run_checks(
         for profile in profiles
     }
     yield from label_checks.check_label_spellings(window, spec)
+    previous_counts = map_previous_counts(entries, baselines)
     yield from label_checks.check_label_rates(window, baselines, previous_counts)
     yield from label_checks.check_label_signal(
         window, baselines.used_paths, comparison.columns, column_faults

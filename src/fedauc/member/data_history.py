@@ -120,8 +120,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     skipped_file_count: int = 0
     partitions: list[PartitionRecord]
     column_sets: list[frozenset[str]] = []  # On which partitions passed, in this or an earlier job.
-    # Those whose fraud rows have lost their labels, then the last used one at each left-out path.
-    superseded_partitions: list[PartitionRecord] = []
+    superseded_partitions: list[PartitionRecord] = []  # The last used one at each left-out path.
     profile: ProfileRecord | None  # Of the last changed partition that was used.
     # One of each kind of partition, such as a region or a file of fraud cases. By checksum.
     other_profiles: dict[str, ProfileRecord] = {}

@@ -86,10 +86,10 @@ def check_label_rates(
 ) -> Iterator[PartitionFinding]:
     """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
 
-    `previous_counts` is `PreviousLabels.row_counts`.
+    `previous_counts` is the result of `map_previous_counts`.
     """
     faulty, candidates = _split_known_faults(window, "label_rate")
-    share = compute_usual_fraud_share(baselines)
+    share = _compute_usual_fraud_share(baselines)
     previous = {item: previous_counts.get(item.partitions[0].path) for item in candidates}
     comparable = {item: _select_comparable_baselines(item, window.baselines) for item in candidates}
     is_only_partition = len(window.present) == 1
@@ -281,7 +281,7 @@ def _compute_pair_count(profile: PartitionProfile) -> float:
     return first * second / max(first + second, 1)
 
 
-def compute_usual_fraud_share(baselines: Baselines) -> float:
+def _compute_usual_fraud_share(baselines: Baselines) -> float:
     """Return the median of the last job's partitions in which fraud is a nonzero minority."""
     shares = [
         record.row_counts[0] / sum(record.row_counts)
