@@ -102,9 +102,10 @@ def test_split_column_finds_changed_rows(tmp_path, seed, first_day, column, is_f
     old, new = (
         create_window(seed, day, 4).rename_columns({"id": column}) for day in (0, first_day)
     )
-    spec = read_table(tmp_path, old, split_column=column).spec
-    spec = export_spec(tmp_path, spec) if is_file else spec
-    assert try_count_excluded_rows(spec, change_rows(new))
+    complete = read_table(tmp_path, old, split_column=column).spec
+    spec = export_spec(tmp_path, complete) if is_file else complete
+    expected = try_count_excluded_rows(complete, change_rows(new))
+    assert expected and try_count_excluded_rows(spec, change_rows(new)) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the card's columns form a key")

@@ -1,0 +1,66 @@
+"""Sparse columns, and tables sorted by card. `has_trigger=False` is the control."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from tests.data.support import replace_column
+from tests.data.test_lineage import read_table
+from tests.data.test_model_file_lineage import (
+    change_rows,
+    create_day,
+    create_file_spec,
+    try_count_excluded_rows,
+)
+
+pytestmark = pytest.mark.parametrize(
+    "has_trigger",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+
+
+def test_sparse_monotonic_functions_make_no_key_public(tmp_path, has_trigger):
+    generator = np.random.default_rng(0)
+    amounts = generator.lognormal(3.5, 1, 60_000).round(2)
+    labels = generator.random(len(amounts)) < 0.008
+    legitimate_share = 0.001 if has_trigger else 0.05
+    is_empty = generator.random(len(amounts)) >= np.where(labels, 0.5, legitimate_share)
+    columns = {f"x{power}": pa.array(amounts**power, mask=is_empty) for power in range(2, 8)}
+    columns |= {"amount": amounts, "hour": generator.integers(0, 24, len(amounts))}
+    spec = create_file_spec(tmp_path, pa.table(columns | {"label": labels}))
+    assert not any(item.keys for item in spec.split.tables[0].classes)
+
+
+def test_file_refuses_a_changed_wide_table_with_one_sparse_column(tmp_path, has_trigger):
+    """In 2% of the rows, each column equals `x0`. Only those rows have a `first_amount`."""
+    table = create_day(0, 0, 17, 10_000).drop_columns("id")
+    amounts, is_first = table["x0"].to_numpy(), np.random.default_rng(1).random(len(table)) < 0.02
+    for column in (f"x{index}" for index in range(1, 17)):
+        table = replace_column(table, column, np.where(is_first, amounts, table[column].to_numpy()))
+    values = amounts if has_trigger else amounts[::-1].copy()
+    table = table.append_column("first_amount", pa.array(values, mask=~is_first))
+    spec = create_file_spec(tmp_path, table)
+    assert try_count_excluded_rows(spec, change_rows(table, column="x1")) is None
+
+
+def create_card_table(day, cards, column_count):
+    table = create_day(0, day, column_count, len(cards)).drop_columns(["hour", "local_hour"])
+    for index, values in enumerate(np.random.default_rng(0).lognormal(7, 1, (3, 2000)).round(2)):
+        table = table.append_column(f"card_value_{index}", pa.array(values[cards]))
+    return table
+
+
+def test_file_finds_changed_rows_by_split_column_in_card_order(tmp_path, has_trigger):
+    cards = np.random.default_rng(1).integers(0, 2000, 16_000)
+    table = create_card_table(0, np.sort(cards) if has_trigger else cards, 1)
+    spec = create_file_spec(tmp_path, table, split_column="id")
+    assert try_count_excluded_rows(spec, change_rows(table))
+
+
+def test_version_accepts_new_rows_with_row_numbers_in_card_order(tmp_path, has_trigger):
+    """Each export has five transactions of each card."""
+    cards = np.repeat(np.arange(2000), 5)
+    old, new = (create_card_table(day, cards, 5) for day in (0, 1))
+    if has_trigger:
+        old, new = (replace_column(table, "id", np.arange(len(cards))) for table in (old, new))
+    assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0
