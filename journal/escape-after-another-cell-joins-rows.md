@@ -1,0 +1,9 @@
+# An escaped final quote still joins rows after another multi-line or escaped cell
+
+- **Found by** an independent model tester of [multiline-escape-joined-rows.md](multiline-escape-joined-rows.md).
+- **Symptom.** In a file of pandas with `doublequote=False`, `predict` wrote 1,000 of 3,000 scores without an error, as 0.3.0 does.
+  A multi-line cell ends in a quote, an earlier cell of its row has a line break or a quote, and the file's next quote ends an unquoted cell of that column.
+- **Cause.** `find_stray_quote` starts at the line on which the cell starts, and `_starts_with_escaped_row` stops at the first line with `\"`.
+  Those lines are only a part of the row, so they match no row pattern.
+- **Fix.** None tried. The match could start at the row's start, and try each line of the cell that has `\"` as the row's end.
+- **Test.** `test_escaped_final_quote_after_another_cell_joins_no_rows`, an expected failure.
