@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -16,6 +17,7 @@ import pytest
 
 from fedauc.deployment.config import ReplicaAddress, load_replica_config, save_config
 from fedauc.deployment.roster import load_roster
+from fedauc.pki.cutoffs import list_cutoff_serials
 from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import run_cluster
 from tests.coordinator.test_runbook import Runbook
@@ -159,6 +161,11 @@ class Procedures(Runbook):
         }
         current_keys = [keys[item.identity.serial] for item in self.read_credentials()]
         replaced_serials = {serial for serial, key in keys.items() if key not in current_keys}
+        for name in "012":
+            for previous, item in pairwise(roster.list_certificates("replica", name)):
+                if item.public_key != previous.public_key:
+                    cutoff_ms = item.identity.issue_time_ms - 1
+                    replaced_serials.update(list_cutoff_serials("replica", name, cutoff_ms))
         expected = [replaced_serials.union(roster.other_revoked_serials)] * 3
         wait_until(lambda: [c.revocations.serials for c in self.read_credentials()] == expected)
         assert all(serial < 0 for serial in roster.other_revoked_serials)

@@ -71,7 +71,12 @@ def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, 
         enroll_applicants(deployment, [applicant])
         *earlier, newest = load_roster(deployment / "operator").list_certificates("replica", name)
         expected = {c.identity.serial for c in earlier if c.public_key != newest.public_key}
-        assert RevocationList(get_output_directory(deployment, applicant)).serials == expected
+        serials = RevocationList(get_output_directory(deployment, applicant)).serials
+        assert {serial for serial in serials if serial > 0} == expected
+        certificates = load_roster(deployment / "operator").certificates
+        assert {
+            c.identity.serial for c in certificates if c.identity.is_revoked(serials)
+        } == expected
     # A directory that never starts has no effect.
     assert not load_operator_config(deployment / "operator").credentials.revocations.serials
     assert not load_roster(deployment / "operator").list_revoked_serials()

@@ -60,7 +60,7 @@ from fedauc.pki.certificates import (
     check_private,
     read_certificate,
 )
-from fedauc.pki.cutoffs import find_unrevoked_time, read_clock_ms
+from fedauc.pki.cutoffs import find_unrevoked_time, list_cutoff_serials, read_clock_ms
 from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
 from fedauc.pki.revocation_list import REVOCATION_FILE, RevocationList, encode_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
@@ -141,8 +141,12 @@ def enroll_applicants(
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
+            time_ms = read_clock_ms()
+            if applicant.role == "replica" and previous is not None:
+                # Only the directory of `previous` may know its cutoff.
+                time_ms = max(time_ms, previous.identity.issue_time_ms + 1)
             issue_time_ms = find_unrevoked_time(
-                applicant.role, applicant.name, read_clock_ms(), revoked_serials
+                applicant.role, applicant.name, time_ms, revoked_serials
             )
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
@@ -168,17 +172,13 @@ def enroll_applicants(
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
+            issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
             if applicant.role == "replica":
-                replaced_serials = {
-                    item.identity.serial
-                    for item in roster.list_certificates("replica", applicant.name)
-                    if item.public_key != encode_public_key(public_key)
-                }
+                replaced_serials = _list_replaced_serials(roster, issued)
                 files[REVOCATION_FILE] = encode_serials(revoked_serials | replaced_serials)
             elif revoked_serials:
                 files[REVOCATION_FILE] = encoded_serials
             outputs.append((config, files))
-            issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
             if key_data is None:
@@ -209,6 +209,22 @@ def create_request(directory: Path) -> Path:
     write_private_file(directory / KEY_FILE, encode_key(key), is_durable=True)
     write_private_file(directory / REQUEST_FILE, create_signing_request(key), is_durable=True)
     return directory / REQUEST_FILE
+
+
+def _list_replaced_serials(roster: Roster, issued: IssuedCertificate) -> set[int]:
+    """Return the serials that revoke the other keys of a replica's ID.
+
+    A cutoff before the first certificate of its key covers those that an outdated `roster` lacks.
+    """
+    name, first_time_ms, serials = issued.identity.name, issued.identity.issue_time_ms, set()
+    for item in roster.list_certificates("replica", name):
+        if item.public_key == issued.public_key:
+            first_time_ms = min(first_time_ms, item.identity.issue_time_ms)
+        else:
+            serials.add(item.identity.serial)
+    if serials and first_time_ms:
+        serials.update(list_cutoff_serials("replica", name, first_time_ms - 1))
+    return serials
 
 
 def _select_key(
