@@ -5,5 +5,6 @@
   A multi-line cell ends in a quote, an earlier cell of its row has a line break or a quote, and the file's next quote ends an unquoted cell of that column.
 - **Cause.** `find_stray_quote` starts at the line on which the cell starts, and `_starts_with_escaped_row` stops at the first line with `\"`.
   Those lines are only a part of the row, so they match no row pattern.
-- **Fix.** None tried. The match could start at the row's start, and try each line of the cell that has `\"` as the row's end.
-- **Test.** `test_escaped_final_quote_after_another_cell_joins_no_rows`, an expected failure.
+- **Fix.** The readings with backslash escapes are matched from the row's start, and they find the row's end themselves. Such a file is refused.
+- **Test.** `tests/data/test_csv_multiline_escapes.py`.
+- **Cost.** One more match per multi-line cell in a row with `\"`; not measured.

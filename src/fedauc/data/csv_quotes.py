@@ -31,6 +31,12 @@ class EscapeEvidence(NamedTuple):
         )
 
 
+class _Patterns(NamedTuple):
+    row: re.Pattern[bytes]
+    escaped_row: re.Pattern[bytes]  # Only the readings of `row` that have backslash escapes.
+    escaped_cell: re.Pattern[bytes]
+
+
 class ConvertedRows(NamedTuple):
     rows: bytes
     partial_row: bytes = b""
@@ -45,7 +51,7 @@ def convert_backslash_escapes(
     `data` holds whole lines, from the start of a row. Return the converted rows, and the rest, in
     which a quoted cell is open. `is_final` means that no later line can close a cell.
     """
-    row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, is_final)
+    row_pattern, _, cell_pattern = _compile_patterns(delimiter, column_count, is_final)
 
     def convert_cell(match: re.Match[bytes]) -> bytes:
         if b'\\"' not in (text := match["text"] or b"").replace(b"\\\\", b""):
@@ -67,9 +73,7 @@ def convert_backslash_escapes(
 
 
 @lru_cache(maxsize=32)
-def _compile_patterns(
-    delimiter: bytes, column_count: int, is_final: bool
-) -> tuple[re.Pattern[bytes], re.Pattern[bytes]]:
+def _compile_patterns(delimiter: bytes, column_count: int, is_final: bool) -> _Patterns:
     """Return the patterns of a row, and of a cell of a row with backslash escapes.
 
     A row has the first of these readings that gives `column_count` cells: RFC 4180, backslash
@@ -88,16 +92,19 @@ def _compile_patterns(
         return row if is_final else row + b"|" + open_row
 
     any_cell = b'(?>"%b"[^%b]*+|%b)' % (standard_text, ends, lenient_unquoted)
+    escaped_row = format_row(b"escaped", [escaped_text], unquoted)
+    lenient_row = format_row(b"lenient_escaped", [escaped_text, standard_text], lenient_unquoted)
     rows = [
         rb'[^"]*[\r\n]',  # Rows without a quote.
         format_row(b"standard", [standard_text], unquoted),
-        format_row(b"escaped", [escaped_text], unquoted),
+        escaped_row,
         format_row(b"lenient_standard", [standard_text], lenient_unquoted),
-        format_row(b"lenient_escaped", [escaped_text, standard_text], lenient_unquoted),
+        lenient_row,
         b"%b(?:%b%b)*%b" % (any_cell, delimiter, any_cell, line_end),  # As the parser splits it.
     ]
     cell = b'"(?<![^%b]")(?:(?P<text>%b)"(?=[%b])|%b")' % (ends, escaped_text, ends, standard_text)
-    return re.compile(b"|".join(rows), re.DOTALL), re.compile(cell, re.DOTALL)
+    patterns = b"|".join(rows), escaped_row + b"|" + lenient_row, cell
+    return _Patterns(*(re.compile(pattern, re.DOTALL) for pattern in patterns))
 
 
 def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | None:
@@ -105,37 +112,37 @@ def find_stray_quote(data: bytes, delimiter: bytes, column_count: int) -> int | 
     data = data.replace(b"\r\n", b"\n").replace(b"\r", b"\n")
     boundaries = re.escape(delimiter) + b"\n"
     quoted_cell = rb'"(?<![^%b]")[^"]*(?:""[^"]*)*"([^%b]*)' % (boundaries, boundaries)
-    joined_line_count = 0
+    joined_line_count, row_start, previous_end = 0, 0, 0
     for match in re.finditer(quoted_cell, data):
         if (line_count := len(match[0].splitlines())) == 1:
             continue
         start = data.rfind(b"\n", 0, match.start()) + 1
-        lines = data[start : data.find(b"\n", match.end())].splitlines()
-        rows = [line.split(delimiter) for line in lines if line.strip()]
+        if start >= previous_end:  # Otherwise the previous multi-line cell is in the same row.
+            row_start = start
+        end, previous_end = data.find(b"\n", match.end()), match.end()
+        rows = [line.split(delimiter) for line in data[start:end].splitlines() if line.strip()]
         # A writer that escapes quotes never puts text after a closing quote.
         if (
             match[1].strip()
             or _are_data_rows(rows, column_count)
-            or _starts_with_escaped_row(lines, delimiter, column_count)
+            or _starts_with_escaped_row(data[row_start:end], delimiter, column_count)
         ):
             return len(data[: match.start() + 1].splitlines()) - 1 - joined_line_count
         joined_line_count += line_count - 1
     return None
 
 
-def _starts_with_escaped_row(lines: list[bytes], delimiter: bytes, column_count: int) -> bool:
-    """Return whether the first backslash escape is in the last line of a row, and more rows follow.
+def _starts_with_escaped_row(data: bytes, delimiter: bytes, column_count: int) -> bool:
+    """Return whether `data` has a row with backslash escapes, and then the lines of more rows.
 
     Two lines of the header's length may be one valid row, so they also need a column of numbers.
     """
-    stop = next((index for index, line in enumerate(lines, 1) if b'\\"' in line), None)
-    if stop is None:
+    if b'\\"' not in data:
         return False
-    lines = [b"\n".join(lines[:stop]), *lines[stop:]]
-    row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, True)
-    match = row_pattern.fullmatch(lines[0] + b"\n")
-    if not match or match.lastgroup not in _ESCAPED_READINGS:
+    _, row_pattern, cell_pattern = _compile_patterns(delimiter, column_count, True)
+    if not (match := row_pattern.match(data)):
         return False
+    lines = [match[0][:-1], *data[match.end() :].splitlines()]
     first_lines = islice(filter(bytes.strip, lines), 3)
     rows = [cell_pattern.sub(b"", line + b"\n")[:-1].split(delimiter) for line in first_lines]
     return list(map(len, rows)) == [column_count] * 3 or _are_data_rows(rows[:2], column_count)
