@@ -81,10 +81,15 @@ def test_new_day_with_row_numbers_in_time_order_is_measured(tmp_path, seed):
     assert try_count_excluded_rows(create_file_spec(tmp_path, old), new) == 0
 
 
-@pytest.mark.parametrize(("seed", "first_day"), [(0, 0), (1, 2), (3, 4), (4, 5)])
-def test_id_in_split_column_finds_changed_rows(tmp_path, seed, first_day):
-    old, new = (create_window(seed, day, 4) for day in (0, first_day))
-    complete = read_table(tmp_path, old, split_column="id").spec
+@pytest.mark.parametrize(
+    ("seed", "first_day", "column"),
+    [(0, 0, "id"), (1, 2, "id"), (3, 4, "id"), (4, 5, "id"), (4, 5, "booking_key")],
+)
+def test_id_in_split_column_finds_changed_rows(tmp_path, seed, first_day, column):
+    old, new = (
+        create_window(seed, day, 4).rename_columns({"id": column}) for day in (0, first_day)
+    )
+    complete = read_table(tmp_path, old, split_column=column).spec
     excluded_count = try_count_excluded_rows(create_member_spec(complete), change_rows(new))
     assert excluded_count == count_excluded_rows(complete, change_rows(new))
     assert bool(excluded_count) == (first_day < 5)
@@ -100,4 +105,6 @@ def test_new_fraud_rows_in_the_period_of_a_shared_table_are_accepted(tmp_path):
     old, other = (create_window(seed, 0, 4) for seed in range(2))
     other = replace_column(other, "id", 10**9 + np.arange(len(other))).filter(other["label"])
     table = pa.concat_tables([old.filter(~old["label"].to_numpy()), other.select(old.column_names)])
-    assert try_count_excluded_rows(create_file_spec(tmp_path, old), table) is not None
+    complete = read_table(tmp_path, old).spec
+    for spec in (complete, create_member_spec(complete)):
+        assert try_count_excluded_rows(spec, table) is not None

@@ -6,7 +6,12 @@ import pytest
 
 from tests.data.support import replace_column
 from tests.data.test_lineage import read_table
-from tests.data.test_model_file_lineage import create_day, create_file_spec, try_count_excluded_rows
+from tests.data.test_model_file_lineage import (
+    change_rows,
+    create_day,
+    create_file_spec,
+    try_count_excluded_rows,
+)
 
 pytestmark = pytest.mark.parametrize("has_trigger", [False, True])
 
@@ -90,3 +95,34 @@ def test_file_accepts_a_new_legitimate_sample_after_the_same_fraud_rows(tmp_path
         for generator in map(np.random.default_rng, (0, 1))
     )
     assert try_count_excluded_rows(create_file_spec(tmp_path, old), new)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_row_numbers_need_an_unsorted_column_to_show_shared_rows(tmp_path, seed, has_trigger):
+    """Both tables have 500 rows per hour. The control is a copy with three changed columns."""
+    hours, tables = np.repeat(np.arange(24), 500), []
+    for day in (0, int(has_trigger)):
+        table = replace_column(create_day(seed, day, 4, len(hours)), "hour", hours)
+        table = replace_column(table, "local_hour", (hours + 2) % 24)
+        tables.append(replace_column(table, "id", 1 + np.arange(len(hours))))
+    old, new = tables
+    for column in ("x0", "x1", "x2"):
+        new = change_rows(new, column=column)
+    excluded_count = try_count_excluded_rows(read_table(tmp_path, old).spec, new)
+    assert excluded_count == (0 if has_trigger else None)
+
+
+def create_card_table(day, cards, column_count):
+    table = create_day(0, day, column_count, len(cards)).drop_columns(["hour", "local_hour"])
+    for index, values in enumerate(np.random.default_rng(0).lognormal(7, 1, (3, 2000)).round(2)):
+        table = table.append_column(f"card_value_{index}", pa.array(values[cards]))
+    return table
+
+
+def test_version_accepts_new_rows_with_row_numbers_in_card_order(tmp_path, has_trigger):
+    """Each export has five transactions of each card."""
+    cards = np.repeat(np.arange(2000), 5)
+    old, new = (create_card_table(day, cards, 5) for day in (0, 1))
+    if has_trigger:
+        old, new = (replace_column(table, "id", np.arange(len(cards))) for table in (old, new))
+    assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0

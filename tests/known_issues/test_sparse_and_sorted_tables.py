@@ -5,13 +5,13 @@ import pyarrow as pa
 import pytest
 
 from tests.data.support import replace_column
-from tests.data.test_lineage import read_table
 from tests.data.test_model_file_lineage import (
     change_rows,
     create_day,
     create_file_spec,
     try_count_excluded_rows,
 )
+from tests.data.test_unchanged_tables import create_card_table
 
 pytestmark = pytest.mark.parametrize(
     "has_trigger",
@@ -43,24 +43,8 @@ def test_file_refuses_a_changed_wide_table_with_one_sparse_column(tmp_path, has_
     assert try_count_excluded_rows(spec, change_rows(table, column="x1")) is None
 
 
-def create_card_table(day, cards, column_count):
-    table = create_day(0, day, column_count, len(cards)).drop_columns(["hour", "local_hour"])
-    for index, values in enumerate(np.random.default_rng(0).lognormal(7, 1, (3, 2000)).round(2)):
-        table = table.append_column(f"card_value_{index}", pa.array(values[cards]))
-    return table
-
-
 def test_file_finds_changed_rows_by_split_column_in_card_order(tmp_path, has_trigger):
     cards = np.random.default_rng(1).integers(0, 2000, 16_000)
     table = create_card_table(0, np.sort(cards) if has_trigger else cards, 1)
     spec = create_file_spec(tmp_path, table, split_column="id")
     assert try_count_excluded_rows(spec, change_rows(table))
-
-
-def test_version_accepts_new_rows_with_row_numbers_in_card_order(tmp_path, has_trigger):
-    """Each export has five transactions of each card."""
-    cards = np.repeat(np.arange(2000), 5)
-    old, new = (create_card_table(day, cards, 5) for day in (0, 1))
-    if has_trigger:
-        old, new = (replace_column(table, "id", np.arange(len(cards))) for table in (old, new))
-    assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0

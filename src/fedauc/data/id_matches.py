@@ -50,7 +50,7 @@ class IdMatches:
             stored_bits = np.unpackbits(np.frombuffer(bits, np.uint8))[self._digest_indexes]
             is_equal = stored_bits == compute_cell_bits(values, id_hashes[rows])
             self._votes[index] = np.where(is_equal, 1, -1)
-            self.is_sorted[index] = 2 * (values == previous_cells[column][rows]).sum() > len(rows)
+            self.is_sorted[index] = is_sorted_column(values, previous_cells[column][rows])
             is_rare = count_occurrences(values) <= MAX_VALUE_SHARE * len(rows)
             # The missing cells of a row all have the same bit.
             self._is_independent[index] = is_rare & (values != 0)
@@ -76,6 +76,11 @@ class IdMatches:
         is_candidate = ~self._is_trained & ~np.isin(self._digest_indexes, found)
         votes = (self._votes * self._is_independent)[:, is_candidate]
         return _exceeds_chance(votes, self._digest_indexes[is_candidate])
+
+
+def is_sorted_column(cells: Hashes, previous_cells: Hashes) -> bool:
+    """In a sorted column, equal row numbers of unrelated tables have nearly the same values."""
+    return bool(2 * (cells == previous_cells).sum() > len(cells))
 
 
 def shorten_hashes(hashes: Hashes, sketch: IdentifierSketch) -> Hashes:

@@ -22,6 +22,7 @@ from fedauc.data.id_matches import (
     MIN_Z_SCORE,
     IdMatches,
     count_remainders,
+    is_sorted_column,
     shorten_hashes,
 )
 from fedauc.data.identifiers import (
@@ -395,20 +396,25 @@ class RowTracer:
         """
         if not identifier.cell_bits:
             return _Evidence(None)
-        rows, cells, _ = self._sampled_ids[identifier.column]
+        rows, cells, previous_cells = self._sampled_ids[identifier.column]
         hashes = self._identifiers[identifier.column][rows]
         _, stored_indexes, indexes = np.intersect1d(
             decode_digests(identifier.digests), hashes % DIGEST_MODULUS, return_indices=True
         )
-        agreeing_count = sum(
-            np.array_equal(
+        agreeing_columns = [
+            column
+            for column, bits in identifier.cell_bits
+            if column in cells
+            and np.array_equal(
                 np.unpackbits(np.frombuffer(bits, np.uint8))[stored_indexes],
                 compute_cell_bits(cells[column], hashes)[indexes],
             )
-            for column, bits in identifier.cell_bits
-            if column in cells
-        )
-        if len(indexes) < MIN_CELL_MATCH_COUNT or agreeing_count < MIN_AGREEING_COLUMN_COUNT:
+        ]
+        if len(indexes) < MIN_CELL_MATCH_COUNT or len(agreeing_columns) < MIN_AGREEING_COLUMN_COUNT:
+            return _Evidence(None)
+        if has_row_numbers(self._identifiers[identifier.column]) and all(
+            is_sorted_column(cells[column], previous_cells[column]) for column in agreeing_columns
+        ):
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
 
@@ -428,7 +434,6 @@ class RowTracer:
         matches = IdMatches(identifier, hashes[rows], cells, previous_cells, is_trained[rows])
         is_trusted = is_stable or not has_row_numbers(hashes)
         is_split_column = identifier.column == table.rules[0].split_column
-        # In a sorted column, equal row numbers of unrelated tables have nearly the same values.
         is_agreeing = matches.mark_agreeing_columns(recurring_share)
         has_overlap = is_agreeing.sum() >= MIN_AGREEING_COLUMN_COUNT and (
             is_stable or (is_agreeing & ~matches.is_sorted).any()
