@@ -13,6 +13,8 @@ first and hears of the surviving log, so they are unchanged.
 `enroll` cannot tell a restore from the replacement of one replica.
 
 **Limit.** A new replica that runs before its `recover` and hears the stale machine is in the state of a plain `recover`.
+`test_restore_elects_the_backup_while_a_stale_machine_runs` in `tests/known_issues/test_restore_with_old_machines.py` shows
+that as an expected failure: the stale machine leads, and the replica with the backup exits.
 
 **Tests.** `test_restore_waits_for_the_backup_while_a_stale_replica_runs`,
 `test_repeated_recover_accepts_the_log_of_a_running_replica`.
