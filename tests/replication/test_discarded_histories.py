@@ -133,8 +133,12 @@ def test_discarded_history_shares_no_term_and_gets_no_quorum(seed):
     check_returning_replicas(seed)
 
 
-def check_resumed_leader(seed, old_start_count, live_start_count):
-    """The counts are the starts of the replaced replica in each history."""
+def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_message=True):
+    """The counts are the starts of the replaced replica in each history, except its last live one.
+
+    The delayed message causes an election, so only without it does the old leader resume with the
+    highest term.
+    """
     cluster = ScriptedCluster(3, seed)
     scheduler, checker = cluster.scheduler, cluster.checker
     cluster.override_recovery(1)
@@ -174,14 +178,17 @@ def check_resumed_leader(seed, old_start_count, live_start_count):
     for replica_id in cluster.processes:
         stop_on_storage_error(cluster, replica_id)
     cluster.intercept = None
-    survivor = cluster.processes[0]
-    survivor.execute_action(survivor.node.receive_message, old_leader.replica_id, delayed_message)
-    assert 0 in cluster.processes
-    for _ in range(200):  # The parts of a large message must not postpone the election.
-        survivor.node.handle_partial_message(old_leader.replica_id)
-        scheduler.run_for(0.05)
-    assert any(cluster.processes[key].node.leader for key in live_ids)
-    assert cluster.get_status(0).term > old_leader.store.metadata.term
+    if has_delayed_message:
+        survivor = cluster.processes[0]
+        survivor.execute_action(
+            survivor.node.receive_message, old_leader.replica_id, delayed_message
+        )
+        assert 0 in cluster.processes
+        for _ in range(200):  # The parts of a large message must not postpone the election.
+            survivor.node.handle_partial_message(old_leader.replica_id)
+            scheduler.run_for(0.05)
+        assert any(cluster.processes[key].node.leader for key in live_ids)
+        assert cluster.get_status(0).term > old_leader.store.metadata.term
     old_leader.resume()
     scheduler.run_for(15)
     assert cluster.processes.keys() == live_ids
@@ -190,6 +197,11 @@ def check_resumed_leader(seed, old_start_count, live_start_count):
 @pytest.mark.parametrize("seed", range(10))
 def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
     check_resumed_leader(seed, old_start_count=1, live_start_count=3)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_resumed_leader_with_the_highest_term_withdraws_its_confirmation(seed):
+    check_resumed_leader(seed, old_start_count=1, live_start_count=1, has_delayed_message=False)
 
 
 @pytest.mark.parametrize("workload_name", ["log", "files"])
