@@ -92,7 +92,7 @@ def list_unrevoked_old_machines(root_directory, procedure):
     [
         "manual",
         mark_expected_failure("no_enroll", "the old and the new machine have the same key"),
-        mark_expected_failure("outdated_roster", "only the roster lists the old keys"),
+        "outdated_roster",
     ],
 )
 def test_old_machines_that_boot_during_a_partition_lose_no_confirmed_entry(tmp_path, procedure):
