@@ -1,0 +1,9 @@
+# A restore without a roster leaves the old machines valid
+
+**Found by** an independent model tester.
+
+**Symptom.** After a restore without `roster.json`, the old machines booted, and confirmed other versions under the same numbers.
+
+**Cause.** A replica's directory gets a cutoff only if the roster lists another key of its ID.
+
+**Still open.** `test_restore_without_a_roster_revokes_the_old_machine` in `tests/known_issues/test_replica_cutoffs.py`.
