@@ -9,8 +9,7 @@
   within members, and an AUC of .545 against .611 with `sum_noise = 0` (.485 against .603 with `reference_fraction = 0`). Its batches have few distinct rows, so they count as short and lose weight.
   All members then weigh about the same in both classes, which removes the signal of a column that differs between members.
   Generated coarse tables whose members have one distribution lost at most .003.
-- **Fix for jobs with step rows.** The first of the partial results below; the next table precedes it. Tests: `tests/training/test_coarse_columns.py` and `test_frequent_fraud_rows.py`.
-- **Still open** with `reference_fraction = 0`. `tests/known_issues/test_frequent_legitimate_rows.py`, `test_frequent_fraud_rows.py` and `test_coarse_columns.py`.
+- **Still open.** `tests/known_issues/test_frequent_legitimate_rows.py`, `test_frequent_fraud_rows.py` and `test_coarse_columns.py`.
 
 | AUC, mean (worst) of five seeds, in one process | Default | `sum_noise = 0` |
 |---|---|---|
@@ -34,9 +33,10 @@
 
 - **The sum weighs against the step rows only as much as its distinct rows.** Members send the same values. With default settings, `labour` rises from .545 to .612 and the fraud table from .846 to .873 (six seeds).
   The fares stay at .857, and six other public tables change by -.001 to +.002 (three seeds). It has no effect with `reference_fraction = 0`.
+  It was undone, because it lost .01 to .16 with [repeated step rows](repeated-step-rows.md) and [patterns that only members hold](coarse-member-patterns.md).
 - **A short batch keeps its weight.** `labour` has .607, and .600 with `reference_fraction = 0` (three seeds). But one member could then raise everyone's noise.
   A limit relative to the other members' row weights is untried.
 
-**A test became an expected failure again.** With the distinct rows' weight, `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise`
-gives .55 against its limit of .5. Two independent model reviewers found that it had passed only for its seed: seeds 0 to 7 gave .41 to .85, with a mean of .67 before
-the change and .68 after. Its limit and seed are unchanged in `tests/known_issues/test_false_pattern_seeds.py`.
+**A test that passes only for its seed.** In `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise`, seeds 0 to 7 give .41 to .85
+against a limit of .5, so `tests/known_issues/test_false_pattern_seeds.py` shows the mean as an expected failure. This is a regression:
+an independent model tester measured .13 to .32 with 0.3.0 on seeds 0 to 3.

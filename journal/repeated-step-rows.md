@@ -2,10 +2,10 @@
 
 - **Found by** an independent model tester, on a real cluster with default settings. Six members have 150 distinct fraud rows each, and the held-out table
   has 150 of the same distribution. Each of those rows occurs about 20 times, under other transaction IDs.
-- **Cause.** [A noisy sum counts its distinct fraud rows](frequent-rows-with-clipping.md) against the step rows, but `ReferenceGradients.row_counts` includes copies.
+- **Cause.** [A noisy sum counted its distinct fraud rows](frequent-rows-with-clipping.md) against the step rows, but `ReferenceGradients.row_counts` includes copies.
   About 56 distinct step rows then have over half of the weight against the members' 900, and the model overfits them.
-- **Still open.** `tests/known_issues/test_repeated_step_rows.py`, which passes without that change.
-- **Failed attempt.** Counting the step rows' distinct fraud rows passes that test, but fails `tests/training/test_frequent_fraud_rows.py`.
+- **Fix.** That change was undone, so its gains are lost. Test: `tests/training/test_repeated_step_rows.py`.
+- **Failed attempt.** Counting the step rows' distinct fraud rows passes that test, but loses the gain in `test_frequent_fraud_rows.py`.
 
 | AUC on an independent table, mean | Before that change | After |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""Members with false patterns keep most of their weight in a sum with noise."""
+"""The weight limit of tests/screening/test_margin.py holds for its own seed, but not on average."""
 
 import numpy as np
 import pytest
@@ -17,11 +17,3 @@ def test_members_with_false_patterns_lose_most_of_their_weight_with_other_seeds(
         for result in consortium.run_job(FALSE_PATTERNS, seed=seed)[8:]
     ]
     assert np.mean(multipliers, axis=0)[consortium.hostile].mean() / 16 < 0.5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sum noise hides false patterns")
-def test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise(tmp_path):
-    consortium = SmallConsortium(tmp_path / "data", row_count=30_000)
-    results = consortium.run_job(FALSE_PATTERNS)[8:]
-    weights = np.mean([list(result.snapshot.multipliers) for result in results], axis=0) / 16
-    assert weights[consortium.hostile].mean() < 0.5

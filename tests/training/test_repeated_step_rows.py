@@ -1,7 +1,6 @@
-"""The step rows' weight counts each copy of a fraud row, whereas a noisy sum's counts it once."""
+"""Copies of fraud rows must not raise the step rows' weight against the members' sum."""
 
 import numpy as np
-import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.training.holdout import LabelledRows
@@ -45,7 +44,6 @@ def measure_auc(seed, reference_copy_count):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="step rows count with their copies")
 def test_copies_of_the_reference_fraud_rows_cost_little_auc():
     losses = [measure_auc(seed, 1) - measure_auc(seed, COPY_COUNT) for seed in SEEDS]
     assert np.mean(losses) < MAX_AUC_LOSS

@@ -1,7 +1,6 @@
-"""With few distinct fraud rows, the step rows outweigh a pattern that only the members hold."""
+"""The step rows must not outweigh a coarse pattern that only the members hold."""
 
 import numpy as np
-import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.training.holdout import LabelledRows
@@ -51,7 +50,6 @@ def measure_auc(consortium, sum_noise):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step rows outweigh the sum")
 def test_clipping_costs_little_auc_with_a_coarse_pattern_that_the_reference_lacks():
     losses = []
     for seed in SEEDS:
