@@ -7,4 +7,6 @@ Another operator's revocation of that replica was then confirmed, but the replic
 
 **Cause.** A replica's issue time is after that of the roster's newest certificate for its ID, so all later ones stay ahead of the clock.
 
-**Still open.** `test_revocation_covers_a_renewal_that_follows_one_with_a_fast_clock` in `tests/known_issues/test_replica_cutoffs.py`.
+**Fix.** Only the first certificate of the newest key is a lower bound, because its cutoff ends there. No cost.
+
+**Test.** `test_revocation_covers_a_renewal_that_follows_one_with_a_fast_clock`.

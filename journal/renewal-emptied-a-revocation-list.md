@@ -1,4 +1,4 @@
-# A renewal removes serials from a stored revocation list (open)
+# A renewal removes serials from a stored revocation list
 
 **Found by** an independent model tester, in 3 of 3 runs. Replicas ran in `consortium/replicas/ID`, and another operator had
 revoked `bob` through the API. `enroll --role replica` emptied their `revocations.json`. After a restart, they answered `bob`
@@ -7,6 +7,8 @@ for as long as they were recovering. 0.3.0 refused him, and so does this release
 **Cause.** `enroll_applicants` replaces the directory's file with the authority's list. The running process does not write it
 again, because its own list is unchanged. The log restores the serials only after the recovery.
 
-**Fix to try.** Write the union with the existing file, or leave an existing file alone when the key is kept.
+**Fix.** `enroll` writes the union with the directory's list, for every role, and selects an issue time that this union does not cover.
 
-**Test.** `test_renewal_keeps_the_revocations_that_a_replica_has_stored` in `tests/known_issues/test_stored_revocations.py`.
+**Test.** `test_renewal_keeps_the_revocations_that_its_directory_has_stored`.
+
+**Cost.** The list is encoded once per applicant instead of once per command; not measured.

@@ -6,4 +6,6 @@
 
 **Cause.** A replica's directory gets a cutoff only if the roster lists another key of its ID.
 
-**Still open.** `test_restore_without_a_roster_revokes_the_old_machine` in `tests/known_issues/test_replica_cutoffs.py`.
+**Fix.** A directory from `--output` always gets one. No further cost.
+
+**Test.** `test_restore_without_a_roster_revokes_the_old_machine`.

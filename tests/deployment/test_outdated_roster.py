@@ -7,8 +7,13 @@ import pytest
 from fedauc.deployment import provisioning
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
-from fedauc.pki.certificates import Credentials
-from fedauc.pki.cutoffs import read_clock_ms
+from fedauc.deployment.roster import mark_revoked
+from fedauc.pki.authority import read_identity
+from fedauc.pki.certificates import Credentials, read_certificate
+from fedauc.pki.cutoffs import list_cutoff_serials, read_clock_ms
+from fedauc.pki.revocation_list import RevocationList
+
+MINUTE_MS = 60_000
 
 
 @pytest.fixture
@@ -53,3 +58,41 @@ def test_directory_revokes_exactly_the_earlier_machines_of_its_id(
         for other_index, other in enumerate(machines):
             is_replaced = other.identity.name == machine.identity.name and other_index < index
             assert other.identity.is_revoked(machine.revocations.serials) == is_replaced
+
+
+def set_clock(monkeypatch, time_ms):
+    monkeypatch.setattr(provisioning, "read_clock_ms", lambda: time_ms)
+
+
+def renew_replica(deployment, public_key=None):
+    enroll_applicants(deployment, [Applicant("replica", "1", public_key=public_key)])
+    return read_identity(read_certificate(deployment / "replicas" / "1" / "certificate.pem"))
+
+
+def test_revocation_covers_a_renewal_that_follows_one_with_a_fast_clock(deployment, monkeypatch):
+    time_ms = read_clock_ms()
+    set_clock(monkeypatch, time_ms + 50 * MINUTE_MS)
+    renew_replica(deployment)
+    set_clock(monkeypatch, time_ms + MINUTE_MS)
+    identity = renew_replica(deployment)
+    assert identity.is_revoked(set(list_cutoff_serials("replica", "1", time_ms + 2 * MINUTE_MS)))
+
+
+def test_restore_without_a_roster_revokes_the_old_machine(deployment, tmp_path, monkeypatch):
+    old = enroll_replica(deployment, "1", tmp_path / "old")
+    (deployment / "operator" / "roster.json").unlink()
+    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
+    new = enroll_replica(deployment, "1", tmp_path / "new")
+    assert old.identity.is_revoked(new.revocations.serials)
+
+
+@pytest.mark.parametrize(("role", "name"), [("replica", "1"), ("member", "a"), ("operator", "b")])
+def test_renewal_keeps_the_revocations_that_its_directory_has_stored(deployment, role, name):
+    enroll_applicants(deployment, [Applicant("member", "revoked"), Applicant(role, name)])
+    authority_serials = mark_revoked(deployment / "operator", "member", "revoked")
+    directory = deployment / f"{role}s" / name
+    revocations = RevocationList(directory)
+    revocations.add_serials([1000])
+    revocations.write_file()
+    enroll_applicants(deployment, [Applicant(role, name)])
+    assert RevocationList(directory).serials == {1000, *authority_serials}

@@ -26,6 +26,7 @@ from fedauc.deployment.provisioning import (
 from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
+from fedauc.pki.cutoffs import list_cutoff_serials
 from fedauc.pki.revocation_list import RevocationList
 
 HEADER = "name,max_fraud_rows,max_legitimate_rows\n"
@@ -68,15 +69,16 @@ def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, 
         applicant = Applicant(
             "replica", name, output_directory=generator.choice([None, output_directory])
         )
+        stored_serials = RevocationList(get_output_directory(deployment, applicant)).serials
         enroll_applicants(deployment, [applicant])
         *earlier, newest = load_roster(deployment / "operator").list_certificates("replica", name)
         expected = {c.identity.serial for c in earlier if c.public_key != newest.public_key}
+        if expected:
+            first = next(c for c in (*earlier, newest) if c.public_key == newest.public_key)
+            expected.update(list_cutoff_serials("replica", name, first.identity.issue_time_ms - 1))
         serials = RevocationList(get_output_directory(deployment, applicant)).serials
-        assert {serial for serial in serials if serial > 0} == expected
-        certificates = load_roster(deployment / "operator").certificates
-        assert {
-            c.identity.serial for c in certificates if c.identity.is_revoked(serials)
-        } == expected
+        assert serials == expected | stored_serials
+        assert not newest.identity.is_revoked(serials)
     # A directory that never starts has no effect.
     assert not load_operator_config(deployment / "operator").credentials.revocations.serials
     assert not load_roster(deployment / "operator").list_revoked_serials()

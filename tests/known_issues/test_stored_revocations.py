@@ -5,22 +5,12 @@ from msgspec.structs import replace
 
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
-from fedauc.deployment.config import ReplicaAddress, load_operator_config, save_config
-from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
+from fedauc.deployment.config import load_operator_config, save_config
+from fedauc.deployment.provisioning import Applicant, enroll_applicants
 from fedauc.deployment.roster import mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import RevocationList
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, reserve_port, run_cluster
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="enroll overwrites revocations.json")
-def test_renewal_keeps_the_revocations_that_a_replica_has_stored(tmp_path):
-    create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
-    revocations = RevocationList(tmp_path / "replicas" / "0")
-    revocations.add_serials([1000])
-    revocations.write_file()
-    enroll_applicants(tmp_path, [Applicant("replica", "0")])
-    assert 1000 in RevocationList(tmp_path / "replicas" / "0").serials
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one status is not a majority")

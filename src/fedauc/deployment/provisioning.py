@@ -128,7 +128,6 @@ def enroll_applicants(
             *RevocationList(operator.directory).serials,
             *roster.list_revoked_serials(),
         }
-        encoded_serials = encode_serials(revoked_serials)
         revoked_keys = {
             item.public_key
             for item in roster.certificates
@@ -141,13 +140,6 @@ def enroll_applicants(
             validate_name(applicant.name)
             config = _create_config(get_output_directory(directory, applicant), applicant, operator)
             previous = newest.get((applicant.role, applicant.name))
-            time_ms = read_clock_ms()
-            if applicant.role == "replica" and previous is not None:
-                # Only the directory of `previous` may know its cutoff.
-                time_ms = max(time_ms, previous.identity.issue_time_ms + 1)
-            issue_time_ms = find_unrevoked_time(
-                applicant.role, applicant.name, time_ms, revoked_serials
-            )
             if applicant.output_directory is not None or config.directory == operator.directory:
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
@@ -162,6 +154,12 @@ def enroll_applicants(
                 applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
             key_changes.update(changes)
+            # A directory that is in use may know more revocations than the authority.
+            serials = revoked_serials | RevocationList(config.directory).serials
+            time_ms, encoded_key = read_clock_ms(), encode_public_key(public_key)
+            if applicant.role == "replica":
+                time_ms = max(time_ms, _get_min_issue_time(roster, applicant.name, encoded_key))
+            issue_time_ms = find_unrevoked_time(applicant.role, applicant.name, time_ms, serials)
             host, files = None, {}
             if isinstance(config, ReplicaConfig):
                 host = config.replicas[config.replica_id].host
@@ -172,12 +170,12 @@ def enroll_applicants(
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
-            issued = IssuedCertificate(read_identity(certificate), encode_public_key(public_key))
+            issued = IssuedCertificate(read_identity(certificate), encoded_key)
             if applicant.role == "replica":
-                replaced_serials = _list_replaced_serials(roster, issued)
-                files[REVOCATION_FILE] = encode_serials(revoked_serials | replaced_serials)
-            elif revoked_serials:
-                files[REVOCATION_FILE] = encoded_serials
+                is_replacement = applicant.output_directory is not None
+                serials |= _list_replaced_serials(roster, issued, is_replacement)
+            if serials or applicant.role == "replica":
+                files[REVOCATION_FILE] = encode_serials(serials)
             outputs.append((config, files))
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
@@ -211,7 +209,18 @@ def create_request(directory: Path) -> Path:
     return directory / REQUEST_FILE
 
 
-def _list_replaced_serials(roster: Roster, issued: IssuedCertificate) -> set[int]:
+def _get_min_issue_time(roster: Roster, replica_name: str, public_key: bytes) -> int:
+    """Return a time after the cutoff of the ID's newest key, which only its directory may know."""
+    if not (certificates := roster.list_certificates("replica", replica_name)):
+        return 0
+    newest_key = certificates[-1].public_key
+    times = [item.identity.issue_time_ms for item in certificates if item.public_key == newest_key]
+    return min(times) + (public_key != newest_key)
+
+
+def _list_replaced_serials(
+    roster: Roster, issued: IssuedCertificate, is_replacement: bool
+) -> set[int]:
     """Return the serials that revoke the other keys of a replica's ID.
 
     A cutoff before the first certificate of its key covers those that an outdated `roster` lacks.
@@ -222,7 +231,7 @@ def _list_replaced_serials(roster: Roster, issued: IssuedCertificate) -> set[int
             first_time_ms = min(first_time_ms, item.identity.issue_time_ms)
         else:
             serials.add(item.identity.serial)
-    if serials and first_time_ms:
+    if (serials or is_replacement) and first_time_ms:
         serials.update(list_cutoff_serials("replica", name, first_time_ms - 1))
     return serials
 
