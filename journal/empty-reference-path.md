@@ -5,5 +5,5 @@
   with 0. `job report` had no digest of that file. Release 0.3.0 does the same.
 - **Cause:** `read_holdout` tests `reference is not None`, and `Path("")` is the working directory. The job file's path
   resolution and the table digests treat the empty string as absent.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_empty_reference.py`.
+- **Fix:** `read_job_holdout` treats it as absent too. No cost.
+- **Test:** `tests/client/test_empty_reference.py`.

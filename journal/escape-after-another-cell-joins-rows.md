@@ -7,4 +7,5 @@
   Those lines are only a part of the row, so they match no row pattern.
 - **Fix.** The readings with backslash escapes are matched from the row's start, and they find the row's end themselves. Such a file is refused.
 - **Test.** `tests/data/test_csv_multiline_escapes.py`.
-- **Cost.** One more match per multi-line cell in a row with `\"`; not measured.
+- **Cost.** One more match per multi-line cell in a row with `\"`. An independent model tester measured 1.4 times the time of `find_stray_quote`
+  with 5 such cells per row, 2 times with 20 and 37 times with 500. Of about 846,000 generated files, 1,900 valid ones are no longer refused, and 2 valid ones of random punctuation are.

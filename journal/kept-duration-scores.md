@@ -6,5 +6,5 @@
   of large values. Release 0.3.0 does the same.
 - **Cause:** `PredictionInput` casts a kept column to the files' common type, here text, before the features are encoded.
   The text of a duration is its count of microseconds, which is then read as seconds.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_kept_columns.py`.
+- **Fix:** A kept feature has its own file's type until it is written to the output. The extra cast was not timed.
+- **Test:** `tests/client/test_kept_durations.py`.

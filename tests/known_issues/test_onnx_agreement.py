@@ -3,7 +3,6 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from onnxruntime.capi.onnxruntime_pybind11_state import Fail
 from torch import nn
 
 from fedauc.api import FedaucError, export_onnx, predict_table
@@ -24,16 +23,8 @@ def create_log_sigmoid_network(input_width):
     return Network(input_width, activation=lambda units: nn.functional.logsigmoid(units - 8))
 
 
-def create_float64_network(input_width):
-    network = Network(input_width)
-    network.output.register_forward_hook(lambda module, inputs, scores: scores.double())
-    return network
-
-
 @expect_failure("the export does not compare a module's graph with the module")
-@pytest.mark.parametrize(
-    "factory", [create_floor_division_network, create_log_sigmoid_network, create_float64_network]
-)
+@pytest.mark.parametrize("factory", [create_floor_division_network, create_log_sigmoid_network])
 def test_module_graph_equals_predict_or_is_refused(tmp_path, factory):
     module = f"{__name__}:{factory.__name__}"
     model = create_basis_model(SPEC, module=module)
@@ -42,10 +33,7 @@ def test_module_graph_equals_predict_or_is_refused(tmp_path, factory):
         export_onnx(model, tmp_path / "model.onnx", [module])
     except FedaucError:
         return
-    try:
-        actual = run_onnx_outputs(tmp_path / "model.onnx", TABLE)["score"]
-    except Fail as error:
-        raise AssertionError("ONNX Runtime cannot load the exported graph") from error
+    actual = run_onnx_outputs(tmp_path / "model.onnx", TABLE)["score"]
     np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 

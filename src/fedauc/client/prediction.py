@@ -104,7 +104,7 @@ class Predictor:
         source, is_empty = PredictionInput(table, self._scorer.spec, kept_columns), True
         for batch, columns in self._scorer.map_batches(source, self._compute_columns):
             is_empty = False
-            yield pa.table({name: batch.get_column(name) for name in kept_columns} | columns)
+            yield pa.table(source.get_kept_columns(batch) | columns)
         if is_empty:
             no_text = pa.array([], pa.string())
             yield pa.table(dict.fromkeys(kept_columns, no_text) | self._empty_columns)

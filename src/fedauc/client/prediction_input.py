@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 
 import pyarrow as pa
@@ -52,17 +53,19 @@ class PredictionInput:
         selection = select_features(spec, present, kept_columns, converts_all_rows=True)
         optional = set(optional_columns).intersection(present).difference(spec.column_names)
         self._selection = replace(selection, optional_columns=optional.union(spec.optional_columns))
-        self.column_names = self._selection.columns
+        self.column_names, self._feature_columns = self._selection.columns, set(spec.column_names)
 
     def read_batches(self) -> Iterator[Batch]:
         """Log a warning if the batches do not correspond to the files' rows one to one."""
-        kept_types = {name: self._unify_types(name) for name in self._selection.copied_columns}
+        kept_features = self._feature_columns.intersection(self._kept_types)
         row_count = file_row_count = 0
         for table in self._tables:
             last_row = table.header_row
+            # A cast to another file's type can change a feature's value, such as a duration's unit.
+            types = self._kept_types | {name: _unify_types(name, [table]) for name in kept_features}
             for batch in table.read_batches(self._selection):
                 row_count, last_row = row_count + len(batch), int(batch.row_numbers[-1])
-                yield _cast_columns(batch, kept_types)
+                yield _cast_columns(batch, types)
             file_row_count += last_row - table.header_row
         if not row_count:
             logger.warning("%s: the table has no rows", self.path)
@@ -77,14 +80,24 @@ class PredictionInput:
         """Threads may call this concurrently."""
         return self._encoder.encode_batch(batch)
 
-    def _unify_types(self, column: str) -> pa.DataType:
-        """Return a type that holds the column's values in every file."""
-        types = {table.get_copied_type(column) for table in self._tables} or {pa.string()}
-        try:
-            schemas = [pa.schema({column: _VIEW_TYPES.get(type_, type_)}) for type_ in types]
-            return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
-        except pa.ArrowException:
-            return pa.string()
+    def get_kept_columns(self, batch: Batch) -> dict[str, pa.Array]:
+        """Each column has the same type in all batches."""
+        batch = _cast_columns(batch, self._kept_types)
+        return {name: batch.get_column(name) for name in self._kept_types}
+
+    @cached_property
+    def _kept_types(self) -> dict[str, pa.DataType]:
+        return {name: _unify_types(name, self._tables) for name in self._selection.copied_columns}
+
+
+def _unify_types(column: str, tables: Sequence[Table]) -> pa.DataType:
+    """Return a type that holds the column's values in each of `tables`."""
+    types = {table.get_copied_type(column) for table in tables} or {pa.string()}
+    try:
+        schemas = [pa.schema({column: _VIEW_TYPES.get(type_, type_)}) for type_ in types]
+        return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
+    except pa.ArrowException:
+        return pa.string()
 
 
 def _cast_columns(batch: Batch, types: dict[str, pa.DataType]) -> Batch:

@@ -3,17 +3,11 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from fedauc.api import Predictor, predict_table
 from tests.client.test_cell_readings import fit_model
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a kept duration is cast to text before it is encoded",
-)
 def test_kept_duration_beside_a_file_of_seconds_keeps_its_score(tmp_path):
     model = fit_model(tmp_path, "session", [index + 0.5 for index in range(40)])
     (directory := tmp_path / "rows").mkdir()

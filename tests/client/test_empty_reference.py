@@ -1,13 +1,9 @@
 """A job reads only the tables that its file names."""
 
-from contextlib import suppress
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
-from fedauc.api import FedaucError
 from fedauc.client.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
 
@@ -18,9 +14,6 @@ def write_rows(path, seed):
     pq.write_table(pa.table({"amount": amounts, "label": np.arange(1000) % 5 == 0}), path)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an empty `reference` is the working directory"
-)
 def test_empty_reference_does_not_read_the_working_directory(tmp_path, monkeypatch):
     write_rows(tmp_path / "jobs/holdout.parquet", seed=0)
     write_rows(tmp_path / "unrelated/rows.parquet", seed=1)
@@ -28,6 +21,5 @@ def test_empty_reference_does_not_read_the_working_directory(tmp_path, monkeypat
         'holdout = "holdout.parquet"\nreference = ""\n'
     )
     monkeypatch.chdir(tmp_path / "unrelated")
-    with suppress(FedaucError):  # Refusing the job file is also correct.
-        has_reference = read_job_holdout(load_job_spec(job_path), None).reference is not None
-        assert not has_reference, "the job has the rows of the working directory"
+    has_reference = read_job_holdout(load_job_spec(job_path), None).reference is not None
+    assert not has_reference, "the job has the rows of the working directory"
