@@ -1,0 +1,35 @@
+"""Sorted tables whose IDs start at 1. `has_small_ids=False` is the control."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from tests.data.support import replace_column
+from tests.data.test_lineage import read_table
+from tests.data.test_model_file_lineage import change_rows, create_day, try_count_excluded_rows
+from tests.data.test_unchanged_tables import create_card_table
+
+
+def parametrize_small_ids(reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("has_small_ids", [False, pytest.param(True, marks=mark)])
+
+
+@parametrize_small_ids("`_match_cell_bits` takes permanent serial IDs for row numbers")
+def test_version_refuses_changed_rows_with_serial_ids_in_time_order(tmp_path, has_small_ids):
+    """The table gains a day, and `x0` changes. Each row keeps its ID and its timestamp."""
+    table = pa.concat_tables(create_day(0, day, 1, 5000) for day in range(3))
+    if has_small_ids:
+        table = replace_column(table, "id", 1 + np.arange(len(table)))
+    spec = read_table(tmp_path, table[:10_000]).spec
+    assert try_count_excluded_rows(spec, change_rows(table)) is None
+
+
+@parametrize_small_ids("`is_sorted_column` requires runs of over two equal cells")
+def test_version_accepts_new_rows_with_two_rows_per_card(tmp_path, has_small_ids):
+    cards = np.repeat(np.arange(2000), 2)
+    tables = [create_card_table(day, cards, 5) for day in range(6)]
+    if has_small_ids:
+        tables = [replace_column(table, "id", 1 + np.arange(len(cards))) for table in tables]
+    specs = [read_table(tmp_path, table).spec for table in tables[:-1]]
+    assert [try_count_excluded_rows(spec, tables[-1]) for spec in specs] == [0] * len(specs)
