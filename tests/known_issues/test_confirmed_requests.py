@@ -3,8 +3,10 @@ from typer.testing import CliRunner
 
 from fedauc.api import Cluster
 from fedauc.cli.main import app
-from fedauc.client.connection import UnavailableError
+from fedauc.client.connection import ClusterConnection, UnavailableError
+from fedauc.protocol.operator_messages import Revoke
 from tests.coordinator.live_cluster import run_cluster
+from tests.support import wait_until
 
 TIMEOUT_MESSAGE = "no leader answered within 30 s"
 
@@ -30,3 +32,27 @@ def test_timeout_after_a_confirmed_request_names_the_job(tmp_path, monkeypatch, 
         if (states := [job.state for job in cluster.client.list_jobs()]) != [expected_state]:
             pytest.fail(f"the job states are {states}; expected {[expected_state]}")
     assert "job 1" in f"{result.output} {result.exception}"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a conditional request's timeout says so"
+)
+def test_timeout_of_a_revocation_says_that_its_outcome_is_unknown(tmp_path, monkeypatch):
+    call_replica = ClusterConnection.call_replica
+
+    async def discard_response(connection, replica_id, request, result_type):
+        result = await call_replica(connection, replica_id, request, result_type)
+        if isinstance(request, Revoke):
+            raise UnavailableError("the connection was closed")
+        return result
+
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.get_leader()
+        monkeypatch.setattr(ClusterConnection, "call_replica", discard_response)
+        with (
+            Cluster(cluster.directory / "operator", timeout_seconds=3) as client,
+            pytest.raises(UnavailableError) as caught,
+        ):
+            client.revoke([1000])
+        wait_until(lambda: 1000 in cluster.get_leader().revoked_serials)
+    assert "outcome is unknown" in str(caught.value)
