@@ -6,5 +6,6 @@
   After a change by 2%, a warm start was promoted too. With IDs from 1,000,001, both are refused.
 - **Cause.** `has_row_numbers` is true for any ID from 1 to 16, so also for a permanent serial number. Since
   [the fix for daily samples](time-sorted-sample-refused.md), `_match_cell_bits` then discards the agreement of `hour` and `local_hour`.
-- **Fix.** None tried. The recurring timestamps distinguish this table from a new day.
-- **Test.** `test_version_refuses_changed_rows_with_serial_ids_in_time_order`, an expected failure.
+- **Fix.** The sorted columns are discarded only if the table also has a timestamp whose sampled values do not recur.
+- **Test.** `test_version_refuses_changed_rows_with_serial_ids_in_time_order`.
+- **Still open,** in `tests/known_issues/test_ids_from_one.py`: such rows are measured if their timestamps change too, and new rows are refused without a timestamp.

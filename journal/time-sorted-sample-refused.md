@@ -5,7 +5,7 @@
   `evaluate` with a version number refused 4 of 14 days, and a warm start on such a day failed. 0.3.0 runs it.
 - **Cause.** With equal row counts, a row number has nearly the same hour on each day. If all 256 sampled IDs agree in both
   hour columns, `_match_cell_bits` takes the rows for shared ones. It checks neither for row numbers nor for sorted columns.
-- **Fix.** With row numbers, one of the agreeing columns must be unsorted, as `_match_shortened_cell_bits` requires. This also accepts new rows
+- **Fix.** With row numbers and [new timestamps](serial-ids-hide-changed-rows.md), one of the agreeing columns must be unsorted, as `_match_shortened_cell_bits` requires. This also accepts new rows
   in a table that is sorted by card.
 - **Tests.** `test_row_numbers_need_an_unsorted_column_to_show_shared_rows`, `test_version_accepts_new_rows_with_row_numbers_in_card_order`.
-- **Cost.** Row numbers no longer show shared rows in which every unsorted column has changed. Such rows look like new ones.
+- **Cost.** Row numbers no longer show shared rows in which the timestamp and every unsorted column have changed.

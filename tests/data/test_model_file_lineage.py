@@ -108,3 +108,15 @@ def test_new_fraud_rows_in_the_period_of_a_shared_table_are_accepted(tmp_path):
     complete = read_table(tmp_path, old).spec
     for spec in (complete, create_member_spec(complete)):
         assert try_count_excluded_rows(spec, table) is not None
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("dropped_columns", [[], ["created_at"]])
+def test_version_refuses_changed_rows_with_serial_ids_in_time_order(
+    tmp_path, seed, dropped_columns
+):
+    """The table gains a day, and `x0` changes. Each row keeps its ID and its timestamp."""
+    table = pa.concat_tables(create_day(seed, day, 1, 5000) for day in range(3))
+    table = replace_column(table, "id", 1 + np.arange(len(table))).drop_columns(dropped_columns)
+    spec = read_table(tmp_path, table[:10_000]).spec
+    assert try_count_excluded_rows(spec, change_rows(table)) is None

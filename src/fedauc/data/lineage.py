@@ -337,7 +337,7 @@ class RowTracer:
                     table, identifier, recurring_share, is_trained, is_stable
                 )
             else:
-                cell_evidence = self._match_cell_bits(identifier, is_trained)
+                cell_evidence = self._match_cell_bits(table, identifier, is_trained)
             if is_stable:
                 # A model file may have no keys, which otherwise find the changed rows.
                 has_changed_cells = bool(identifier.modulus) and cell_evidence.has_hidden_rows
@@ -389,7 +389,9 @@ class RowTracer:
                 return ~((hours < item.hours[0]) | (hours > item.hours[1]))
         return np.ones(len(rows), np.bool_)
 
-    def _match_cell_bits(self, identifier: IdentifierSketch, is_trained: Mask) -> _Evidence:
+    def _match_cell_bits(
+        self, table: TrainedTable, identifier: IdentifierSketch, is_trained: Mask
+    ) -> _Evidence:
         """Return whether unchanged columns show that the rows with a sampled ID are shared.
 
         This finds rows in which so many columns have changed that no key matches.
@@ -412,11 +414,25 @@ class RowTracer:
         ]
         if len(indexes) < MIN_CELL_MATCH_COUNT or len(agreeing_columns) < MIN_AGREEING_COLUMN_COUNT:
             return _Evidence(None)
-        if has_row_numbers(self._identifiers[identifier.column]) and all(
-            is_sorted_column(cells[column], previous_cells[column]) for column in agreeing_columns
+        # A permanent serial ID looks like a row number too, but its timestamps recur.
+        if (
+            self._has_new_timestamps(table)
+            and has_row_numbers(self._identifiers[identifier.column])
+            and all(
+                is_sorted_column(cells[column], previous_cells[column])
+                for column in agreeing_columns
+            )
         ):
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
+
+    def _has_new_timestamps(self, table: TrainedTable) -> bool:
+        return any(
+            _mark_members(decode_digests(item.digests), digests).sum() < MIN_MATCH_COUNT
+            for item in table.sketch.identifiers
+            if item.is_timestamp
+            and (digests := self._identifier_digests.get(item.column)) is not None
+        )
 
     def _match_shortened_cell_bits(
         self,
