@@ -18,3 +18,15 @@ Both releases encode the same 105,316 report rows, byte for byte. In process, se
 
 The paired difference is +.00004, with a standard error of .00013 and a range of ±.00095. The AUC follows the round at which a job finds its plateau:
 about .940 after 23 versions, and .943 after 31 to 33. Two of the three pairs above stopped earlier. The runs with real processes, where members can be late, were not repeated.
+
+## With the later fixes
+
+The same commands, alternating in a fresh sandbox of 32 cores. Its host was busy: the CPUs waited 72 to 205 s in total per run, so the times are noisy
+and not comparable with those above. No run had a violation or named a member.
+
+| Commit | Seconds to the last version | Versions | CPU seconds of the command | Final AUC |
+|---|---|---|---|---|
+| baf836b | 14.1, 8.9, 9.6 | 24, 24, 25 | 139, 128, 133 | .9408, .9399, .9423 |
+| f98aee6 | 16.3, 12.6, 18.0 | 28, 24, 29 | 170, 156, 172 | .9408, .9400, .9425 |
+
+The median job takes 1.7 times as long and 1.3 times the CPU time, for the same AUC.
