@@ -9,6 +9,6 @@ error of a request that was never sent, but the job was running, or cancelled. A
 **Cause.** After the change, both commands read the job's status, newest version and report for their output. `cli/job.py`
 names the job only if the wait for its progress fails, and passes on the timeout of any other read.
 
-**Fix.** Open. Print the confirmed result before those reads, or add it to their error.
+**Fix.** The error of those reads says that the request was confirmed, and names the job. No cost.
 
-**Test.** `tests/known_issues/test_confirmed_requests.py`, as an expected failure.
+**Test.** `tests/cli/test_confirmed_requests.py`.

@@ -9,6 +9,8 @@ returned that job for the new table, which no job had read, and was refused for 
 **Cause.** `create_request` computes the digests from a second listing and read of the paths, after `read_job_holdout`.
 Nothing compares the two reads.
 
-**Fix.** Open. Compute the digests before the read too, or compare the files' identities and sizes, and start again if they differ.
+**Fix.** The submission compares each file's path, inode, size and modification time before the first read and after the second, and fails if they differ.
 
-**Test.** `tests/known_issues/test_replaced_holdout.py`, as an expected failure.
+**Test.** `tests/client/test_replaced_holdout.py`.
+
+**Cost.** Two more listings; not measured. A table that changes during a submission must be submitted again.

@@ -8,6 +8,6 @@ was revoked. A link that was cut in both directions gave the same error, and no 
 **Cause.** Only `call_conditionally` adds "the request's outcome is unknown", and neither `RefuseSerials` nor `Revoke` is a
 `ConditionalRequest`. `fedauc revoke` adds its own "not confirmed".
 
-**Fix.** Open. Add that sentence to every timeout of `AsyncCluster.revoke`.
+**Fix.** Every timeout of `AsyncCluster.revoke` says so. No cost.
 
-**Test.** `tests/known_issues/test_confirmed_requests.py`, as an expected failure.
+**Test.** `tests/cli/test_confirmed_requests.py`.

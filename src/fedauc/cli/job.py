@@ -1,5 +1,7 @@
 """`fedauc job check | submit | status | report | list | cancel`."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -60,7 +62,9 @@ def submit_job(
 ) -> None:
     """Start a job. Exits with 3 if it fails and 4 if it is cancelled."""
     with open_cluster(operator) as cluster:
-        _report_job(cluster, cluster.submit_job(job_file, request_id).job_id, wait, is_json_output)
+        job_id = cluster.submit_job(job_file, request_id).job_id
+        with _report_confirmation(f"the submission of job {job_id}"):
+            _report_job(cluster, job_id, wait, is_json_output)
 
 
 @app.command("status")
@@ -122,14 +126,24 @@ def cancel_job(
 ) -> None:
     """End a running job. Its committed versions remain."""
     with open_cluster(operator) as cluster:
-        _print_status(
-            cluster, cluster.get_job_status(cluster.cancel_job(job_id).job_id), is_json_output
-        )
+        job_id = cluster.cancel_job(job_id).job_id
+        with _report_confirmation(f"the request to cancel job {job_id}"):
+            _print_status(cluster, cluster.get_job_status(job_id), is_json_output)
+
+
+@contextmanager
+def _report_confirmation(request_name: str) -> Iterator[None]:
+    """Distinguish the timeout of a later read from that of the request itself."""
+    from fedauc.client.connection import UnavailableError
+
+    try:
+        yield
+    except UnavailableError as error:
+        message = f"{request_name} was confirmed, but the job's status could not be read: {error}"
+        raise UnavailableError(message) from error
 
 
 def _report_job(cluster: "Cluster", job_id: int, wait: bool, is_json_output: bool) -> None:
-    from contextlib import suppress
-
     from fedauc.cli.progress import JobProgress
     from fedauc.client.cluster import JobError
     from fedauc.client.connection import UnavailableError

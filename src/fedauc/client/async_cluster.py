@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from fedauc.client.connection import ClusterConnection, RequestError, Result
+from fedauc.client.connection import ClusterConnection, RequestError, Result, UnavailableError
 from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
@@ -96,7 +96,11 @@ class AsyncCluster:
         # before `Revoke`. It has no peer to notify, and learns `serials` from its log.
         if len(config.replicas) > 1 or not select_range_serials("replica", "0", serials):
             await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
-        await self._call_leader(api.Revoke(serials), NoneType)
+        try:
+            await self._call_leader(api.Revoke(serials), NoneType)
+        except UnavailableError as error:
+            message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
+            raise UnavailableError(message) from error
         config.credentials.revocations.add_serials(serials)
 
     async def list_serials(self, role: Role, name: str) -> list[int]:

@@ -11,9 +11,6 @@ from tests.support import wait_until
 TIMEOUT_MESSAGE = "no leader answered within 30 s"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reads for the output raise a bare timeout"
-)
 @pytest.mark.parametrize("command", ["submit", "cancel"])
 def test_timeout_after_a_confirmed_request_names_the_job(tmp_path, monkeypatch, command):
     def raise_timeout(*arguments):
@@ -34,9 +31,6 @@ def test_timeout_after_a_confirmed_request_names_the_job(tmp_path, monkeypatch, 
     assert "job 1" in f"{result.output} {result.exception}"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a conditional request's timeout says so"
-)
 def test_timeout_of_a_revocation_says_that_its_outcome_is_unknown(tmp_path, monkeypatch):
     call_replica = ClusterConnection.call_replica
 
