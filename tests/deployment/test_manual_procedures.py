@@ -161,13 +161,21 @@ class Procedures(Runbook):
         }
         current_keys = [keys[item.identity.serial] for item in self.read_credentials()]
         replaced_serials = {serial for serial, key in keys.items() if key not in current_keys}
+        # A restore may discard an ID's earlier cutoffs. Its newest cutoff covers their times.
+        cutoff_serials, newest_cutoffs = set(), {}
         for name in "012":
             for previous, item in pairwise(roster.list_certificates("replica", name)):
                 if item.public_key != previous.public_key:
                     cutoff_ms = item.identity.issue_time_ms - 1
-                    replaced_serials.update(list_cutoff_serials("replica", name, cutoff_ms))
-        expected = [replaced_serials.union(roster.other_revoked_serials)] * 3
-        wait_until(lambda: [c.revocations.serials for c in self.read_credentials()] == expected)
+                    newest_cutoffs[name] = list_cutoff_serials("replica", name, cutoff_ms)
+                    cutoff_serials.update(newest_cutoffs[name])
+        expected = replaced_serials.union(roster.other_revoked_serials, *newest_cutoffs.values())
+
+        def have_expected_serials():
+            lists = {item.revocations.serials for item in self.read_credentials()}
+            return len(lists) == 1 and expected <= lists.pop() <= expected | cutoff_serials
+
+        wait_until(have_expected_serials)
         assert all(serial < 0 for serial in roster.other_revoked_serials)
         assert not any(credentials.is_revoked() for credentials in self.read_credentials())
 
