@@ -1,4 +1,4 @@
-# A renewal merges the revocations of a key that never ran (open)
+# A renewal merges the revocations of a key that never ran
 
 **Found by** an independent model tester, in 3 of 3 runs. `enroll --request` certified a new key in `consortium/replicas/1`, which
 was never installed, and then the live key again. The replica received `certificate.pem` and `revocations.json`, and revoked
@@ -7,6 +7,6 @@ did not start: `key.pem is not the key of certificate.pem`. Copying only `certif
 
 **Cause.** `enroll` merges the directory's stored list. That list can come from an earlier `enroll` and revoke the live key.
 
-**Fix to try.** Merge a replica's stored list only if its directory has a log, or keeps its key.
+**Fix.** Only a directory with a key can be in use, so only its list is merged. No cost.
 
-**Test.** `test_renewal_after_an_unused_key_keeps_the_earlier_certificate_of_its_key` in `tests/known_issues/test_repeated_enrollments.py`.
+**Test.** `test_renewal_after_an_unused_key_keeps_the_earlier_certificate_of_its_key`.

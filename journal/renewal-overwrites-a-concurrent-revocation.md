@@ -1,10 +1,13 @@
-# A renewal overwrites a concurrent revocation (open)
+# A renewal overwrites a concurrent revocation
 
 **Found by** an independent model tester, in 3 of 3 runs. A replica ran in `consortium/replicas/0`. Its renewal was paused while
 another operator revoked `bob`, and then emptied `revocations.json`. After a restart, the recovering replica answered `bob`.
 
 **Cause.** `enroll` reads the stored list before it writes the roster and the certificates. The running process does not write it again.
 
-**Fix to try.** Do not write a list that gains no serial, and read it again immediately before a write.
+**Fix.** The list is read again just before its write, and is not written if it gains no serial. If it gains one, a revocation that is stored during
+that write can still be overwritten, until the cluster supplies it again.
 
-**Test.** `test_renewal_keeps_a_revocation_that_is_stored_during_the_command` in `tests/known_issues/test_repeated_enrollments.py`.
+**Test.** `test_renewal_keeps_a_revocation_that_is_stored_during_the_command`.
+
+**Cost.** One more read per applicant.

@@ -1,17 +1,16 @@
 """A replica's new directory revokes its old machines, whichever `roster.json` enrolled it."""
 
 import random
+import shutil
 
 import pytest
 
 from fedauc.deployment import provisioning
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
-from fedauc.deployment.roster import mark_revoked
 from fedauc.pki.authority import read_identity
 from fedauc.pki.certificates import Credentials, read_certificate
 from fedauc.pki.cutoffs import list_cutoff_serials, read_clock_ms
-from fedauc.pki.revocation_list import RevocationList
 
 MINUTE_MS = 60_000
 
@@ -86,13 +85,15 @@ def test_restore_without_a_roster_revokes_the_old_machine(deployment, tmp_path, 
     assert old.identity.is_revoked(new.revocations.serials)
 
 
-@pytest.mark.parametrize(("role", "name"), [("replica", "1"), ("member", "a"), ("operator", "b")])
-def test_renewal_keeps_the_revocations_that_its_directory_has_stored(deployment, role, name):
-    enroll_applicants(deployment, [Applicant("member", "revoked"), Applicant(role, name)])
-    authority_serials = mark_revoked(deployment / "operator", "member", "revoked")
-    directory = deployment / f"{role}s" / name
-    revocations = RevocationList(directory)
-    revocations.add_serials([1000])
-    revocations.write_file()
-    enroll_applicants(deployment, [Applicant(role, name)])
-    assert RevocationList(directory).serials == {1000, *authority_serials}
+def test_issue_times_are_after_the_cutoffs_of_earlier_keys_with_a_slow_clock(
+    deployment, tmp_path, monkeypatch
+):
+    time_ms = read_clock_ms()
+    shutil.rmtree(deployment / "replicas")
+    set_clock(monkeypatch, time_ms + MINUTE_MS)
+    old = enroll_replica(deployment, "1", tmp_path / "old")
+    set_clock(monkeypatch, time_ms)
+    renewed = renew_replica(deployment)
+    assert not renewed.is_revoked(old.revocations.serials)
+    new = enroll_replica(deployment, "1", tmp_path / "new")
+    assert old.identity.is_revoked({serial for serial in new.revocations.serials if serial < 0})

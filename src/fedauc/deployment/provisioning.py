@@ -154,12 +154,15 @@ def enroll_applicants(
                 applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
             key_changes.update(changes)
-            # A directory that is in use may know more revocations than the authority.
-            serials = revoked_serials | RevocationList(config.directory).serials
+            # A directory with a key may be in use, and know more revocations than the authority.
+            has_key = bool(changes.get(key_path, key_path.exists()))
+            stored_serials = RevocationList(config.directory).serials if has_key else frozenset()
             time_ms, encoded_key = read_clock_ms(), encode_public_key(public_key)
             if applicant.role == "replica":
                 time_ms = max(time_ms, _get_min_issue_time(roster, applicant.name, encoded_key))
-            issue_time_ms = find_unrevoked_time(applicant.role, applicant.name, time_ms, serials)
+            issue_time_ms = find_unrevoked_time(
+                applicant.role, applicant.name, time_ms, revoked_serials | stored_serials
+            )
             host, files = None, {}
             if isinstance(config, ReplicaConfig):
                 host = config.replicas[config.replica_id].host
@@ -171,21 +174,21 @@ def enroll_applicants(
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             files[CERTIFICATE_FILE] = encode_certificate(certificate)
             issued = IssuedCertificate(read_identity(certificate), encoded_key)
+            replaced_serials: set[int] = set()
             if applicant.role == "replica":
                 is_replacement = applicant.output_directory is not None
-                serials |= _list_replaced_serials(roster, issued, is_replacement)
-            if serials or applicant.role == "replica":
-                files[REVOCATION_FILE] = encode_serials(serials)
-            outputs.append((config, files))
+                replaced_serials = _list_replaced_serials(roster, issued, is_replacement)
+            outputs.append((config, files, replaced_serials, has_key))
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
             if key_data is None:
                 key_path.unlink(missing_ok=True)
             else:
                 write_private_file(key_path, key_data, is_durable=True)
-    for config, files in outputs:
+    for config, files, replaced_serials, has_key in outputs:
         for file_name, data in files.items():
             write_private_file(config.directory / file_name, data, is_durable=True)
+        _write_revocations(config, revoked_serials | replaced_serials, is_merged=has_key)
         # A renewed certificate must stay readable by the service when another user installs it.
         (config.directory / CERTIFICATE_FILE).chmod(0o644)
         if not (config.directory / f"{config.role}.toml").exists():
@@ -207,6 +210,18 @@ def create_request(directory: Path) -> Path:
     write_private_file(directory / KEY_FILE, encode_key(key), is_durable=True)
     write_private_file(directory / REQUEST_FILE, create_signing_request(key), is_durable=True)
     return directory / REQUEST_FILE
+
+
+def _write_revocations(config: Config, serials: set[int], is_merged: bool) -> None:
+    """An unchanged list is not written, because a running process may be extending it."""
+    path, stored_serials = (
+        config.directory / REVOCATION_FILE,
+        RevocationList(config.directory).serials,
+    )
+    if is_merged:
+        serials = serials | stored_serials
+    if serials != stored_serials or (isinstance(config, ReplicaConfig) and not path.exists()):
+        write_private_file(path, encode_serials(serials), is_durable=True)
 
 
 def _get_min_issue_time(roster: Roster, replica_name: str, public_key: bytes) -> int:
