@@ -1,0 +1,13 @@
+# New rows with restarting IDs are refused in a sorted table
+
+- **Found by** an independent model tester, on a real cluster. Two tables of 20,000 rows share no row. Each has five rows per card,
+  in card order, and numbers them anew. `evaluate` with a version number refuses the second table, and a warm start on it fails.
+  0.3.0 accepts it, as does this release if each table has its own IDs. Either of these conditions suffices:
+  - Timestamps recur in other rows: `transaction_time` is a time of day beside `transaction_date`, or the tables' periods overlap.
+    With a time of day, two daily samples of 1,000,000 rows in time order were refused too.
+  - The numbers start at `TX00000001` or at 1,001.
+- **Cause.** `_match_cell_bits` discards the agreement of sorted columns only [with row numbers and new timestamps](time-sorted-sample-refused.md).
+  `_has_new_timestamps` is false if 4 of the 256 sampled timestamps occur in any row, whatever its ID.
+  `has_row_numbers` recognizes only the integers 1 to 16.
+- **Fix.** None tried. A shared row keeps its pair of ID and timestamp, but the sketches store the two separately.
+- **Test.** `tests/known_issues/test_restarting_ids.py`, expected failures.
