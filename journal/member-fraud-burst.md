@@ -4,5 +4,5 @@
   `reference` table lacks them. On three seeds the AUC was .52 to .55, against .90 in 0.3.0, and .90 with `sum_noise = 0` (two seeds).
   The burst alone had an AUC of .07 to .11.
 - **Cause.** [Clipping counts a row's copies once](frequent-rows-with-clipping.md), and only step rows restore their frequency.
-  Those runs weighed the sum by its distinct rows; since that was undone, the AUC is .50 to .60.
+  Those runs weighed the sum by its distinct rows; before that change the AUC was .50 to .60, and after its undo .52 to .55.
 - **Still open.** `tests/known_issues/test_member_fraud_burst.py`.

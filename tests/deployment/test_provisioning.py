@@ -69,7 +69,6 @@ def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, 
         applicant = Applicant(
             "replica", name, output_directory=generator.choice([None, output_directory])
         )
-        stored_serials = RevocationList(get_output_directory(deployment, applicant)).serials
         enroll_applicants(deployment, [applicant])
         *earlier, newest = load_roster(deployment / "operator").list_certificates("replica", name)
         expected = {c.identity.serial for c in earlier if c.public_key != newest.public_key}
@@ -77,7 +76,7 @@ def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, 
             first = next(c for c in (*earlier, newest) if c.public_key == newest.public_key)
             expected.update(list_cutoff_serials("replica", name, first.identity.issue_time_ms - 1))
         serials = RevocationList(get_output_directory(deployment, applicant)).serials
-        assert serials == expected | stored_serials
+        assert serials == expected
         assert not newest.identity.is_revoked(serials)
     # A directory that never starts has no effect.
     assert not load_operator_config(deployment / "operator").credentials.revocations.serials
