@@ -4,5 +4,6 @@
 - **Symptom:** One file had DECIMAL(18,0) IDs, and another an empty float64 column of that name. `predict --keep-column`
   changed 937 of 1,000 IDs, and exited with 0.
 - **Cause:** The files' common type is float64, and Arrow's cast from a decimal does not report rounding.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_kept_decimals.py`.
+- **Fix:** Decimals beside floats are kept as text. Integers beside decimals count as DECIMAL(20,0), because Arrow's common type was too narrow, which refused valid files.
+- **Test:** `tests/client/test_kept_decimals.py`.
+- **Cost:** The output column of such files has another type.

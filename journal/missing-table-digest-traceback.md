@@ -4,5 +4,5 @@
 - **Symptom:** `job submit` ended with `ValueError: commonpath() arg is an empty sequence` if its table was deleted during the
   submission, or before a `--request-id` was repeated. It started no job.
 - **Cause:** `_compute_table_digest` does not handle a source without files.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_changed_tables.py`.
+- **Fix:** It raises the reader's error for a missing table. No cost.
+- **Test:** `test_repeated_request_names_its_missing_table`.

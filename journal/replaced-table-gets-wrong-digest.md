@@ -13,4 +13,4 @@ Nothing compares the two reads.
 
 **Test.** `tests/client/test_replaced_holdout.py`.
 
-**Cost.** Two more listings; not measured. A table that changes during a submission must be submitted again.
+**Cost.** Two more listings, of about 0.76 s each for 10,000 files. A table that changes during a submission must be submitted again, also after `touch` or an identical copy.

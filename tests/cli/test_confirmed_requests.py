@@ -28,7 +28,7 @@ def test_timeout_after_a_confirmed_request_names_the_job(tmp_path, monkeypatch, 
         result = CliRunner().invoke(app, ["job", command, *arguments, operator_option])
         if (states := [job.state for job in cluster.client.list_jobs()]) != [expected_state]:
             pytest.fail(f"the job states are {states}; expected {[expected_state]}")
-    assert "job 1" in f"{result.output} {result.exception}"
+    assert "job 1 was confirmed" in f"{result.output} {result.exception}"
 
 
 def test_timeout_of_a_revocation_says_that_its_outcome_is_unknown(tmp_path, monkeypatch):

@@ -1,8 +1,11 @@
 import hashlib
+import shutil
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from fedauc.api import FedaucError, JobSpec
 from fedauc.client import job_upload
@@ -34,3 +37,14 @@ def test_job_records_the_digest_of_the_table_that_it_has_read(tmp_path, monkeypa
         assert not cluster.client.list_jobs()
         job = cluster.client.submit_job(JobSpec(holdout=str(holdout)), "daily")
     assert job.table_digests == {"holdout": hashlib.sha256(holdout.read_bytes()).hexdigest()}
+
+
+def test_repeated_request_names_its_missing_table(tmp_path):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        holdout = Path(shutil.copy(cluster.holdout, tmp_path / "daily.parquet"))
+        cluster.client.submit_job(spec := JobSpec(holdout=str(holdout)), "daily")
+        holdout.unlink()
+        with pytest.raises((FedaucError, ValueError)) as caught:
+            cluster.client.submit_job(spec, "daily")
+    assert isinstance(caught.value, FedaucError)
+    assert holdout.name in str(caught.value)

@@ -1,4 +1,4 @@
-"""A job's table changes or disappears before its digest is computed."""
+"""A job's table changes before its digest is computed."""
 
 import hashlib
 import os
@@ -43,17 +43,3 @@ def test_table_overwritten_with_equal_metadata_gets_no_wrong_digest(tmp_path, mo
                 return
             raise
     assert job.table_digests == {"holdout": expected_digest}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the digest of no files raises `ValueError`"
-)
-def test_repeated_request_names_its_missing_table(tmp_path):
-    write_table(holdout := tmp_path / "holdout.parquet", seed=0)
-    with run_cluster(tmp_path, replica_count=1) as cluster:
-        cluster.client.submit_job(spec := JobSpec(holdout=str(holdout)), "daily")
-        holdout.unlink()
-        with pytest.raises((FedaucError, ValueError)) as caught:
-            cluster.client.submit_job(spec, "daily")
-    assert isinstance(caught.value, FedaucError)
-    assert holdout.name in str(caught.value)

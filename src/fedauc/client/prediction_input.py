@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 # Arrow cannot select rows of these types.
 _VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
+# Holds every integer type. The precision that Arrow selects for one is too low.
+_INTEGER_DECIMAL = pa.decimal128(20, 0)
 
 
 class PredictionInput:
@@ -93,6 +95,10 @@ class PredictionInput:
 def _unify_types(column: str, tables: Sequence[Table]) -> pa.DataType:
     """Return a type that holds the column's values in each of `tables`."""
     types = {table.get_copied_type(column) for table in tables} or {pa.string()}
+    if any(map(pa.types.is_decimal, types)):
+        if any(map(pa.types.is_floating, types)):  # Arrow would round decimals without an error.
+            return pa.string()
+        types = {_INTEGER_DECIMAL if pa.types.is_integer(type_) else type_ for type_ in types}
     try:
         schemas = [pa.schema({column: _VIEW_TYPES.get(type_, type_)}) for type_ in types]
         return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
