@@ -1,0 +1,55 @@
+"""A kept column that has decimals in one file and other numbers in another remains a join key."""
+
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import FedaucError, Predictor
+from tests.client.test_cell_readings import fit_model
+
+
+def copy_ids(tmp_path, *id_columns):
+    """Write one file per column, and return the kept column of their scores."""
+    model = fit_model(tmp_path, "amount", [index + 0.5 for index in range(40)])
+    (directory := tmp_path / "rows").mkdir()
+    for index, ids in enumerate(id_columns):
+        table = pa.table({"id": ids, "amount": [2.5] * len(ids)})
+        pq.write_table(table, directory / f"{index}.parquet")
+    return Predictor(model).score_table(directory, ["id"])["id"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the text of a float from 1e10 on has an exponent"
+)
+def test_kept_float_id_beside_decimal_ids_has_no_exponent(tmp_path):
+    decimal_ids = pa.array([Decimal(123456789001)], pa.decimal128(18, 0))
+    ids = copy_ids(tmp_path, decimal_ids, pa.array([123456789002.0]))
+    assert ids[1].as_py() in (123456789002, "123456789002")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every integer type counts as DECIMAL(20,0)"
+)
+def test_kept_decimal_beside_int32_has_at_most_38_digits(tmp_path):
+    """Polars refuses a higher precision, and DuckDB reads it as a double."""
+    decimal_ids = pa.array([Decimal(10**17 + 1)], pa.decimal128(38, 20))
+    ids = copy_ids(tmp_path, decimal_ids, pa.array([7], pa.int32()))
+    assert not pa.types.is_decimal(ids.type) or ids.type.precision <= 38
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a nested decimal beside a float is cast to float64"
+)
+def test_kept_nested_decimal_beside_a_float_is_exact_or_refused(tmp_path):
+    expected_key = {"number": Decimal(10**17 + 1)}
+    decimal_keys = pa.array([expected_key], pa.struct({"number": pa.decimal128(18, 0)}))
+    float_keys = pa.array([{"number": None}], pa.struct({"number": pa.float64()}))
+    try:
+        keys = copy_ids(tmp_path, decimal_keys, float_keys)
+    except FedaucError as error:
+        if "column 'id'" in str(error):
+            return
+        raise
+    assert Decimal(keys[0].as_py()["number"]) == expected_key["number"]
