@@ -12,4 +12,7 @@ An older roster still missed other certificates, until [cutoffs](revocation-miss
 
 **Tests.** `tests/cli/test_revoke.py`, `tests/deployment/test_manual_procedures.py`.
 
+The original script in which a revoked replica leads alone now stops early, because that replica knows its revocation. An adapted copy passes with
+its `revocations.json` kept and deleted, and fails on 0.3.0.
+
 **Cost.** Two new request types, and one more request per submission once anything is revoked. The state keeps every member serial.
