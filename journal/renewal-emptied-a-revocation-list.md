@@ -11,5 +11,6 @@ again, because its own list is unchanged. The log restores the serials only afte
 
 **Test.** `test_renewal_keeps_the_revocations_that_its_directory_has_stored`.
 
-**Cost.** The list is encoded once per applicant instead of once per command: 28 s of CPU time instead of 9 s for 3,000 members and 600 revocations.
+**Cost.** The list is encoded once per applicant instead of once per command: 28 s of CPU time instead of 9 s to enroll 3,000 members with 600 revocations,
+and 50 s instead of 6 s to renew them (single runs on a loaded machine).
 The first fix also kept all those encodings, which took 1,004 MiB instead of 82. Each is now encoded at its write: `test_enrollment_holds_no_revocation_list_per_member`.

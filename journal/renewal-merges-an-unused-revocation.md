@@ -7,6 +7,8 @@ did not start: `key.pem is not the key of certificate.pem`. Copying only `certif
 
 **Cause.** `enroll` merges the directory's stored list. That list can come from an earlier `enroll` and revoke the live key.
 
-**Fix.** Only a directory with a key can be in use, so only its list is merged. No cost.
+**Fix.** Only a directory with a key can be in use, so only its list is merged.
+
+**Cost.** A directory in use whose key is deleted for a key change loses its list, which is still open. A replica's damaged list stays so until it has a serial.
 
 **Test.** `test_renewal_after_an_unused_key_keeps_the_earlier_certificate_of_its_key`.
