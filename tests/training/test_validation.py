@@ -16,7 +16,7 @@ REVERSED = replace(
 )
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(10))
 def test_rejected_step_on_reversed_labels_keeps_its_parents_weights(seed):
     settings = msgspec.structs.replace(SETTINGS, seed=seed)
     job = Job(CONSORTIUM, settings)
