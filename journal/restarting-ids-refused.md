@@ -9,5 +9,11 @@
 - **Cause.** `_match_cell_bits` discards the agreement of sorted columns only [with row numbers and new timestamps](time-sorted-sample-refused.md).
   `_has_new_timestamps` is false if 4 of the 256 sampled timestamps occur in any row, whatever its ID.
   `has_row_numbers` recognizes only the integers 1 to 16.
-- **Fix.** None tried. A shared row keeps its pair of ID and timestamp, but the sketches store the two separately.
-- **Test.** `tests/known_issues/test_restarting_ids.py`, expected failures.
+- **Fix.** A shared row keeps its pair of ID and timestamp, so the log stores one hash bit of each sampled pair (`minute_bits`).
+  The bit depends only on the minute within the quarter hour, which another format, time zone or date preserves.
+  Sorted columns are discarded if over 1/32 of the bits differ. If IDs have several rows each, one row agrees by chance, so the two earlier conditions apply.
+- **Test.** `tests/data/test_restarting_ids.py`.
+- **Cost.** 32 bytes per table. Changed rows are missed if every unsorted column with many values and the timestamps' minutes change at once.
+  That now holds for any ID, not only for those from 1.
+- **Still open,** in `tests/known_issues/test_ids_from_one.py`: that cost, and new rows without timestamps. Neither has a fix: a table with the same IDs and sorted columns,
+  and other values in all the rest, can be either a new sample or a recomputed one.

@@ -8,6 +8,5 @@
   [the fix for daily samples](time-sorted-sample-refused.md), `_match_cell_bits` then discards the agreement of `hour` and `local_hour`.
 - **Fix.** The sorted columns are discarded only if the table also has a timestamp whose sampled values do not recur.
 - **Test.** `test_version_refuses_changed_rows_with_serial_ids_in_time_order`.
-- **Still open,** in `tests/known_issues/test_ids_from_one.py`: such rows are measured if their timestamps change too, and new rows are refused without a timestamp.
-  The first also holds if only the timestamps' format changes. The fix for daily samples stays nevertheless: it accepts ordinary tables that 0.3.0 accepted,
-  whereas this case needs two changes at once, and 0.3.0 measures trained rows in it too. To try: count timestamps as new only outside the stored `hours`.
+- **Second fix.** Such rows were still measured if their timestamps had another format, zone or date. Timestamps are now
+  [compared per ID, by their minute](restarting-ids-refused.md): `test_version_refuses_changed_rows_with_converted_timestamps`.

@@ -78,9 +78,9 @@ class IdMatches:
         return _exceeds_chance(votes, self._digest_indexes[is_candidate])
 
 
-def is_sorted_column(cells: Hashes, previous_cells: Hashes) -> bool:
+def is_sorted_column(cells: Hashes, previous_cells: Hashes, min_share: float = 0.5) -> bool:
     """In a sorted column, equal row numbers of unrelated tables have nearly the same values."""
-    return bool(2 * (cells == previous_cells).sum() > len(cells))
+    return bool((cells == previous_cells).sum() > min_share * len(cells))
 
 
 def shorten_hashes(hashes: Hashes, sketch: IdentifierSketch) -> Hashes:

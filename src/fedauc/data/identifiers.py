@@ -9,6 +9,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
@@ -42,6 +43,8 @@ _EXPORT_TIME_NAME = re.compile(r"updat|modif|export|extract|load|ingest|insert|e
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # From 2001 to 2039, in seconds down to nanoseconds. No `YYYYMMDDhhmmss` matches.
 _UNIX_TIME = re.compile(r"((?:1\d|2[01])\d{8})(?:\d{3}){0,3}(?:\.\d+)?")
+_TIME_OF_DAY = re.compile(r"\d:(\d\d)")
+_TIME_ZONE_MINUTES = 15  # Every UTC offset is a multiple of this.
 _ROW_NUMBER_HASHES = np.array([hash_text(str(number)) for number in range(1, 17)], np.uint64)
 
 
@@ -61,12 +64,19 @@ def hash_identifiers(batch: Batch, column: str) -> Hashes:
 def read_hours(batch: Batch, column: str) -> NDArray[np.float64]:
     """Return each row's Unix hour, or NaN unless its cell is ISO 8601 or Unix time."""
     try:
-        texts, indexes = batch.read_categories(
-            map_column_names(batch)[normalize_column_name(column)]
-        )
+        texts, indexes = _read_texts(batch, column)
     except DataError:
         return np.full(len(batch), np.nan)
     return np.fromiter(map(_parse_seconds, texts), np.float64)[indexes] // 3600
+
+
+def hash_minutes(batch: Batch, column: str) -> Hashes:
+    """Hash each timestamp so that another format, time zone or date gives the same result."""
+    try:
+        texts, indexes = _read_texts(batch, column)
+    except DataError:
+        return np.zeros(len(batch), np.uint64)
+    return np.fromiter((hash_text(_extract_minute(text)) for text in texts), np.uint64)[indexes]
 
 
 def compute_cell_bits(cell_hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.bool_]:
@@ -100,8 +110,7 @@ def create_identifier_sketches(
     for column in list_identifier_candidates(names[key] for key in sorted(names.keys() - features)):
         if (is_timestamp := not _is_transaction_id(column)) not in sketches:
             hashes = hash_row_identifiers(table, rows, column)
-            indexes = np.unique(hashes, return_index=True)[1]  # Their order hides that of the rows.
-            indexes = indexes[hashes[indexes] != 0]
+            indexes = _order_identifiers(hashes)
             if len(indexes) > MIN_IDENTIFIED_SHARE * len(rows):
                 bits = () if is_timestamp else _encode_cell_bits(table, rule, rows, hashes, indexes)
                 digests = encode_digests(hashes[indexes])
@@ -109,7 +118,26 @@ def create_identifier_sketches(
                 sketches[is_timestamp] = IdentifierSketch(
                     column, is_timestamp, digests, bits, hours=hours
                 )
+    if len(sketches) == 2:
+        minute_bits = _encode_minute_bits(
+            table, rows, sketches[False].column, sketches[True].column
+        )
+        sketches[False] = replace(sketches[False], minute_bits=minute_bits)
     return tuple(sketches.values())
+
+
+def _order_identifiers(hashes: Hashes) -> NDArray[np.intp]:
+    """Return the indexes of the distinct identifiers, in an order that hides that of the rows."""
+    indexes = np.unique(hashes, return_index=True)[1]
+    return np.asarray(indexes[hashes[indexes] != 0])
+
+
+def _encode_minute_bits(
+    table: Holdout, rows: NDArray[np.intp], id_column: str, time_column: str
+) -> bytes:
+    hashes = hash_row_identifiers(table, rows, id_column)
+    minutes = np.concatenate([hash_minutes(batch, time_column) for batch in table.take_rows(rows)])
+    return np.packbits(compute_cell_bits(minutes, hashes)[_order_identifiers(hashes)]).tobytes()
 
 
 def _compute_hour_range(
@@ -119,6 +147,18 @@ def _compute_hour_range(
     hours = hours[~np.isnan(hours)]
     is_readable = len(hours) > MIN_IDENTIFIED_SHARE * len(rows)
     return (int(hours.min()), int(hours.max())) if is_readable else None
+
+
+def _read_texts(batch: Batch, column: str) -> tuple[list[str], NDArray[np.int32]]:
+    return batch.read_categories(map_column_names(batch)[normalize_column_name(column)])
+
+
+def _extract_minute(text: str) -> str:
+    """Return the minute within the quarter hour, or `text` if its format is unknown."""
+    if match := _TIME_OF_DAY.search(text):
+        return str(int(match[1]) % _TIME_ZONE_MINUTES)
+    seconds = _parse_seconds(text)
+    return text if np.isnan(seconds) else str(int(seconds) // 60 % _TIME_ZONE_MINUTES)
 
 
 def _parse_seconds(text: str) -> float:

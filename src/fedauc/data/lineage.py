@@ -32,6 +32,7 @@ from fedauc.data.identifiers import (
     has_row_numbers,
     hash_identifiers,
     hash_key_cells,
+    hash_minutes,
     read_hours,
 )
 from fedauc.data.row_hashes import (
@@ -79,6 +80,10 @@ MIN_TAG_MATCH_COUNT = 2
 MIN_TAG_MATCH_RATIO = 0.5
 # Unrelated rows agree in all their bits of a column with a probability of at most 0.75 ** 48.
 MIN_CELL_MATCH_COUNT = 48
+MAX_CHANGED_MINUTE_SHARE = (
+    1 / 32
+)  # Of `minute_bits`. Up to this, timestamps may have been corrected.
+MIN_SORTED_SHARE = 1 / 3  # For `is_sorted_column`, given new timestamps. Pairs of rows give 1 / 2.
 _FILTER_SIZE = 1 << 22
 
 
@@ -97,6 +102,7 @@ class _SampledIds(NamedTuple):
     rows: NDArray[np.intp]
     cells: dict[str, Hashes]  # By column.
     previous_cells: dict[str, Hashes]  # Those of each row's predecessor in its batch.
+    minutes: dict[str, Hashes]  # By timestamp column.
 
 
 class BatchHashes(NamedTuple):
@@ -170,7 +176,11 @@ class RowTracer:
         self._sampled_ids: dict[str, _SampledIds] = {}
         columns = {item.column for item in identifiers}
         self._identifier_columns = columns.difference(self._list_missing(columns))
-        self._time_columns = {i.column for i in identifiers if i.hours} & self._identifier_columns
+        timestamps = [
+            i for i in identifiers if i.is_timestamp and i.column in self._identifier_columns
+        ]
+        self._minute_columns = {item.column for item in timestamps}
+        self._time_columns = {item.column for item in timestamps if item.hours}
         self._hours: dict[str, NDArray[np.float64]] = {}  # NaN for rows that need none.
         self._identifiers: dict[str, Hashes] = {}
         self._identifier_digests: dict[str, Hashes] = {}  # Sorted.
@@ -192,7 +202,8 @@ class RowTracer:
                 is_sampled |= np.isin(shorten_hashes(hashes, item), decode_digests(item.digests))
             rows = np.flatnonzero(is_sampled)
             samples = batch.take_rows(rows), batch.take_rows(np.maximum(rows - 1, 0))
-            cells = ({name: hash_key_cells(item, name) for name in columns} for item in samples)
+            cells = [{name: hash_key_cells(item, name) for name in columns} for item in samples]
+            cells.append({name: hash_minutes(samples[0], name) for name in self._minute_columns})
             result.sampled_ids[column] = _SampledIds(rows, *cells)
         is_sketched = np.zeros(len(batch), np.bool_)
         for rule in self._rules:
@@ -233,12 +244,12 @@ class RowTracer:
         for column in self._time_columns:
             self._hours[column] = np.concatenate([batch.hours[column] for batch in batches])
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
-        for column, columns in self._bit_columns.items():
+        for column in self._bit_columns:
             indexes, *cells = zip(*(batch.sampled_ids[column] for batch in batches), strict=True)
             self._sampled_ids[column] = _SampledIds(
                 np.concatenate(list(map(np.add, indexes, starts))),
                 *(
-                    {n: np.concatenate([part[n] for part in item]) for n in columns}
+                    {n: np.concatenate([part[n] for part in item]) for n in item[0]}
                     for item in cells
                 ),
             )
@@ -398,7 +409,7 @@ class RowTracer:
         """
         if not identifier.cell_bits:
             return _Evidence(None)
-        rows, cells, previous_cells = self._sampled_ids[identifier.column]
+        rows, cells, previous_cells, _ = self._sampled_ids[identifier.column]
         hashes = self._identifiers[identifier.column][rows]
         _, stored_indexes, indexes = np.intersect1d(
             decode_digests(identifier.digests), hashes % DIGEST_MODULUS, return_indices=True
@@ -414,25 +425,36 @@ class RowTracer:
         ]
         if len(indexes) < MIN_CELL_MATCH_COUNT or len(agreeing_columns) < MIN_AGREEING_COLUMN_COUNT:
             return _Evidence(None)
-        # A permanent serial ID looks like a row number too, but its timestamps recur.
-        if (
-            self._has_new_timestamps(table)
-            and has_row_numbers(self._identifiers[identifier.column])
-            and all(
-                is_sorted_column(cells[column], previous_cells[column])
-                for column in agreeing_columns
-            )
+        # IDs that restart with each export agree in the sorted columns, but not in timestamps.
+        if self._has_new_timestamps(table, identifier) and all(
+            is_sorted_column(cells[column], previous_cells[column], MIN_SORTED_SHARE)
+            for column in agreeing_columns
         ):
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
 
-    def _has_new_timestamps(self, table: TrainedTable) -> bool:
-        return any(
-            _mark_members(decode_digests(item.digests), digests).sum() < MIN_MATCH_COUNT
-            for item in table.sketch.identifiers
-            if item.is_timestamp
-            and (digests := self._identifier_digests.get(item.column)) is not None
+    def _has_new_timestamps(self, table: TrainedTable, identifier: IdentifierSketch) -> bool:
+        """Return whether the sampled IDs that recur have other timestamps than in `table`."""
+        if not identifier.minute_bits:
+            return False
+        (timestamp,) = (item for item in table.sketch.identifiers if item.is_timestamp)
+        times = self._identifier_digests.get(timestamp.column)
+        if times is None or _has_few_values(times):
+            return False
+        sample, stored = self._sampled_ids[identifier.column], decode_digests(identifier.digests)
+        hashes = self._identifiers[identifier.column][sample.rows]
+        stored_indexes, indexes = np.nonzero(stored[:, None] == hashes % DIGEST_MODULUS)
+        id_count = len(np.unique(stored_indexes))
+        if len(indexes) > 1.5 * id_count:  # One of an ID's several rows would agree by chance.
+            is_recurring = _mark_members(decode_digests(timestamp.digests), times)
+            return has_row_numbers(self._identifiers[identifier.column]) and bool(
+                is_recurring.sum() < MIN_MATCH_COUNT
+            )
+        stored_bits = np.unpackbits(np.frombuffer(identifier.minute_bits, np.uint8))[stored_indexes]
+        is_equal = (
+            stored_bits == compute_cell_bits(sample.minutes[timestamp.column], hashes)[indexes]
         )
+        return len(np.unique(stored_indexes[is_equal])) < (1 - MAX_CHANGED_MINUTE_SHARE) * id_count
 
     def _match_shortened_cell_bits(
         self,
@@ -445,7 +467,7 @@ class RowTracer:
         """`is_stable`: tags show that the IDs are stable, even if they look like row numbers."""
         if not identifier.cell_bits:
             return _Evidence(None)
-        rows, cells, previous_cells = self._sampled_ids[identifier.column]
+        rows, cells, previous_cells, _ = self._sampled_ids[identifier.column]
         hashes = self._identifiers[identifier.column]
         matches = IdMatches(identifier, hashes[rows], cells, previous_cells, is_trained[rows])
         is_trusted = is_stable or not has_row_numbers(hashes)

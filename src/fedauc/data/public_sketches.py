@@ -63,6 +63,5 @@ def _shorten_digests(sketch: IdentifierSketch, modulus: int) -> IdentifierSketch
         (column, np.packbits(np.unpackbits(np.frombuffer(bits, np.uint8))[order]).tobytes())
         for column, bits in sketch.cell_bits
     )
-    return replace(
-        sketch, digests=encode_digests(digests[order]), cell_bits=cell_bits, modulus=modulus
-    )
+    shortened = encode_digests(digests[order])
+    return replace(sketch, digests=shortened, cell_bits=cell_bits, modulus=modulus, minute_bits=b"")

@@ -93,11 +93,15 @@ class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
     cell_bits: tuple[tuple[str, bytes], ...] = ()
     modulus: int = 0  # If set, `digests` has only the remainders by it, so other values match too.
     hours: tuple[int, int] | None = None  # The first and last Unix hour of the sampled timestamps.
+    # For an ID in a table with timestamps: like `cell_bits`, for the result of `hash_minutes`.
+    minute_bits: bytes = b""
 
     def truncate_digests(self, row_count: int, key_row_count: int) -> "IdentifierSketch":
         """A sketch without keys detects no change, so it needs no `cell_bits` either."""
         bits = tuple((c, b[: row_count // 8]) for c, b in self.cell_bits if key_row_count)
-        return replace(self, digests=self.digests[: row_count * DIGEST_SIZE], cell_bits=bits)
+        digests = self.digests[: row_count * DIGEST_SIZE]
+        minute_bits = self.minute_bits[: row_count // 8] if bits else b""
+        return replace(self, digests=digests, cell_bits=bits, minute_bits=minute_bits)
 
 
 class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
