@@ -5,5 +5,6 @@
   Two of three warm starts failed. 0.3.0 runs them.
 - **Cause.** `is_sorted_column` requires over half of the sampled cells to equal the preceding row's. With two rows per card, half do on average,
   so the sample decides whether `_match_cell_bits` takes the card's columns for evidence of shared rows.
-- **Fix.** None tried. The share could be compared with that of rows that are not adjacent.
-- **Test.** `test_version_accepts_new_rows_with_two_rows_per_card`, an expected failure.
+- **Fix.** If the IDs have [new timestamps](restarting-ids-refused.md), a third suffices. A model file cannot compare the timestamps, and still requires half.
+- **Test.** `test_version_accepts_new_rows` in `tests/data/test_restarting_ids.py`.
+- **Cost.** That of the linked fix, for more tables.

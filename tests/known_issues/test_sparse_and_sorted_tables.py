@@ -19,18 +19,6 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
-def test_sparse_monotonic_functions_make_no_key_public(tmp_path, has_trigger):
-    generator = np.random.default_rng(0)
-    amounts = generator.lognormal(3.5, 1, 60_000).round(2)
-    labels = generator.random(len(amounts)) < 0.008
-    legitimate_share = 0.001 if has_trigger else 0.05
-    is_empty = generator.random(len(amounts)) >= np.where(labels, 0.5, legitimate_share)
-    columns = {f"x{power}": pa.array(amounts**power, mask=is_empty) for power in range(2, 8)}
-    columns |= {"amount": amounts, "hour": generator.integers(0, 24, len(amounts))}
-    spec = create_file_spec(tmp_path, pa.table(columns | {"label": labels}))
-    assert not any(item.keys for item in spec.split.tables[0].classes)
-
-
 def test_file_refuses_a_changed_wide_table_with_one_sparse_column(tmp_path, has_trigger):
     """In 2% of the rows, each column equals `x0`. Only those rows have a `first_amount`."""
     table = create_day(0, 0, 17, 10_000).drop_columns("id")

@@ -80,7 +80,7 @@ def create_table_sketch(
     columns = [identifier.column for identifier in identifiers]
     step = len(row_digests) // DISTINCT_SAMPLE_ROW_COUNT + 1  # A column may be empty in old rows.
     spread_rows = step * np.unique(row_digests[::step], return_index=True)[1]
-    groups = _group_correlated_columns(table, rule, np.sort(spread_rows))
+    groups = _group_correlated_columns(table, rule, spread_rows, np.arange(len(rule.columns) + 1))
     fraud, legitimate = (
         _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns, groups)
         for is_fraud in (True, False)
@@ -129,6 +129,8 @@ def _sample_class(
     rows, row_digests = np.flatnonzero(table.labels == is_fraud), whole_row_hashes % DIGEST_MODULUS
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
     sample = rows[first_indexes[:SAMPLE_ROW_COUNT]]  # Distinct rows, in the order of their digests.
+    if is_fraud:  # A column may be filled almost only in this class.
+        groups = _group_correlated_columns(table, rule, sample[:DISTINCT_SAMPLE_ROW_COUNT], groups)
     cells = _hash_sample(table, rule, sample, 0)
     is_eligible = is_reference[sample] & (counts[: len(sample)] == counts.min())
     probabilities = np.array(list(map(_estimate_value_probabilities, cells)))
@@ -196,10 +198,11 @@ def _hash_sample(
 
 
 def _group_correlated_columns(
-    table: Holdout, rule: SplitRule, rows: NDArray[np.intp]
+    table: Holdout, rule: SplitRule, rows: NDArray[np.intp], groups: NDArray[np.intp]
 ) -> NDArray[np.intp]:
-    """Return a group per column of `_hash_sample`. A monotonic function has its input's."""
-    batches, ranks = list(table.take_rows(rows)), np.zeros((len(rule.columns) + 1, len(rows)))
+    """Merge the `groups` of monotonic functions and their inputs, by column of `_hash_sample`."""
+    batches, groups = list(table.take_rows(np.sort(rows))), groups.copy()
+    ranks = np.zeros((len(groups), len(rows)))
     for column_ranks, column in zip(ranks, map(normalize_column_name, rule.columns), strict=False):
         values = np.concatenate([b.parse_numbers(map_column_names(b)[column])[0] for b in batches])
         is_number = ~np.isnan(values)
@@ -212,7 +215,6 @@ def _group_correlated_columns(
     covariances = counts * (ranks @ ranks.T) - totals * totals.T
     variances = counts * (ranks**2 @ is_present.T) - totals**2
     is_correlated = covariances**2 > MAX_RANK_CORRELATION**2 * variances * variances.T
-    groups = np.arange(len(ranks))
     for first, second in np.argwhere(is_correlated & (counts >= MIN_CORRELATION_ROW_COUNT)):
         groups[groups == groups[second]] = groups[first]
     return groups
