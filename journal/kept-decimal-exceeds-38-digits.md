@@ -4,5 +4,6 @@
 - **Symptom:** For DECIMAL(38,20) beside int32, `predict --keep-column` wrote DECIMAL(40,20). Polars refuses that file, and
   DuckDB reads the column as a double.
 - **Cause:** `_unify_types` reserves 20 digits for every integer type. The earlier type was DECIMAL(38,20).
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_kept_number_types.py`.
+- **Fix:** Each integer type counts with its own digits. If the common type would still exceed 38 digits, as for two decimal
+  types of different scales, the column is text.
+- **Test:** `tests/client/test_kept_number_types.py`.

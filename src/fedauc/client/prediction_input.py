@@ -9,6 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.client.kept_types import cast_values, find_common_type
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
@@ -18,11 +19,6 @@ from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.tables import Dataset, MemoryTable, Table
 
 logger = logging.getLogger(__name__)
-
-# Arrow cannot select rows of these types.
-_VIEW_TYPES = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
-# Holds every integer type. The precision that Arrow selects for one is too low.
-_INTEGER_DECIMAL = pa.decimal128(20, 0)
 
 
 class PredictionInput:
@@ -94,23 +90,14 @@ class PredictionInput:
 
 def _unify_types(column: str, tables: Sequence[Table]) -> pa.DataType:
     """Return a type that holds the column's values in each of `tables`."""
-    types = {table.get_copied_type(column) for table in tables} or {pa.string()}
-    if any(map(pa.types.is_decimal, types)):
-        if any(map(pa.types.is_floating, types)):  # Arrow would round decimals without an error.
-            return pa.string()
-        types = {_INTEGER_DECIMAL if pa.types.is_integer(type_) else type_ for type_ in types}
-    try:
-        schemas = [pa.schema({column: _VIEW_TYPES.get(type_, type_)}) for type_ in types]
-        return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
-    except pa.ArrowException:
-        return pa.string()
+    return find_common_type({table.get_copied_type(column) for table in tables} or {pa.string()})
 
 
 def _cast_columns(batch: Batch, types: dict[str, pa.DataType]) -> Batch:
     cells = batch.cells
     for column, data_type in types.items():
         try:
-            values = batch.get_column(column).cast(data_type)
+            values = cast_values(batch.get_column(column), data_type)
         except pa.ArrowException as error:
             reason = f"the values do not fit the type {data_type}, which other files require"
             raise DataError(reason, batch.path, column=column) from error

@@ -1,10 +1,10 @@
 """A kept column that has decimals in one file and other numbers in another remains a join key."""
 
 from decimal import Decimal
+from itertools import product
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from fedauc.api import FedaucError, Predictor
 from tests.client.test_cell_readings import fit_model
@@ -20,18 +20,12 @@ def copy_ids(tmp_path, *id_columns):
     return Predictor(model).score_table(directory, ["id"])["id"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the text of a float from 1e10 on has an exponent"
-)
 def test_kept_float_id_beside_decimal_ids_has_no_exponent(tmp_path):
     decimal_ids = pa.array([Decimal(123456789001)], pa.decimal128(18, 0))
     ids = copy_ids(tmp_path, decimal_ids, pa.array([123456789002.0]))
     assert ids[1].as_py() in (123456789002, "123456789002")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every integer type counts as DECIMAL(20,0)"
-)
 def test_kept_decimal_beside_int32_has_at_most_38_digits(tmp_path):
     """Polars refuses a higher precision, and DuckDB reads it as a double."""
     decimal_ids = pa.array([Decimal(10**17 + 1)], pa.decimal128(38, 20))
@@ -39,9 +33,6 @@ def test_kept_decimal_beside_int32_has_at_most_38_digits(tmp_path):
     assert not pa.types.is_decimal(ids.type) or ids.type.precision <= 38
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a nested decimal beside a float is cast to float64"
-)
 def test_kept_nested_decimal_beside_a_float_is_exact_or_refused(tmp_path):
     expected_key = {"number": Decimal(10**17 + 1)}
     decimal_keys = pa.array([expected_key], pa.struct({"number": pa.decimal128(18, 0)}))
@@ -53,3 +44,28 @@ def test_kept_nested_decimal_beside_a_float_is_exact_or_refused(tmp_path):
             return
         raise
     assert Decimal(keys[0].as_py()["number"]) == expected_key["number"]
+
+
+def test_every_pair_of_number_types_is_exact_and_has_no_exponent(tmp_path):
+    columns = [
+        pa.array([Decimal(10**37 + 1), None], pa.decimal128(38, 0)),
+        pa.array([Decimal(0), Decimal("1e-9")], pa.decimal128(38, 20)),
+        pa.array(["123456789001"]),
+        pa.array([2.0**62, 0, 2.0**-22, None]),
+        pa.array([123456792.0], pa.float32()),
+        pa.array([-(2**63)]),
+        pa.array([2**32 - 1], pa.uint32()),
+    ]
+    for index, pair in enumerate(product(columns[:3], columns)):
+        (directory := tmp_path / str(index)).mkdir()
+        ids = copy_ids(directory, *pair)
+        assert getattr(ids.type, "precision", 0) <= 38
+        actual, expected = ids.to_pylist(), pair[0].to_pylist() + pair[1].to_pylist()
+        assert [v and Decimal(v) for v in actual] == [v and Decimal(v) for v in expected]
+        assert not any("e" in value.lower() for value in actual if isinstance(value, str))
+
+
+def test_nested_decimals_of_two_precisions_are_kept(tmp_path):
+    keys = [[{"number": Decimal(7)}]]
+    types = (pa.list_(pa.struct({"number": pa.decimal128(n, 0)})) for n in (9, 18))
+    assert copy_ids(tmp_path, *(pa.array(keys, type_) for type_ in types)).to_pylist() == keys * 2
