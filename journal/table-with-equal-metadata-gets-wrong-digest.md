@@ -4,5 +4,9 @@
 - **Symptom:** During `job submit`, `cp -p` overwrote the held-out table with one of equal size and modification time. The job
   used the old table and recorded the new one's SHA-256. So it did if a table was renamed into place, and the original renamed back.
 - **Cause:** `read_file_versions` compares only the path, inode, size and modification time.
-- **Fix:** None yet. Comparing the change time is untried, and would also refuse a `chmod` after an export.
-- **Test:** `tests/known_issues/test_changed_tables.py` shows the first case.
+- **Fix:** It also compares the change time, which every write and rename sets: of the files, of the table's directories,
+  and of the symbolic links on their paths. Hashing before and after the read would miss a table that is renamed back.
+- **Test:** `tests/client/test_changed_tables.py`.
+- **Cost:** A `chmod`, a new hard link or a new entry in the table's directory during a submission also fails it.
+- **Limits:** Unrelated files change the directories above a table or a glob's files, so it is not detected if one of those is replaced and restored
+  within one submission. The file system must keep change times.

@@ -10,6 +10,7 @@ import pytest
 
 from fedauc.api import FedaucError, JobSpec
 from fedauc.client import job_upload
+from fedauc.client.submission import read_file_versions
 from tests.coordinator.live_cluster import run_cluster
 
 
@@ -21,9 +22,6 @@ def write_table(path, seed):
     os.utime(path, (0, 0))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the inode, size and mtime are compared"
-)
 def test_table_overwritten_with_equal_metadata_gets_no_wrong_digest(tmp_path, monkeypatch):
     write_table(holdout := tmp_path / "holdout.parquet", seed=0)
     expected_digest = hashlib.sha256(holdout.read_bytes()).hexdigest()
@@ -43,3 +41,23 @@ def test_table_overwritten_with_equal_metadata_gets_no_wrong_digest(tmp_path, mo
                 return
             raise
     assert job.table_digests == {"holdout": expected_digest}
+
+
+def wait_for_clock_tick(path):
+    """A file system's timestamps may advance only every few milliseconds."""
+    path.touch()
+    start_time = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == start_time:
+        path.touch()
+
+
+@pytest.mark.parametrize("name", ["table/day=1/a.parquet", "table/day=1", "table", "latest"])
+def test_path_that_is_renamed_back_changes_the_file_versions(tmp_path, name):
+    (tmp_path / "table/day=1").mkdir(parents=True)
+    write_table(tmp_path / "table/day=1/a.parquet", seed=0)
+    (tmp_path / "latest").symlink_to("table")
+    versions = read_file_versions(spec := JobSpec(holdout=str(tmp_path / "latest")))
+    wait_for_clock_tick(tmp_path / "unrelated.log")
+    assert read_file_versions(spec) == versions
+    (tmp_path / name).rename(tmp_path / "moved").rename(tmp_path / name)
+    assert read_file_versions(spec) != versions
