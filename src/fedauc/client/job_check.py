@@ -10,6 +10,7 @@ from fedauc.client.submission import check_chunk_count, read_job_holdout, resolv
 from fedauc.data.spec import FeatureSpec
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobFileError, JobSpec
+from fedauc.training.holdout import encode_table
 
 
 class JobCheck(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,6 +32,7 @@ def check_job(
         )
     holdout = read_job_holdout(spec, parent, promoted=promoted)
     check_chunk_count(spec, holdout)
+    encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference rows.
     if not (settings := resolve_warm_start(spec, parent).model).module:
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
