@@ -113,3 +113,9 @@ def test_job_id_may_be_a_numpy_integer():
     for job_id in 3, np.int64(3):
         assert catch_error(asyncio.run, cluster.get_job_report(job_id)) is None
     assert requests[0] == requests[1]
+
+
+@pytest.mark.parametrize("write_file", [write_scores, save_model, export_onnx])
+@pytest.mark.parametrize("path", [".", ""])
+def test_output_path_without_a_name_is_a_fedauc_error(model, write_file, path):
+    assert isinstance(catch_error(write_file, model, path), FedaucError)

@@ -6,6 +6,8 @@
 - A model file may leave the consortium, so it has only the spec that members receive.
 """
 
+import errno
+import os
 from collections.abc import Collection
 from math import prod
 from pathlib import Path
@@ -125,11 +127,15 @@ def save_model(
     content = safetensors.numpy.save(
         tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
     )
-    with (
-        report_file_errors(path),
-        replace_file(Path(path), is_durable=is_durable) as temporary_path,
-    ):
-        temporary_path.write_bytes(content)
+    write_model_file(path, content, is_durable)
+
+
+def write_model_file(path: str | Path, content: bytes, is_durable: bool = True) -> None:
+    with report_file_errors(path):
+        if Path(path).is_dir():
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR))
+        with replace_file(Path(path), is_durable=is_durable) as temporary_path:
+            temporary_path.write_bytes(content)
 
 
 def load_model(path: str | Path) -> TrainedModel:

@@ -9,12 +9,10 @@ import onnx
 from onnx import TensorProto, helper
 
 from fedauc.algorithms.calibration import Calibration
-from fedauc.client.model_file import TrainedModel
+from fedauc.client.model_file import TrainedModel, write_model_file
 from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx_inputs import add_encoded_inputs
 from fedauc.client.onnx_network import add_network
-from fedauc.errors import report_file_errors
-from fedauc.files import replace_file
 
 
 def export_onnx(
@@ -58,8 +56,7 @@ def export_onnx(
     texts = {key: msgspec.json.encode(value).decode() for key, value in properties.items()}
     helper.set_model_props(exported, {"job_name": model.job_name, **texts})
     onnx.checker.check_model(exported)
-    with report_file_errors(path), replace_file(Path(path)) as temporary_path:
-        temporary_path.write_bytes(exported.SerializeToString())
+    write_model_file(path, exported.SerializeToString())
 
 
 def _add_probabilities(
