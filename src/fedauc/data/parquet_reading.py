@@ -22,7 +22,8 @@ class ParquetReader:
         with pa.OSFile(bytes(path)) as source, pq.ParquetFile(source) as file:
             self.metadata, self.schema = file.metadata, file.schema_arrow
             self._leaf_indexes = {tuple(p): i for i, p in enumerate(file.reader.column_paths)}
-        self._copied_types: dict[str, pa.DataType] = {}
+        self._duration_columns = _find_duration_columns(self.schema)
+        self._copied_types = dict.fromkeys(self._duration_columns, pa.duration("us"))
         row_groups = map(self.metadata.row_group, range(self.metadata.num_row_groups))
         self._check_row_count(sum(row_group.num_rows for row_group in row_groups))
 
@@ -51,6 +52,9 @@ class ParquetReader:
                 index = cells.column_names.index(name)
                 cells = cells.set_column(index, name, values[: len(cells)].combine_chunks())
                 extra_columns[name] = values[len(cells) :]
+            for index, name in enumerate(cells.column_names):
+                if name in self._duration_columns:
+                    cells = cells.set_column(index, name, cells[index].view(pa.duration("us")))
             row_count += len(cells)
             yield cells
         self._check_row_count(row_count)
@@ -133,3 +137,20 @@ class ParquetReader:
             reason = "no timestamp type holds both nanoseconds and years outside 1678 to 2261"
             raise DataError(reason, self._path, column=name)
         return "ns" if has_nanoseconds else "us"
+
+
+def _find_duration_columns(schema: pa.Schema) -> set[str]:
+    """fastparquet declares a duration as a time of day, and has its type in the pandas metadata.
+
+    It also declares seconds as microseconds, so columns of coarser units are not converted.
+    """
+    names = {field.name for field in schema if field.type == pa.time64("us")}
+    try:
+        return names and {
+            column["name"]
+            for column in schema.pandas_metadata["columns"]
+            if column["name"] in names
+            and column["numpy_type"] in ("timedelta64[ns]", "timedelta64[us]")
+        }
+    except (KeyError, TypeError, ValueError):  # The file has no valid pandas metadata.
+        return set()
