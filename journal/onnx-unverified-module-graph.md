@@ -7,5 +7,11 @@
 - **Cause:** The export compares the graph with the module only if a view is modified in place. PyTorch's exporter
   truncates a floor division, ONNX Runtime's `Sigmoid` has an absolute error, and the module's output is not cast to float32.
 - **Fix:** The graph casts the module's output to float32, so a float64 module's scores change their type. Test: `tests/client/test_onnx_output_type.py`.
-- **Still open:** the other two, in `tests/known_issues/test_onnx_agreement.py`. Comparing every graph with its module is untried; it must not
-  refuse a correct graph that ONNX's reference evaluator cannot run.
+- **Second fix:** The trace replaces `//` and `LogSigmoid` by exact equivalents. Every module's graph then runs on 2,048 rows that are
+  generated from the feature spec, one of them alone, and must give the scores of `predict`. This replaces the check of modified views.
+  It runs in ONNX Runtime. Without that package it runs in ONNX's reference evaluator, which lacks the runtime's approximations and
+  fails on pooling; the refusal then names the package.
+- **Test:** `tests/client/test_onnx_verification.py`.
+- **Cost:** A module whose score depends on other rows of its batch is refused.
+- **Limits:** An operation that affects no generated row passes. The graph is float32, so the check allows 1e-5 or four times the module's
+  own float32 error, whichever is larger.

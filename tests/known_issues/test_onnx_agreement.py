@@ -3,38 +3,14 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from torch import nn
 
-from fedauc.api import FedaucError, export_onnx, predict_table
-from tests.client.support import create_basis_model, run_onnx_outputs
+from fedauc.api import export_onnx, predict_table
+from tests.client.support import run_onnx_outputs
 from tests.client.test_cell_readings import fit_model
-from tests.client.test_modules import SPEC, TABLE, Network
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def create_floor_division_network(input_width):
-    return Network(input_width, activation=lambda units: units // 0.5)
-
-
-def create_log_sigmoid_network(input_width):
-    return Network(input_width, activation=lambda units: nn.functional.logsigmoid(units - 8))
-
-
-@expect_failure("the export does not compare a module's graph with the module")
-@pytest.mark.parametrize("factory", [create_floor_division_network, create_log_sigmoid_network])
-def test_module_graph_equals_predict_or_is_refused(tmp_path, factory):
-    module = f"{__name__}:{factory.__name__}"
-    model = create_basis_model(SPEC, module=module)
-    expected = predict_table(model, TABLE, [module])
-    try:
-        export_onnx(model, tmp_path / "model.onnx", [module])
-    except FedaucError:
-        return
-    actual = run_onnx_outputs(tmp_path / "model.onnx", TABLE)["score"]
-    np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
 @expect_failure("a graph reads neither a listed lookup value with 3 decimal zeros, nor 0E-10")
