@@ -5,5 +5,18 @@
   by up to 3.0. The job had no `features.public`. In 0.3.0, 29,378 differed.
 - **Cause:** A frequent code without an indicator is a listed lookup value, which the graph matches with at most two decimal
   zeros. [The earlier fix](onnx-code-decimals.md) covered only the code's quantity, whose pattern also lacks `0E-10`.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_onnx_agreement.py`.
+- **Fix:** Standard ONNX can replace a substring, with `StringSplit` in a `Loop`. With that one operation, the graph strips the characters that
+  a key ignores, removes decimal zeros, and folds the non-ASCII letters of the listed values. This also fixes codes with leading punctuation or
+  tabs, and mixed case. `0E-10` is the code 0, also for digests; 0 is never hidden, so no stored digest changes.
+- **Test:** `tests/client/test_onnx_spellings.py`.
+- **Cost:** CPU time for four columns of 247 non-ASCII names, in one run on a busy machine:
+
+  | | Hidden, before | After | Public, before | After |
+  |---|---|---|---|---|
+  | Loading the graph | 75 ms | 444 ms | 92 ms | 920 ms |
+  | One row | 0.7 ms | 0.7 ms | 0.2 ms | 0.4 ms |
+  | 2,000 rows | 32 ms | 40 ms | 8 ms | 21 ms |
+  | 2,000 rows in swapped case | 32 ms | 29 ms | 22 ms | 153 ms |
+
+- **Still open** (`tests/known_issues/test_reading_and_export.py`): compatibility forms that no listed value has, because each of the
+  thousands would need a loop, and text that is neither NFC nor NFD.

@@ -8,3 +8,5 @@
 - **Test:** `tests/client/test_cell_readings.py`.
 - **Cost:** A lineage of an earlier release needs a cold start to gain it. The spec publishes one more bit per column.
   Time not measured.
+- **Inherited digests:** two fixes were rejected by reasoning. Replacing them in a warm start publishes two digests of one name, which together
+  confirm a guess. Also trying `ß` for each `ss` multiplies the chance matches of such texts, and changes the scores of committed versions.

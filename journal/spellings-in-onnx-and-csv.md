@@ -16,6 +16,6 @@
   - Their cost was below the noise of a loaded machine: 2,000 rows of two lookup columns took 8.0 to 13.3 ms, against 10.6 to 18.2 ms
     before (three alternating runs, hidden and public).
 - **Not fixed** (`tests/known_issues/test_reading_and_export.py`):
-  - Standard ONNX cannot fold letters outside ASCII. Leading punctuation of a code, and text that is neither NFC nor NFD, were not attempted.
+  - Text that is neither NFC nor NFD was not attempted. Letters outside ASCII and leading punctuation were [fixed later](onnx-decimal-lookup-codes.md).
   - Parquet declares that its integers are text, and CSV cannot.
   - The manual promises that `predict` skips empty rows and scores a total row, and `Total` is also a merchant.

@@ -29,10 +29,9 @@ def fit_csv_feature(directory, cells):
 @pytest.mark.parametrize(
     ("column", "values", "is_public", "text"),
     [
-        ("merchant", SHOPS, True, "CAFÉ straße 99"),
+        ("merchant", SHOPS, True, "\uff23afé Straße 99"),
         ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
-        ("mcc", list(range(5400, 5440)), True, "'5411"),
-        ("mcc", list(range(5400, 5600)), True, "\t5599"),
+        ("mcc", list(range(5400, 5440)), True, "\uff15411"),
     ],
 )
 def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_public, text):

@@ -78,6 +78,36 @@ class GraphBuilder:
             else_branch=create_branch(lambda: self.add_node("Identity", value)),
         )
 
+    def replace_while(
+        self,
+        texts: str,
+        pattern: str,
+        add_replacement: Callable[[str], str],
+        max_iteration_count: int | None = None,
+    ) -> str:
+        """Repeat the nodes that `add_replacement` adds while any of `texts` matches `pattern`."""
+
+        def add_condition(value: str) -> str:
+            matches = self.add_cast(self.add_node("RegexFullMatch", value, pattern=pattern))
+            return self.add_cast(self.add_node("ReduceSum", matches, keepdims=0), TensorProto.BOOL)
+
+        start, name = len(self.nodes), f"fedauc/body_{next(self._node_indexes)}"
+        declare_value = helper.make_tensor_value_info
+        inputs = [
+            declare_value(f"{name}_index", TensorProto.INT64, []),
+            declare_value(f"{name}_condition", TensorProto.BOOL, []),
+            declare_value(name, TensorProto.STRING, [None]),
+        ]
+        result = add_replacement(name)
+        outputs = [
+            declare_value(add_condition(result), TensorProto.BOOL, []),
+            declare_value(result, TensorProto.STRING, [None]),
+        ]
+        body = helper.make_graph(self.nodes[start:], name, inputs, outputs)
+        del self.nodes[start:]
+        limit = "" if max_iteration_count is None else self.add_integers(max_iteration_count)
+        return self.add_node("Loop", limit, add_condition(texts), texts, body=body)
+
     def list_opsets(self) -> list[onnx.OperatorSetIdProto]:
         domains = sorted({node.domain for node in self.nodes})
         return [helper.make_opsetid(domain, _DOMAIN_VERSIONS[domain]) for domain in domains]

@@ -7,6 +7,7 @@ A node costs microseconds whatever its size, so each step takes all columns at o
 one column per table row.
 """
 
+import re
 from itertools import accumulate
 from unicodedata import normalize
 
@@ -17,17 +18,16 @@ from fedauc.client.onnx_digests import add_digest_indexes, add_value_hashes
 from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
 from fedauc.client.onnx_spellings import (
     add_plain_codes,
-    convert_to_lower_case,
+    fold_characters,
     fold_sharp_s,
-    lower_ascii,
-    strip_spaces,
+    strip_decimal_zeros,
+    strip_padding,
 )
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import (
     CODE_NUMBER,
     MISSING_CATEGORY,
     MISSING_SPELLINGS,
-    build_padded_pattern,
     build_pattern,
     compute_key,
     parse_code,
@@ -43,7 +43,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     numeric: dict[int, NumericFeature] = {}  # These three are by the feature's first input.
     numbers: dict[int, str] = {}
     categorical: dict[int, CategoricalFeature] = {}
-    texts: dict[str, str] = {}  # By column.
+    texts = _add_texts(builder, [f for f in spec.features if isinstance(f, CategoricalFeature)])
     offsets = accumulate((feature.width for feature in spec.features), initial=0)
     for feature, offset in zip(spec.features, offsets, strict=False):
         if isinstance(feature, NumericFeature):
@@ -52,7 +52,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
             continue
         builder.add_input(feature.column, TensorProto.STRING)
         categorical[offset + bool(feature.quantity)] = feature
-        text = texts[feature.column] = _add_texts(builder, feature)
+        text = texts[feature.column]
         if feature.quantity:
             numeric[offset], numbers[offset] = feature.quantity, _add_codes(builder, text)
 
@@ -64,7 +64,7 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     }
     hashes = add_value_hashes(builder, list(hashed_texts.values())) if hashed_texts else {}
     for offset, feature in categorical.items():
-        indexes = _add_listed_indexes(builder, feature, text := texts[feature.column])
+        indexes = _add_listed_indexes(builder, feature, texts[feature.column])
         if digests := feature.get_matcher().indexes_by_digest:
             indexes = add_digest_indexes(
                 builder, indexes, hashes[hashed_texts[feature.column]], digests
@@ -76,28 +76,30 @@ def add_encoded_inputs(builder: GraphBuilder, spec: FeatureSpec) -> str:
     return builder.add_node("Transpose", matrix, perm=[1, 0])
 
 
-def _add_texts(builder: GraphBuilder, feature: CategoricalFeature) -> str:
+def _add_texts(builder: GraphBuilder, features: list[CategoricalFeature]) -> dict[str, str]:
+    """Return the cells by column: stripped and with plain codes, if the feature needs that."""
+    texts = {feature.column: feature.column for feature in features}
+    if matchers := {f.column: f.get_matcher() for f in features if _needs_plain_text(f)}:
+        for column, text in strip_padding(builder, list(matchers)).items():
+            expands_java_codes = matchers[column].expands_java_codes
+            texts[column] = add_plain_codes(builder, column, text, expands_java_codes)
+    return texts
+
+
+def _needs_plain_text(feature: CategoricalFeature) -> bool:
     """The patterns of indicators accept every spelling but Java's of a long code."""
-    matcher = feature.get_matcher()
-    listed = [v for v in feature.categories + feature.lookup_values if isinstance(v, str)]
-    has_long_codes = any(abs(parse_code(value)) >= 1e7 for value in listed)
-    if feature.quantity or feature.lookup_values or matcher.indexes_by_digest or has_long_codes:
-        return add_plain_codes(builder, feature.column, listed, matcher.expands_java_codes)
-    return feature.column
+    if feature.quantity or feature.lookup_values:
+        return True
+    return any(isinstance(v, int) or abs(parse_code(v)) >= 1e7 for v in feature.categories)
 
 
 def _add_codes(builder: GraphBuilder, text: str) -> str:
-    """Mirror `parse_code`. `Cast` skips leading whitespace, and stops at the number's end."""
+    """Mirror `parse_code`. `text` has no padding, and `Cast` stops at the number's end."""
     # Three zeros after a comma are a digit group, unless the integer cannot be a first group.
     decimals = rf"{CODE_NUMBER}(?:\.0+|,00?|,0000+)?|-?(?:0+\d{{0,3}}|0*\d{{4,30}}),000"
     exponent = r"-?[1-9](?:\.\d+)?[eE]\+0*[12]?\d"
-    pattern = build_padded_pattern(f"{decimals}|{exponent}")
     add_node = builder.add_node
-    is_code = add_node(
-        "And",
-        add_node("RegexFullMatch", text, pattern=pattern),
-        add_node("RegexFullMatch", text, pattern=r"(?s)[ \t\r\n]*-?\d.*"),
-    )
+    is_code = add_node("RegexFullMatch", text, pattern=f"{decimals}|{exponent}")
     text = add_node("Where", is_code, text, builder.add_constant("NaN", object))
     numbers = builder.add_cast(text, TensorProto.DOUBLE)
     is_integer = add_node("Equal", numbers, add_node("Round", numbers))
@@ -168,19 +170,22 @@ def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature, text
     # One pattern per lookup value would take milliseconds per row, so their spellings are listed.
     spellings = {MISSING_CATEGORY, *(v for v in feature.categories if isinstance(v, str))}
     spellings.update(*(_list_spellings(v) for v in feature.lookup_values if isinstance(v, str)))
-    indexes = _map_texts(builder, text, {s: matcher.find_index(s) for s in sorted(spellings)})
+    expand_code = feature.get_matcher().expand_code
+    exact_indexes = {s: matcher.find_index(expand_code(s)) for s in sorted(spellings)}
+    indexes = _map_texts(builder, feature.column, exact_indexes)
     lookup_indexes = {
-        lower_ascii(spelling): index
-        for spelling in sorted(spellings)
-        if (index := matcher.indexes_by_key.get(compute_key(spelling), -1)) >= category_count
+        spelling: index
+        for key, index in matcher.indexes_by_key.items()
+        if index >= category_count
+        for spelling in _list_zero_paddings(key)
     }
+
+    def match_keys() -> str:
+        folded = fold_characters(builder, text, lookup_indexes, spellings)
+        return _map_texts(builder, strip_decimal_zeros(builder, folded), lookup_indexes)
+
     if lookup_indexes:
-        indexes = builder.replace_negative_lazily(
-            indexes,
-            lambda: _map_texts(
-                builder, convert_to_lower_case(builder, strip_spaces(builder, text)), lookup_indexes
-            ),
-        )
+        indexes = builder.replace_negative_lazily(indexes, match_keys)
     keys: dict[int, list[str]] = {}
     for key, index in matcher.indexes_by_key.items():
         if index < category_count:
@@ -229,7 +234,11 @@ def _list_spellings(value: str) -> list[str]:
     if value == MISSING_CATEGORY:
         return [change(text) for text in MISSING_SPELLINGS for change in _CASE_CHANGES]
     if (digits := compute_key(value)).isdecimal():
-        decimals = (digits + suffix for suffix in (".0", ".00", ",0", ",00"))
-        return [value, *decimals, *map(digits.zfill, range(1, 17))]
+        return [value, digits + ".0", *_list_zero_paddings(digits)]
     texts = value, value.strip(), normalize("NFC", value.strip()), normalize("NFD", value.strip())
     return [change(text) for text in texts for change in _CASE_CHANGES]
+
+
+def _list_zero_paddings(key: str) -> list[str]:
+    is_code = re.fullmatch(CODE_NUMBER, key, re.ASCII)
+    return list(map(key.zfill, range(1, 17))) if is_code else [key]

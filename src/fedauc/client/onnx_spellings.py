@@ -1,16 +1,28 @@
 """Rewrites a vector of texts with standard ONNX operators, keeping each text's key."""
 
-from collections.abc import Iterable
-from functools import partial, reduce
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from onnx import TensorProto
 
-from fedauc.client.onnx_graph import ML_DOMAIN, GraphBuilder
-from fedauc.data.spellings import JAVA_CODE, compute_key
+from fedauc.client.onnx_graph import GraphBuilder
+from fedauc.data.spellings import (
+    JAVA_CODE,
+    LEADING_CHARACTERS,
+    PLAIN_PUNCTUATION,
+    TRAILING_CHARACTERS,
+    escape_characters,
+    invert_folding,
+    list_sources,
+)
 from fedauc.data.value_digests import MAX_SHARP_S_COUNT
 
 _MAX_GROUP_COUNT = 5  # A float64 holds every integer of 15 digits.
+_MAX_LOOP_WIDTH = 12
 _GROUP_SEPARATORS = ",' "
+# Unicode reserves these noncharacters for internal use. They anchor a replacement in a text.
+_START, _END = "\ufdd0", "\ufdd1"
+_ZERO_CODE = r"0[eE][+-]0*\d\d?"  # The text of a decimal zero, such as `0E-10`.
 _SPACES = r"[ \t\r\n]*"
 _GROUPED_CODE = (
     rf"-?[1-9]\d{{0,2}}(?:[{_GROUP_SEPARATORS}]\d{{3}}){{1,{_MAX_GROUP_COUNT - 1}}}(?:\.0+)?"
@@ -22,76 +34,162 @@ _EXPONENT_CODE = "|".join(
 )
 
 
-def add_plain_codes(
-    builder: GraphBuilder, text: str, listed_values: Iterable[str], expands_java_codes: bool
-) -> str:
-    """Rewrite the integers that have digit groups or an exponent, unless they are listed so."""
+def strip_padding(builder: GraphBuilder, columns: list[str]) -> dict[str, str]:
+    """Return each column without the surrounding characters that `fold_text` removes."""
+    leading, trailing = map(list_sources, (LEADING_CHARACTERS, TRAILING_CHARACTERS))
+    replacements = {_START + c: _START for c in leading} | {c + _END: _END for c in trailing}
+
+    def strip_rows(text: str) -> str:
+        text = builder.add_node("StringConcat", builder.add_constant([_START], object), text)
+        text = _replace_repeatedly(builder, _append_end(builder, text), replacements)
+        return _split_once(builder, _split_once(builder, text, _END)[0], _START)[1]
+
+    texts = builder.add_node("Concat", *columns, axis=0)
+    parts = _split_texts(builder, texts, "?", maxsplit=0)  # One step for any count of spaces.
+    texts = builder.add_node("Gather", parts, builder.add_integers(0), axis=1)
+    pattern = f"(?s)[{escape_characters(leading)}].*|.*[{escape_characters(trailing)}]"
+    texts = _rewrite_matches(builder, texts, pattern, strip_rows)
+    texts = builder.add_node("Reshape", texts, builder.add_integers([len(columns), -1]))
+
+    def slice_column(index: int) -> str:
+        # ONNX Runtime's Gather copies only the first string of a row.
+        row = builder.add_node("Slice", texts, *map(builder.add_integers, ([index], [index + 1])))
+        return builder.add_node("Reshape", row, builder.add_integers([-1]))
+
+    return {column: slice_column(index) for index, column in enumerate(columns)}
+
+
+def add_plain_codes(builder: GraphBuilder, column: str, text: str, expands_java_codes: bool) -> str:
+    """Rewrite the integers that have digit groups or an exponent. `text` is `column`, stripped."""
     add_node = builder.add_node
-    forms = "|".join([_GROUPED_CODE, _EXPONENT_CODE, *[JAVA_CODE] * expands_java_codes])
-    pattern = f"{_SPACES}(?:{forms}){_SPACES}"
+    pattern = "|".join([_GROUPED_CODE, _EXPONENT_CODE, _ZERO_CODE])
     is_code = add_node("RegexFullMatch", text, pattern=pattern)
+    if expands_java_codes:
+        pattern = f"{_SPACES}(?:{JAVA_CODE}){_SPACES}"
+        is_code = add_node("Or", is_code, add_node("RegexFullMatch", column, pattern=pattern))
 
-    def rewrite_codes() -> str:
-        digits = add_node("Where", is_code, text, builder.add_constant("0", object))
-        digits = reduce(
-            partial(_remove_separator, builder), _GROUP_SEPARATORS, strip_spaces(builder, digits)
-        )
+    def rewrite_codes(codes: str) -> str:
+        digits = _replace_all(builder, codes, dict.fromkeys(_GROUP_SEPARATORS, ""))
         numbers = builder.add_cast(builder.add_cast(digits, TensorProto.DOUBLE), TensorProto.INT64)
-        codes = add_node("Where", is_code, builder.add_cast(numbers, TensorProto.STRING), text)
-        listed = [v for v in listed_values if compute_key(v).removeprefix("-").isdecimal()]
-        if not listed:
-            return codes
-        marks = add_node(
-            "LabelEncoder",
-            text,
-            domain=ML_DOMAIN,
-            keys_strings=listed,
-            values_int64s=[1] * len(listed),
-            default_int64=0,
-        )
-        return add_node("Where", builder.add_cast(marks, TensorProto.BOOL), text, codes)
+        return builder.add_cast(numbers, TensorProto.STRING)
 
-    code_count = add_node("ReduceSum", builder.add_cast(is_code))
-    has_codes = builder.add_cast(code_count, TensorProto.BOOL)
-    return builder.replace_if(has_codes, text, rewrite_codes, TensorProto.STRING)
+    return _rewrite_rows(builder, text, is_code, rewrite_codes)
+
+
+def strip_decimal_zeros(builder: GraphBuilder, text: str) -> str:
+    """Also replace a decimal comma by a point. `text` is a result of `add_plain_codes`."""
+
+    def strip_rows(numbers: str) -> str:
+        replacements = {",": ".", "0000" + _END: _END, "0" + _END: _END, "." + _END: "", _END: ""}
+        return _replace_all(builder, _append_end(builder, numbers), replacements)
+
+    return _rewrite_matches(builder, text, r"-?\d+(?:\.\d*0|,\d+)", strip_rows)
 
 
 def fold_sharp_s(builder: GraphBuilder, text: str) -> str:
     """Mirror the replacement in `hash_value`."""
-    add_node, count = builder.add_node, MAX_SHARP_S_COUNT
-    parts = _split_texts(builder, text, "ß".join("?" * (count + 1)), delimiter="ß", maxsplit=count)
-    result = add_node("Gather", parts, builder.add_integers(0), axis=1)
-    for index in range(1, count + 1):
-        part = add_node("Gather", parts, builder.add_integers(index), axis=1)
-        part = add_node("StringConcat", builder.add_constant(["ss"], object), part)
-        has_part = add_node("RegexFullMatch", text, pattern=f"(?s)(?:[^ß]*ß){{{index}}}.*")
-        result = add_node("Where", has_part, add_node("StringConcat", result, part), result)
-    return result
+    return _replace_substring(builder, text, "ß", "ss", MAX_SHARP_S_COUNT)
 
 
-def strip_spaces(builder: GraphBuilder, text: str) -> str:
-    parts = _split_texts(builder, text, "?", maxsplit=0)
-    return builder.add_node("Gather", parts, builder.add_integers(0), axis=1)
+def fold_characters(
+    builder: GraphBuilder, text: str, keys: Iterable[str], spellings: Iterable[str]
+) -> str:
+    """Fold the other cases and typographic forms of the characters in `keys`.
+
+    Each character needs its own nodes, so only the compatibility forms in `spellings` are folded.
+    """
+    listed, sources = set(PLAIN_PUNCTUATION).union(*spellings), invert_folding()
+    replacements = {
+        source: folded
+        for folded in sorted(set("".join(keys)))
+        for source in sources.get(folded, "")
+        if source != folded
+        and not source.isascii()
+        and (source in listed or source.casefold() == folded)
+    }
+    if replacements:
+        replace_sources = partial(_replace_all, builder, replacements=replacements)
+        text = _rewrite_matches(builder, text, _build_search_pattern(replacements), replace_sources)
+    return _convert_to_lower_case(builder, text)
 
 
-def lower_ascii(text: str) -> str:
-    return text.encode().lower().decode()
-
-
-def convert_to_lower_case(builder: GraphBuilder, text: str) -> str:
-    """Mirror `lower_ascii`. A machine may lack any locale other than C."""
+def _convert_to_lower_case(builder: GraphBuilder, text: str) -> str:
+    """Convert only ASCII letters. A machine may lack any locale other than C."""
     texts = builder.add_node("Concat", text, builder.add_constant(["?"], object), axis=0)
     texts = builder.add_node("StringNormalizer", texts, case_change_action="LOWER", locale="C")
     return _remove_last_row(builder, texts)
 
 
-def _remove_separator(builder: GraphBuilder, text: str, separator: str) -> str:
-    parts = _split_texts(builder, text, separator.join("0" * _MAX_GROUP_COUNT), delimiter=separator)
-    groups = (
-        builder.add_node("Gather", parts, builder.add_integers(index), axis=1)
-        for index in range(_MAX_GROUP_COUNT)
-    )
-    return reduce(partial(builder.add_node, "StringConcat"), groups)
+def _rewrite_matches(
+    builder: GraphBuilder, text: str, pattern: str, add_replacement: Callable[[str], str]
+) -> str:
+    mask = builder.add_node("RegexFullMatch", text, pattern=pattern)
+    return _rewrite_rows(builder, text, mask, add_replacement)
+
+
+def _rewrite_rows(
+    builder: GraphBuilder, text: str, mask: str, add_replacement: Callable[[str], str]
+) -> str:
+    """Run the nodes that `add_replacement` adds only on the rows in `mask`."""
+    add_node = builder.add_node
+
+    def scatter_rows() -> str:
+        indexes = add_node("Gather", add_node("NonZero", mask), builder.add_integers(0))
+        rows = add_replacement(add_node("Gather", text, indexes))
+        return add_node("ScatterElements", text, indexes, rows)
+
+    has_rows = builder.add_cast(add_node("ReduceSum", builder.add_cast(mask)), TensorProto.BOOL)
+    return builder.replace_if(has_rows, text, scatter_rows, TensorProto.STRING)
+
+
+def _replace_repeatedly(builder: GraphBuilder, text: str, replacements: dict[str, str]) -> str:
+    """Replace until no key of `replacements` is left. A tree of loops skips the absent keys."""
+
+    def replace_groups(value: str) -> str:
+        items = list(replacements.items())
+        if len(items) <= _MAX_LOOP_WIDTH:
+            return _replace_all(builder, value, replacements)
+        for start in range(0, len(items), _MAX_LOOP_WIDTH):
+            value = _replace_repeatedly(builder, value, dict(items[start:][:_MAX_LOOP_WIDTH]))
+        return value
+
+    return builder.replace_while(text, _build_search_pattern(replacements), replace_groups)
+
+
+def _replace_all(builder: GraphBuilder, text: str, replacements: dict[str, str]) -> str:
+    """Apply `replacements` in order."""
+    for old, new in replacements.items():
+        text = _replace_substring(builder, text, old, new)
+    return text
+
+
+def _replace_substring(
+    builder: GraphBuilder, text: str, old: str, new: str, max_count: int | None = None
+) -> str:
+    """Replace the first `old` by `new` until none is left, or `max_count` times."""
+    add_node, pattern = builder.add_node, _build_search_pattern([old])
+
+    def replace_first(value: str) -> str:
+        prefix, suffix = _split_once(builder, value, old)
+        prefix = add_node("StringConcat", prefix, builder.add_constant([new], object))
+        has_old = add_node("RegexFullMatch", value, pattern=pattern)
+        return add_node("Where", has_old, add_node("StringConcat", prefix, suffix), value)
+
+    return builder.replace_while(text, pattern, replace_first, max_count)
+
+
+def _build_search_pattern(substrings: Iterable[str]) -> str:
+    return f"(?s).*(?:{'|'.join(map(escape_characters, substrings))}).*"
+
+
+def _append_end(builder: GraphBuilder, text: str) -> str:
+    return builder.add_node("StringConcat", text, builder.add_constant([_END], object))
+
+
+def _split_once(builder: GraphBuilder, text: str, delimiter: str) -> list[str]:
+    """Return the texts before and after the first `delimiter`."""
+    parts = _split_texts(builder, text, f"?{delimiter}?", delimiter=delimiter, maxsplit=1)
+    return [builder.add_node("Gather", parts, builder.add_integers(i), axis=1) for i in (0, 1)]
 
 
 def _split_texts(builder: GraphBuilder, text: str, sample: str, **attributes: object) -> str:

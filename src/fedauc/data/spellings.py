@@ -22,7 +22,7 @@ TRUE_SPELLINGS = ("true", "t", "yes", "y")
 FALSE_SPELLINGS = ("false", "f", "no", "n")
 LEADING_CHARACTERS = " \t\r\n\u200b\ufeff'\"\u00ab\u00bb*"
 TRAILING_CHARACTERS = LEADING_CHARACTERS + "\0.,;:!\u3001\u3002"
-_PLAIN_PUNCTUATION = {
+PLAIN_PUNCTUATION = {
     **dict.fromkeys("\u2018\u2019\u02bc", "'"),
     **dict.fromkeys("\u201c\u201d\u201e", '"'),
     **dict.fromkeys("\u2010\u2013\u2014\u2212", "-"),
@@ -204,13 +204,22 @@ def _fold_character(character: str) -> str:
     normalized = unicodedata.normalize("NFKC", character)
     character = normalized if len(normalized) == 1 else character
     folded = character.casefold()
-    return _PLAIN_PUNCTUATION.get(folded, folded) if len(folded) == 1 else character
+    return PLAIN_PUNCTUATION.get(folded, folded) if len(folded) == 1 else character
 
 
 def _build_character_class(folded_characters: str) -> str:
+    return f"[{escape_characters(list_sources(folded_characters))}]"
+
+
+def escape_characters(text: str) -> str:
+    """Return an RE2 expression for `text`, which is also valid in a character class."""
+    return "".join(f"\\x{{{ord(character):x}}}" for character in text)
+
+
+def list_sources(folded_characters: str) -> str:
+    """Return all characters that fold to one of `folded_characters`."""
     sources = invert_folding()
-    characters = "".join(sources.get(folded, folded) for folded in folded_characters)
-    return "[" + "".join(f"\\x{{{ord(character):x}}}" for character in characters) + "]"
+    return "".join(sources.get(folded, folded) for folded in folded_characters)
 
 
 @cache

@@ -82,7 +82,8 @@ def hash_value(text: str, folds_sharp_s: bool = False) -> int | None:
     key = fold_text(unicodedata.normalize("NFC", text))
     if key in MISSING_SPELLINGS:
         return None
-    if "e" not in key or "e+" in key:  # `3E07` is an alphanumeric code, and `3E+07` a number.
+    # `3E07` is an alphanumeric code, and `3E+07` and `0E-10` are numbers.
+    if "e" not in key or "e+" in key or compute_key(key) == "0":
         key = compute_key(key)
     return int(sum(map(operator.mul, map(hash_character, key), POSITION_FACTORS))) % HASH_MODULUS
 

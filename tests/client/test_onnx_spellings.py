@@ -1,0 +1,64 @@
+"""An ONNX graph reads padded, mixed-case and decimal spellings as `predict` does."""
+
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedauc.api import export_onnx, predict_table
+from fedauc.data.spellings import LEADING_CHARACTERS, TRAILING_CHARACTERS
+from fedauc.data.value_digests import hash_value
+from tests.client.support import run_onnx_outputs
+from tests.client.test_cell_readings import fit_model
+
+NAMES = "Café Straße", "Пятёрочка", "Ωμέγας", "McDonald\u2019s", "Łódź-Żabka", "Shop Inc."
+COLUMNS = [
+    ("merchant", [f"{index} {name}" for name in NAMES for index in range(40)] + ["", *NAMES]),
+    ("mcc", list(range(5400, 5440))),
+    ("mcc", [*range(5400, 5440)] * 20 + [0, -7] * 15 + list(range(6000, 6100))),
+    ("terminal_code", [str(10**17 + (10**15 + 10) * index) for index in range(200)]),
+    ("tariff_code", [*(f"{index}.5" for index in range(100)), *(f"T{i}" for i in range(200))]),
+]
+
+
+def assert_onnx_equals_predict(path, model, table):
+    export_onnx(model, path)
+    errors = np.abs(run_onnx_outputs(path, table)["score"] - predict_table(model, table))
+    assert not table.filter(~(errors <= 1e-5))[0].to_pylist()[:10]
+
+
+def generate_spelling(generator, value):
+    text = str(value)
+    if text.replace(".", "").lstrip("-").isdecimal() and (zero_count := generator.randrange(12)):
+        text += "." * ("." not in text) + "0" * zero_count
+        text = text.replace(".", generator.choice(".,"))
+    elif generator.random() < 0.5:
+        text = text.replace("\u2019", "'")
+    text = "".join(generator.choice([c.lower(), c.upper()]) for c in text)
+    prefix, suffix = (
+        "".join(generator.choices(characters + "\xa0\u201c", k=generator.choice([0, 0, 1, 4])))
+        for characters in (LEADING_CHARACTERS, TRAILING_CHARACTERS)
+    )
+    return prefix + text + suffix
+
+
+@pytest.mark.parametrize("is_public", [False, True])
+@pytest.mark.parametrize(("column", "values"), COLUMNS)
+def test_onnx_equals_predict_for_random_spellings(tmp_path, column, values, is_public):
+    model = fit_model(tmp_path, column, values, public=(column,) * is_public)
+    generator = random.Random(0)
+    values = [*dict.fromkeys(values), "", "N/A", "0E-10", "5,411", "5.411e+3", "54110", "unseen"]
+    cells = [generate_spelling(generator, value) for value in values * 10]
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({column: cells}))
+
+
+def test_onnx_equals_predict_for_codes_of_a_decimal_column(tmp_path):
+    frequent_codes, rare_codes = [0, *range(5400, 5440)], list(range(6000, 6100))
+    model = fit_model(tmp_path, "mcc", frequent_codes * 20 + rare_codes)
+    codes = pa.array(frequent_codes + rare_codes).cast(pa.decimal128(38, 10))
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({"mcc": codes}))
+
+
+def test_decimal_zero_has_the_hash_of_zero():
+    assert hash_value("0E-10") == hash_value("0")
