@@ -15,3 +15,8 @@
 - **Cost:** A module whose score depends on other rows of its batch is refused.
 - **Limits:** An operation that affects no generated row passes. The graph is float32, so the check allows 1e-5 or four times the module's
   own float32 error, whichever is larger.
+- **Result:** After `simulate` and `export`, none of 210,000 scores differed by over 1e-5, for a module with `//` and `LogSigmoid` and for the example's.
+  Nine other trained modules (recurrent, convolutional, attention and dense) all exported. One had 2 of 4,000 scores beyond 1e-5, at 1.1e-5.
+- **Still open:** that rounding (`tests/known_issues/test_float32_limits.py`). Casting the operands of each `MatMul` and `Gemm` to float64
+  failed: it lowered the first two modules' largest error from 9.5e-6 only to 1.9e-6 and 7.9e-6, and ONNX Runtime 1.32 crashed
+  while loading a graph with attention.
