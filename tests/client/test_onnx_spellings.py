@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pyarrow as pa
 import pytest
+from onnx.reference import ReferenceEvaluator
 
 from fedauc.api import export_onnx, predict_table
 from fedauc.data.spellings import LEADING_CHARACTERS, TRAILING_CHARACTERS
@@ -62,3 +63,11 @@ def test_onnx_equals_predict_for_codes_of_a_decimal_column(tmp_path):
 
 def test_decimal_zero_has_the_hash_of_zero():
     assert hash_value("0E-10") == hash_value("0")
+
+
+def test_public_graph_scores_listed_values_in_the_reference_evaluator(tmp_path):
+    column, values = COLUMNS[0]
+    model = fit_model(tmp_path, column, values, public=(column,))
+    export_onnx(model, path := tmp_path / "model.onnx")
+    (actual,) = ReferenceEvaluator(str(path)).run(None, {column: np.array(values, object)})
+    np.testing.assert_allclose(actual, predict_table(model, pa.table({column: values})), atol=1e-5)

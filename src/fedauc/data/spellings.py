@@ -212,8 +212,8 @@ def _build_character_class(folded_characters: str) -> str:
 
 
 def escape_characters(text: str) -> str:
-    """Return an RE2 expression for `text`, which is also valid in a character class."""
-    return "".join(f"\\x{{{ord(character):x}}}" for character in text)
+    """Return a pattern for `text`, or for a character class. RE2 and Python's `re` accept it."""
+    return "".join(f"\\x{ord(c):02x}" if c.isascii() else c for c in text)
 
 
 def list_sources(folded_characters: str) -> str:
