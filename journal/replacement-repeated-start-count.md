@@ -8,6 +8,6 @@ restarted exited with "committed log entries differ", and the cluster had no lea
 higher, it does not start again above them. Both histories then reach the count 2, and the random numbers decide whether the
 old leader's [confirmation appears current](resumed-leader-stopped-live-replica.md).
 
-**Fix.** None yet.
+**Fix.** The [confirmation](resumed-leader-stopped-live-replica.md) no longer depends on start counts.
 
-**Test.** `tests/known_issues/test_repeated_start_count.py`, an expected failure.
+**Test.** `test_resumed_leader_does_not_stop_a_replica_that_never_restarted`.

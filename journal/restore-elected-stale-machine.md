@@ -5,19 +5,24 @@ the restore started 12 s before the one with the backup of version 6. The cluste
 
 **Cause.** An empty replica after `recover` accepted any majority with a log, also a log that the operator had not chosen.
 
-**Fix.** `recover` records that the replica knew of no log (`awaits_backup`). It then supports a candidate only after it
-has heard all replicas, or a log on which `recover` was used too. In the steps of a plain `recover`, the empty replica runs
-first and hears of the surviving log, so they are unchanged.
+**Fix.** After `recover`, a replica with an empty log supports a candidate only once it has heard all replicas, or a log on
+which `recover` was used too. A survivor that never restarted and needs such votes is shown as `recovering`, so the manual's
+step, `recover` on each `recovering` replica of the chosen majority, selects its log.
+
+**First attempt.** A flag in the metadata applied that rule only if the replica had heard of no log before `recover`. A new
+replica that had run once, also after an earlier `recover`, still followed the stale machine. No rule in that replica can do
+better: its disk and messages equal those of a plain `recover` beside a survivor. So the operator must act on the chosen log.
 
 **Rejected.** An order of the starts in the manual: an operator can miss it. Revoking all old keys in each directory:
 `enroll` cannot tell a restore from the replacement of one replica.
 
-**Limit.** A new replica that runs before its `recover` and hears the stale machine is in the state of a plain `recover`.
-`test_restore_elects_the_backup_while_a_stale_machine_runs` in `tests/known_issues/test_restore_with_old_machines.py` shows
-that as an expected failure: the stale machine leads, and the replica with the backup exits.
+**Limits.** A stale log still wins if every ID runs without the backup, which needs an old machine at the backup's address. That
+equals the loss of two disks. So it does if the stale machine is a paused leader that resumes, and copies its log to a new replica
+before that one's `recover`. `tests/known_issues/test_restore_beside_stale_log.py` shows both.
 
-**Tests.** `test_restore_waits_for_the_backup_while_a_stale_replica_runs`,
-`test_repeated_recover_accepts_the_log_of_a_running_replica`.
+**Tests.** `test_restore_waits_for_the_backup_while_a_stale_replica_runs` (12 of 18 cases fail with the first attempt),
+`test_recover_on_a_running_replica_selects_its_log`. With real processes, a backup of version 6 and a new replica that ran first,
+the first attempt served version 3, and the fix version 6 (one run each).
 
-**Cost.** One flag in the metadata. An operator who uses `recover` on an empty replica that has never run, beside a
-survivor that never restarted and with another replica missing, must repeat it. `status` says so.
+**Cost.** With an empty replacement and a missing replica, a survivor that never restarted now needs `recover` and a restart,
+or an empty replacement of the missing replica. `status` says so.

@@ -6,17 +6,16 @@ replacement. When the old leader resumed, that replica exited with "committed lo
 **Cause.** A follower stops for a leader that reports a quorum's confirmation. At a change of the crash vector, the leader
 withdrew that report only for the restarted peers, so the others received a confirmation from before the pause.
 
-**Fix.** A leader whose term follows a `recover` withdraws it for all followers, until a quorum confirms a later round.
-
-That alone left 3 of 418 simulated runs failing, because a message can leave before the leader learns of the restart. So a
-follower also ignores a confirmation whose crash vector is older than its own.
+**Fix.** A follower reports the conflict in its rejections. It stops only once a quorum has confirmed the leader in a round
+that began after that report, and so after the follower's commits.
 
 One run with real processes had no working leader for 171 s. By reading, each part of a large message from the old leader
 postponed the election. It no longer does if that leader's history differs.
 
-**Limit.** If the replaced replica started at least as often in the discarded history as in the live one, the old leader's
-crash vector can be the newer one, and the live replica can still exit (`test_resumed_discarded_leader.py`).
+**Failed attempts.** Withdrawing all confirmations at a change of the crash vector left 3 of 418 simulated runs failing, because a
+message can leave before the leader learns of the restart. Also ignoring a confirmation with an older crash vector failed if the replaced
+replica had [started as often](replacement-repeated-start-count.md) in the discarded history: crash vectors do not order two histories.
 
-**Test.** `test_resumed_leader_does_not_stop_a_replica_that_never_restarted` (10 of 10 seeds fail without either change to the follower).
+**Test.** `test_resumed_leader_does_not_stop_a_replica_that_never_restarted` (17 of 80 cases fail with the second attempt).
 
-**Cost.** After a `recover`, a replica that is catching up when another restarts must store the log up to that restart.
+**Cost.** One flag in each append request and rejection. A replica of a discarded history stops a few heartbeats later.

@@ -5,7 +5,7 @@ The newest log survives, so the log's invariants still hold: no committed entry 
 
 from fedauc.replication import records
 from fedauc.replication.override import OverrideResult, write_override
-from fedauc.replication.quorum import Trust, count_majority
+from fedauc.replication.quorum import count_majority
 from fedauc.replication.store import LogStore
 from testing.deterministic.cluster import SMALL_LIMITS, Cluster
 from testing.deterministic.log_workload import LogWorkload
@@ -68,11 +68,15 @@ def _override_replicas(cluster: Cluster, replica_ids: list[int]) -> None:
     """Stop, override and start each replica that is recovering. The steps interleave."""
     scheduler = cluster.scheduler
     visited_ids = set()
+    recovered_ids = {
+        replica_id
+        for replica_id, process in cluster.processes.items()
+        if process.node.get_status().role != "recovering"
+    }
     for replica_id in scheduler.random.sample(2 * replica_ids, 2 * len(replica_ids)):
-        process = cluster.processes.get(replica_id)
         if replica_id in visited_ids:
             cluster.start_replica(replica_id)
-        elif process is None or process.node.state.trust is not Trust.ACTIVE:
+        elif replica_id not in recovered_ids:
             cluster.counts["recover"] += 1
             stop_and_override(cluster, replica_id)
         visited_ids.add(replica_id)

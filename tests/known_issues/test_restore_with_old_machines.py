@@ -1,14 +1,10 @@
 """Restores that deviate from the manual's steps, while the old machines still exist."""
 
-from contextlib import suppress
-
 import pytest
 
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki.certificates import Credentials
-from fedauc.replication.filesystem import StorageError
-from fedauc.replication.quorum import count_majority
 from tests.replication.support import ScriptedCluster
 
 
@@ -20,47 +16,6 @@ def mark_expected_failure(value, reason):
 
 def disable_invariant_checks(cluster):
     cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
-
-
-def read_leader_entries(cluster):
-    """Return the data of the leader's committed entries. Raise if there is no leader."""
-    cluster.wait_until(cluster.find_leader)
-    node = cluster.find_leader().node
-    return [node.read_entry(index) for index in range(1, node.get_status().commit_index + 1)]
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-@pytest.mark.parametrize(
-    "starts_before_recover",
-    [False, mark_expected_failure(True, "a log that it has heard of prevents `awaits_backup`")],
-)
-def test_restore_elects_the_backup_while_a_stale_machine_runs(starts_before_recover, replica_count):
-    """Replica 0 has the backup and starts last. The last replica is the stale old machine."""
-    cluster, stale_id = ScriptedCluster(replica_count), replica_count - 1
-    new_ids = range(1, count_majority(replica_count))
-    cluster.isolate_replica(stale_id)
-    cluster.scheduler.run_for(3)
-    cluster.commit_entry(b"in the backup")
-    cluster.scheduler.run_for(1)
-    cluster.stop_replica(0)
-    for replica_id in range(1, stale_id):
-        cluster.replace_disk(replica_id, {})
-    cluster.scheduler.run_for(1)
-    cluster.intercept = None
-    disable_invariant_checks(cluster)
-
-    if starts_before_recover:
-        for replica_id in new_ids:
-            cluster.start_replica(replica_id)
-        cluster.scheduler.run_for(3)
-    for replica_id in new_ids:
-        cluster.override_recovery(replica_id)
-    cluster.scheduler.run_for(12)
-    cluster.override_recovery(0)
-    with suppress(StorageError):  # Replica 0 exits if the leader has another history.
-        cluster.scheduler.run_for(10)
-    entries = read_leader_entries(cluster)
-    assert b"in the backup" in entries
 
 
 def list_unrevoked_old_machines(root_directory, procedure):

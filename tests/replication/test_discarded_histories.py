@@ -137,7 +137,7 @@ def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_me
     """The counts are the starts of the replaced replica in each history, except its last live one.
 
     The delayed message causes an election, so only without it does the old leader resume with the
-    highest term.
+    highest term. The replacement has a backup, so that replica 0 needs no `recover` and no restart.
     """
     cluster = ScriptedCluster(3, seed)
     scheduler, checker = cluster.scheduler, cluster.checker
@@ -146,6 +146,7 @@ def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_me
     cluster.read_from_all(cluster.commit_entry(b"common"))
     scheduler.run_for(1)
     checker.check_election = checker.check_commit = lambda *_: None
+    backups = [disk.copy_durable_contents() for disk in cluster.disks]
     cluster.isolate_replica(0)
     for _ in range(old_start_count):
         for replica_id in (1, 2):
@@ -163,7 +164,7 @@ def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_me
         AppendRequest(previous_index, previous_term, entries, 0, 0, 0, 1, previous_index + 1)
     )
     replaced_id = 3 - old_leader.replica_id
-    cluster.replace_disk(replaced_id, {})
+    cluster.replace_disk(replaced_id, backups[replaced_id])
     scheduler.run_for(1)
     cluster.isolate_replica(old_leader.replica_id)
     for _ in range(live_start_count):
@@ -195,13 +196,12 @@ def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_me
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(seed):
-    check_resumed_leader(seed, old_start_count=1, live_start_count=3)
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_resumed_leader_with_the_highest_term_withdraws_its_confirmation(seed):
-    check_resumed_leader(seed, old_start_count=1, live_start_count=1, has_delayed_message=False)
+@pytest.mark.parametrize("start_counts", [(1, 3), (1, 1), (1, 0), (4, 1)])
+@pytest.mark.parametrize("has_delayed_message", [False, True])
+def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(
+    seed, start_counts, has_delayed_message
+):
+    check_resumed_leader(seed, *start_counts, has_delayed_message)
 
 
 @pytest.mark.parametrize("workload_name", ["log", "files"])
@@ -238,7 +238,7 @@ def test_spans_contain_exactly_the_prefixes_of_a_log(seed):
             assert create_history([*log[:count], term]).is_contained_in(spans) == is_prefix
 
 
-def create_restore_with_running_stale_replica(replica_count, seed):
+def create_restore_with_running_stale_replica(replica_count, seed, earlier_step=None):
     """The last replica is stale. The empty ones of a majority run, and replica 0 does not yet."""
     cluster = ScriptedCluster(replica_count, seed)
     stale_id = replica_count - 1
@@ -251,17 +251,21 @@ def create_restore_with_running_stale_replica(replica_count, seed):
         cluster.replace_disk(replica_id, {})
     cluster.scheduler.run_for(1)
     cluster.intercept = None
-    for replica_id in range(1, count_majority(replica_count)):
-        cluster.override_recovery(replica_id)
     cluster.checker.check_election = cluster.checker.check_commit = lambda *_: None
-    cluster.scheduler.run_for(12)
+    for run_step in filter(None, (earlier_step, ScriptedCluster.override_recovery)):
+        for replica_id in range(1, count_majority(replica_count)):
+            run_step(cluster, replica_id)
+        cluster.scheduler.run_for(12)
     return cluster, index
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("seed", range(3))
-def test_restore_waits_for_the_backup_while_a_stale_replica_runs(replica_count, seed):
-    cluster, index = create_restore_with_running_stale_replica(replica_count, seed)
+@pytest.mark.parametrize(
+    "earlier_step", [None, ScriptedCluster.start_replica, ScriptedCluster.override_recovery]
+)
+def test_restore_waits_for_the_backup_while_a_stale_replica_runs(replica_count, seed, earlier_step):
+    cluster, index = create_restore_with_running_stale_replica(replica_count, seed, earlier_step)
     assert cluster.find_leader() is None
     assert "start the replica that has the backup" in cluster.get_status(1).detail
     cluster.override_recovery(0)
@@ -270,9 +274,10 @@ def test_restore_waits_for_the_backup_while_a_stale_replica_runs(replica_count, 
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
-def test_repeated_recover_accepts_the_log_of_a_running_replica(replica_count):
+def test_recover_on_a_running_replica_selects_its_log(replica_count):
     cluster, _ = create_restore_with_running_stale_replica(replica_count, 0)
-    for replica_id in range(1, count_majority(replica_count)):
-        cluster.override_recovery(replica_id)
+    status = cluster.get_status(replica_count - 1)
+    assert status.role == "recovering" and "use `fedauc recover`" in status.detail
+    cluster.override_recovery(replica_count - 1)
     cluster.scheduler.run_for(10)
     assert cluster.find_leader()

@@ -5,7 +5,8 @@ only what is durable, and another response follows when the sync completes.
 
 After `fedauc recover`, a leader with a higher term may be of a discarded history. So a follower
 counts in its quorums only once their logs match up to the follower's commit index. If they differ,
-the follower stops only for a leader that a quorum has confirmed without it.
+the follower reports that, and stops only if a quorum confirms the leader afterwards. An earlier
+confirmation may precede the `recover` that discarded the leader's history.
 """
 
 from fedauc.replication.filesystem import StorageError
@@ -38,7 +39,7 @@ class Follower:
         is_overdue = self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
         return is_overdue or self._has_diverged
 
-    def handle_request(self, request: AppendRequest, has_current_vector: bool) -> int | None:
+    def handle_request(self, request: AppendRequest) -> int | None:
         """Return the index of a conflicting entry if the gaps before it may conflict too."""
         store = self._store
         self._round_number = max(self._round_number, request.round_number)
@@ -50,7 +51,9 @@ class Follower:
         is_match = self._compare_entry(index, term)
         if is_match is False or (is_match is None and not request.entries):
             index = store.find_last_index(index, term)
-            rejection = AppendRejection(index, store.get_term(index), request.rewind_count)
+            rejection = AppendRejection(
+                index, store.get_term(index), request.rewind_count, self._has_diverged
+            )
             self._state.send(self._leader_id, rejection)
             return None
         for entry in request.entries:
@@ -62,9 +65,7 @@ class Follower:
             if not follows_match:
                 return index
             if index <= store.last_index:
-                # A confirmation under an older crash vector may precede a `fedauc recover`.
-                is_confirmed = has_current_vector and request.recovery_index is not None
-                if index <= self._required_match_index and not is_confirmed:
+                if index <= self._required_match_index and not request.is_divergence_confirmed:
                     self._has_diverged = True
                     return None
                 if index <= store.commit_index:

@@ -4,8 +4,8 @@ Until such a replica has caught up with a leader, its own log may be empty or st
 only a candidate that reaches every log of which it has heard, also before a restart. It supports
 none before it has heard from all replicas, or from a majority of recovered ones that has a log.
 
-If it knew of no log at `recover`, the operator cannot have chosen a running peer's, which may be
-a stale machine from before a restore. That majority then needs a log on which `recover` was used.
+`recover` on an empty log selects no history: a running peer may be a stale machine from before a
+restore. For such a replica, that majority also needs a log on which `recover` was used.
 """
 
 import time
@@ -21,6 +21,10 @@ from fedauc.replication.state import ReplicaState
 from fedauc.replication.store import LogStore, StoreLimits
 
 _PEER_WAIT_SECONDS = 5.0  # After a start, a peer that is running connects within this time.
+SELECTION_ADVICE = (
+    "In a restore, start the replica that has the backup. Otherwise, use `fedauc recover` on the "
+    "replica with the newest surviving log too"
+)
 
 
 class OverrideResult(NamedTuple):
@@ -98,7 +102,6 @@ def write_override(
         metadata.commit_index = metadata.commit_term = 0
     log_term = max(store.get_last_position(), metadata.required_position)[0]
     metadata.override_recovery(log_term, wall_time, random)
-    metadata.awaits_backup = not (log_term or discard_index)
     records.write_metadata(store.filesystem, metadata)
     discarded_indexes = range(
         last_index + 1, max(stored_index, expected_index and discard_index) + 1
@@ -152,11 +155,10 @@ def _describe_missing_peers(state: ReplicaState) -> str:
             f"waiting for replicas {missing_ids}, or for `fedauc recover` on a majority of "
             f"{majority} that includes the newest log"
         )
-    if state.metadata.awaits_backup is True:
+    if state.awaits_selected_log:
         return (
-            f"waiting for replicas {missing_ids}, because this replica knew of no log at "
-            "`fedauc recover`. In a restore, start the replica that has the backup. Otherwise, if "
-            "the newest surviving log is reachable, repeat `fedauc recover` on this replica"
+            f"waiting for replicas {missing_ids}, because this replica's log is empty. "
+            + SELECTION_ADVICE
         )
     return f"waiting for replicas {missing_ids}" if state.now < _PEER_WAIT_SECONDS else ""
 

@@ -50,9 +50,6 @@ class Metadata(msgspec.Struct, kw_only=True):
     needs_verification: bool = False
     # The end of the newest log that this replica has heard of, until it has caught up.
     required_position: Position = (0, 0)
-    # With `skips_recovery`: this replica knew of no log, as in a restore from a peer's backup.
-    # Only `fedauc recover` adds this field to the file.
-    awaits_backup: bool | msgspec.UnsetType = msgspec.UNSET
 
     def advance_term(self, random: Random) -> None:
         """Select the term of an election.

@@ -45,6 +45,8 @@ class ReplicaState:
         # From a start after `fedauc recover` until this replica leads or has caught up.
         self.is_override_pending = False
         self._start_log_term = store.get_last_position()[0]
+        # For a pending override of an empty log: until it votes, or hears a peer's overridden log.
+        self.awaits_selected_log = not self._start_log_term
         self.host_impairment = ""
         self._complete_time = 0.0  # When the log was last complete.
         self.current_write_seconds = 0.0

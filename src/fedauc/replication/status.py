@@ -2,7 +2,7 @@
 
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
-from fedauc.replication.override import describe_pending_override
+from fedauc.replication.override import SELECTION_ADVICE, describe_pending_override
 from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
 
@@ -11,7 +11,7 @@ def describe_unavailability(
     state: ReplicaState, leader: Leader | None, follower: Follower | None
 ) -> str:
     """Return an empty string if there is none."""
-    reachable = state.get_reachable_replicas(4 * state.election_timeout_seconds)
+    reachable = _get_reachable_replicas(state)
     diverged_ids = sorted(state.diverged_peer_ids.intersection(reachable))
     if state.leader_id is None and diverged_ids:
         return (
@@ -20,7 +20,11 @@ def describe_unavailability(
             "of one history, and move their log directories away"
         )
     if state.leader_id is None:
-        return describe_pending_override(state) or _describe_missing_leader(state)
+        return (
+            describe_pending_override(state)
+            or describe_required_override(state)
+            or _describe_missing_leader(state)
+        )
     if follower and (state.trust is not Trust.ACTIVE or state.is_override_pending):
         if follower.recovery_index is None:
             return f"waiting for a quorum to confirm leader {state.leader_id}"
@@ -47,8 +51,37 @@ def describe_unavailability(
     return ""
 
 
+def describe_required_override(state: ReplicaState) -> str:
+    """Return why this recovered replica needs `recover` to be elected, or an empty string."""
+    if state.leader_id is not None or state.is_override_pending or state.trust is not Trust.ACTIVE:
+        return ""
+    reachable = _get_reachable_replicas(state)
+    empty_ids = sorted(key for key in reachable if state.peer_positions.get(key) == (0, 0))
+    # An empty replica is active only after `recover`, and then withholds its vote.
+    trust_levels = [
+        trust
+        for key, trust in reachable.items()
+        if key not in empty_ids or trust is not Trust.ACTIVE
+    ]
+    if (
+        not empty_ids
+        or not count_majority(state.replica_count) <= len(reachable) < state.replica_count
+        or is_quorum(trust_levels, state.replica_count)
+    ):
+        return ""
+    missing_ids = [peer_id for peer_id in state.peer_ids if peer_id not in reachable]
+    return (
+        f"waiting for replicas {missing_ids}, because the logs of replicas {empty_ids} are empty. "
+        + SELECTION_ADVICE
+    )
+
+
+def _get_reachable_replicas(state: ReplicaState) -> dict[int, Trust]:
+    return state.get_reachable_replicas(4 * state.election_timeout_seconds)
+
+
 def _describe_missing_leader(state: ReplicaState) -> str:
-    reachable = state.get_reachable_replicas(4 * state.election_timeout_seconds)
+    reachable = _get_reachable_replicas(state)
     if is_quorum(reachable.values(), state.replica_count):
         return "electing a leader"
     groups = {
