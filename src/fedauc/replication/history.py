@@ -10,25 +10,23 @@ from bisect import bisect_left
 
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import Span
-from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP
+from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, Position
 from fedauc.replication.store import LogStore
 
 
 class History:
     def __init__(self, store: LogStore) -> None:
         self._store = store
-        self._first_indexes: dict[int, int] = {}  # By term.
+        # By term: the entry before its first one. It is the same in every log that has the term.
+        self._predecessors: dict[int, Position] = {}
 
     def list_spans(self) -> list[Span]:
         store, spans = self._store, []
         term, index = store.get_last_position()
         while term >= MIN_OVERRIDE_TERM_STEP:
-            first_index = self._find_first_index(index, term)
-            previous_term = store.get_term(first_index - 1)
-            # The term of a gap is only an upper bound.
-            first_term = previous_term if store.is_gap(first_index) else term
-            spans.append(Span(first_term, term, index))
-            term, index = previous_term, first_index - 1
+            predecessor, is_exact = self._find_predecessor(index, term)
+            spans.append(Span(term if is_exact else predecessor[0], term, index))
+            term, index = predecessor
         return [*spans, Span(1, term, index)] if index else spans
 
     def is_contained_in(self, spans: list[Span]) -> bool:
@@ -39,19 +37,23 @@ class History:
             span.first_term <= term <= span.last_term and index <= span.last_index for span in spans
         )
 
-    def _find_first_index(self, last_index: int, term: int) -> int:
-        """Search backward in doubling steps, so that a short term reads only nearby segments."""
+    def _find_predecessor(self, last_index: int, term: int) -> tuple[Position, bool]:
+        """Return the entry before `term`, and False if a gap follows it, whose term is a bound.
+
+        Search backward in doubling steps, so that a short term reads only nearby segments.
+        """
         store, step = self._store, 1
-        # A gap has the term of a later entry, so it can precede the cached index of that term.
-        if store.is_complete and 0 < self._first_indexes.get(term, 0) <= last_index:
-            return self._first_indexes[term]
+        # A gap has the term of a later entry, so it can precede the first entry of that term.
+        if (predecessor := self._predecessors.get(term)) and predecessor[1] < last_index:
+            return predecessor, True
         while step < last_index and store.get_term(last_index - step) >= term:
             step *= 2
         start_index = max(last_index - step, 0)
         index = start_index + bisect_left(range(start_index, last_index), term, key=store.get_term)
-        if store.is_complete:
-            self._first_indexes[term] = index
-        return index
+        predecessor = store.get_term(index - 1), index - 1
+        if not (store.is_gap(index - 1) or store.is_gap(index)):
+            self._predecessors[store.get_term(index)] = predecessor
+        return predecessor, not store.is_gap(index)
 
 
 class ReportedCommit:

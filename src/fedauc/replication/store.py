@@ -12,6 +12,7 @@ log was deleted therefore acknowledges nothing more.
 from bisect import bisect_right
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from fedauc.replication import chain, records, segments
@@ -350,30 +351,34 @@ class LogStore:
             self.metadata.needs_verification = True
             self.save_metadata_in_background()
 
-    def _get_first_record(self, first_index: int) -> Record:
-        """Avoid loading the segment, which would load each later one for its own successor."""
-        is_in_memory = (
-            first_index == self._first_indexes[-1]
-            or first_index in self._sealed_records_with_gaps
-            or self._sealed_records.get_value(first_index)
-        )
-        if not is_in_memory and (
-            record := segments.read_indexed_record(self.filesystem, first_index, first_index)
-        ):
-            return record
-        return self.locate_record(first_index)[1]
+    def _get_cached_records(self, first_index: int) -> list[Record] | None:
+        if first_index == self._first_indexes[-1]:
+            return self._active_records
+        sealed_records = self._sealed_records_with_gaps.get(first_index)
+        return sealed_records or self._sealed_records.get_value(first_index)
+
+    def _get_first_record(self, first_index: int) -> Record | None:
+        """Return None if the segment must be loaded, because its first slot is damaged."""
+        if cached_records := self._get_cached_records(first_index):
+            return cached_records[0]
+        return segments.read_indexed_record(self.filesystem, first_index, first_index)
 
     def _load_sealed_records(self, position: int) -> list[Record]:
-        first_index, next_index = self._first_indexes[position : position + 2]
-        sealed_records = self._sealed_records_with_gaps.get(first_index)
-        if sealed_records := sealed_records or self._sealed_records.get_value(first_index):
-            return sealed_records
-        sealed_records = segments.read_records(self.filesystem, first_index, next_index)
-        sealed_records = chain.link_records(sealed_records, self._get_first_record(next_index))
-        self._cache_sealed_records(first_index, sealed_records, batch_number=0)
-        for index, record in enumerate(sealed_records, first_index):
-            if record.is_gap:
-                self._queue_header_repair(first_index, index)
+        """Also load the later segments up to a known first record, from which all are linked."""
+        if cached_records := self._get_cached_records(self._first_indexes[position]):
+            return cached_records
+        end_position = position + 1
+        while (successor := self._get_first_record(self._first_indexes[end_position])) is None:
+            end_position += 1
+        bounds = list(pairwise(self._first_indexes[position : end_position + 1]))
+        for first_index, next_index in reversed(bounds):
+            sealed_records = segments.read_records(self.filesystem, first_index, next_index)
+            sealed_records = chain.link_records(sealed_records, successor)
+            self._cache_sealed_records(first_index, sealed_records, batch_number=0)
+            for index, record in enumerate(sealed_records, first_index):
+                if record.is_gap:
+                    self._queue_header_repair(first_index, index)
+            successor = sealed_records[0]
         return sealed_records
 
     def _cache_sealed_records(
