@@ -15,8 +15,18 @@ term, so it does not apply to another history's segments. `verify` reports both 
 version failed in 3 of 3,000 schedules: a replaced entry's slot survived a power loss, and a misdirected slot was taken
 for a segment's first. A scripted test then showed that a torn gap could count as durable behind an earlier gap.
 
-**Limit.** Headers of formats 1 and 2 name no predecessor. Two such entries that meet exactly at a segment boundary are
-still joined, and the second form remains for them.
+**Formats 1 and 2** name no predecessor. But every release begins a term with an empty entry, so an entry with data follows
+one of its own term, and that now counts as its link. With such headers, the workload `files` failed in 21 of 1,000 schedules
+before, and in 2 after; its segments hold 8 entries. Tests: `tests/replication/test_format_2_headers.py`.
+
+**Limits** for those formats (`tests/known_issues/test_log_format_2.py`).
+
+- A backup that ends at a segment's end is still joined if the next segment begins a term, as in those 2 schedules. The same
+  files arise if that term's leader had inherited the backup's entries, so no check of one disk can detect it. Asking peers was rejected
+  without a trial: their logs have the same unproven boundary, so the copied entries could replace the right ones.
+- The second form remains. The former leader's copy is uncommitted, and the same files arise if a term in between replaced it,
+  and that term's only entry is the one with the damaged headers. Accepting the copy would then change a committed entry.
+  Only consecutive terms exclude that; a rule for them was not tried.
 
 **Tests.** `tests/replication/test_mixed_histories.py`. The workload `files` changes or loses a committed entry in 25
 of 500 schedules on the replication package of 0.3.0.

@@ -85,11 +85,17 @@ class Header(NamedTuple):
     link: bytes = bytes(_LINK.size)  # See `encode_link`.
 
     @property
-    def previous_term(self) -> int:
+    def linked_term(self) -> int:
         """The term of the preceding entry, or 0 if the header does not name it."""
         # Format 2 stored zeros in `link`, and format 1 zeros or the digest of an attachment.
         term, padding = _LINK.unpack(self.link)
         return 0 if padding else int(term)
+
+    @property
+    def previous_term(self) -> int:
+        """The term of the preceding entry, or 0 if the header does not determine it."""
+        # In every format a term begins with an empty entry, so no other entry changes the term.
+        return self.linked_term or (self.term if self.data_bytes else 0)
 
 
 class Record(NamedTuple):

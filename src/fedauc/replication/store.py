@@ -394,10 +394,13 @@ class LogStore:
     def _queue_header_repair(self, first_index: int, index: int) -> None:
         # Consecutive gaps are filled in order, because each record starts where the last one ends.
         # A lost header after a candidate is requested too, because it may prove that candidate.
+        # In formats 1 and 2 it may not, so the header of such a candidate is requested as well.
+        header = self.get_stored_header(index)
         if (
             index == first_index
             or not self.is_gap(index - 1)
-            or (self.get_stored_header(index - 1) and not self.get_stored_header(index))
+            or (self.get_stored_header(index - 1) and not header)
+            or (header and not header.linked_term and not self.get_stored_header(index + 1))
         ):
             self._mark_damaged(index, "header")
 
@@ -427,7 +430,8 @@ class LogStore:
 
     def _fill_gap(self, first_index: int, header: Header) -> None:
         index = header.entry_index
-        if header.previous_term:  # A header of format 1 or 2 proves no predecessor.
+        stored_header = self.get_stored_header(index)
+        if header.previous_term or (stored_header and stored_header.term == header.term):
             self._relink_predecessors(header)
         if index > first_index and self.is_gap(index - 1):
             del self.damaged_parts[index, "header"]  # Requested again once its offset is known.
