@@ -17,7 +17,7 @@ from fedauc.files import hold_directory_lock
 
 DIRECTORY = "."
 
-_BLOCK_BYTES = 4096
+BLOCK_BYTES = 4096
 _MAX_PAGE_BYTES = 2 << 20
 _SYNC_THREAD_COUNT = 16
 
@@ -101,7 +101,7 @@ class LocalFileSystem:
         # Bisection keeps the readable blocks.
         size = self.get_size(name) or 0
         end = size if length is None else min(size, offset + length)
-        middle = ((offset // _BLOCK_BYTES + (end - 1) // _BLOCK_BYTES) // 2 + 1) * _BLOCK_BYTES
+        middle = ((offset // BLOCK_BYTES + (end - 1) // BLOCK_BYTES) // 2 + 1) * BLOCK_BYTES
         if not offset < middle < end:
             return bytes(max(end - offset, 0))
         return self.read(name, offset, middle - offset) + self.read(name, middle, end - middle)

@@ -15,7 +15,7 @@ from functools import partial
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
-from fedauc.replication import chain, records, segments
+from fedauc.replication import blocks, chain, records, segments
 from fedauc.replication.cache import WriteBackCache
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, MissingFileError, require_file
 from fedauc.replication.interface import EntryUnavailableError
@@ -64,6 +64,8 @@ class LogStore:
             default=self.last_index,
         )
         self.damaged_parts: dict[tuple[int, Part], None] = {}  # An ordered set.
+        # By index: verified copies whose write waits for another entry of the same block.
+        self._deferred_repairs: dict[int, bytes] = {}
         self._limits = limits
         self._contents = WriteBackCache[int, bytes](limits.cache_bytes)
         self._sealed_records = WriteBackCache[int, list[Record]](limits.cached_segment_count)
@@ -164,7 +166,7 @@ class LogStore:
             return first_index, self._active_records[index - first_index]
         position = bisect_right(self._first_indexes, index) - 1
         first_index = self._first_indexes[position]
-        return first_index, self._load_sealed_records(position)[index - first_index]
+        return first_index, self._load_records(position)[index - first_index]
 
     def read_part(self, index: int, part: Part) -> bytes:
         """Return verified content, or queue it for repair and raise `EntryUnavailableError`."""
@@ -173,11 +175,7 @@ class LogStore:
             raise EntryUnavailableError(f"the header of log entry {index} is damaged")
         if part == "header":
             return records.encode_header(record.header)
-        content = self._contents.get_value(index)
-        if content is None and (index, part) not in self.damaged_parts:
-            content = records.read_data(self.filesystem, first_index, record)
-        if content is None:
-            self._mark_damaged(index, part)
+        if (content := self._read_data(first_index, record)) is None:
             raise EntryUnavailableError(f"the {part} of log entry {index} is damaged")
         return content
 
@@ -187,13 +185,18 @@ class LogStore:
         if record.is_gap:
             self._queue_header_repair(first_index, index)
             return
-        if not records.is_prefix_intact(self.filesystem, first_index, record):
+        is_damaged = not records.is_prefix_intact(self.filesystem, first_index, record)
+        if is_damaged and not self._has_read_error(first_index):
             self._write_record(first_index, record, b"")
+            is_damaged = False
         if not records.is_slot_intact(self.filesystem, first_index, record):
             self._write_slot(first_index, record)
-        if records.read_data(self.filesystem, first_index, record) is None:
+        content = records.read_data(self.filesystem, first_index, record)
+        if content is None:
+            is_damaged, content = True, self._contents.get_value(index)
+        if is_damaged:
             self._mark_damaged(index, "data")
-            if (content := self._contents.get_value(index)) is not None:
+            if content is not None:
                 self.repair_part(index, "data", content)
 
     def advance_verification(self) -> None:
@@ -242,9 +245,10 @@ class LogStore:
         if part == "header":
             self._fill_gap(first_index, records.decode_header(content))
         elif records.compute_digest(content) == record.header.data_digest:
-            self._write_record(first_index, record, content)
-            self._cache_content(index, content)
-            del self.damaged_parts[index, part]
+            self._deferred_repairs[index] = content
+            for repaired_index in filter(self._write_repair, list(self._deferred_repairs)):
+                self._cache_content(repaired_index, self._deferred_repairs.pop(repaired_index))
+                del self.damaged_parts[repaired_index, "data"]
 
     def append_entry(self, term: int, data: bytes, previous_term: int = 0) -> None:
         """`previous_term` is the last entry's term in the leader's log. A gap has only a bound."""
@@ -280,7 +284,7 @@ class LogStore:
             self._write_metadata()  # A known loss is recorded before its evidence is deleted.
         self._queue_syncs()
         while self._first_indexes[-1] >= max(index, 2):
-            self._active_records = self._load_sealed_records(len(self._first_indexes) - 2)
+            self._active_records = self._load_records(len(self._first_indexes) - 2)
             self._queue_operation(segments.delete_segment, self._first_indexes.pop())
             self._sealed_records.discard_value(self._first_indexes[-1])
             self._sealed_records_with_gaps.pop(self._first_indexes[-1], None)
@@ -298,6 +302,7 @@ class LogStore:
         self.durable_index = min(self.durable_index, self.last_index)
         self._batch_last_index = min(self._batch_last_index, self.last_index)
         self.damaged_parts = {key: None for key in self.damaged_parts if key[0] < index}
+        self._deferred_repairs.clear()  # Those that are still damaged are requested again.
         self.unverified_index = min(self.unverified_index, self.last_index)
 
     def restore_candidates(self) -> None:
@@ -344,6 +349,33 @@ class LogStore:
             default=self.last_index,
         )
 
+    def _read_data(self, first_index: int, record: Record) -> bytes | None:
+        """Return verified data, or queue it for repair and return None."""
+        index = record.header.entry_index
+        content = self._deferred_repairs.get(index, self._contents.get_value(index))
+        if content is None and (index, "data") not in self.damaged_parts:
+            content = records.read_data(self.filesystem, first_index, record)
+        if content is None:
+            self._mark_damaged(index, "data")
+        return content
+
+    def _has_read_error(self, first_index: int) -> bool:
+        return self.filesystem.has_read_error(records.get_segment_name(first_index))
+
+    def _write_repair(self, index: int) -> bool:
+        """Queue the write of a deferred repair. Return False if it needs another entry first."""
+        first_index, record = self.locate_record(index)
+        if not self._has_read_error(first_index):
+            self._write_record(first_index, record, self._deferred_repairs[index])
+            return True
+        segment_records = self._load_records(self._first_indexes.index(first_index))
+        encoded = blocks.encode_blocks(
+            segment_records, record, partial(self._read_data, first_index)
+        )
+        if encoded:
+            self._write_segment(first_index, encoded[0], [encoded[1]])
+        return encoded is not None
+
     def _mark_damaged(self, index: int, part: Part) -> None:
         self.damaged_parts[index, part] = None
         # Every start reads the entries after the durable index anyway.
@@ -363,7 +395,7 @@ class LogStore:
             return cached_records[0]
         return segments.read_indexed_record(self.filesystem, first_index, first_index)
 
-    def _load_sealed_records(self, position: int) -> list[Record]:
+    def _load_records(self, position: int) -> list[Record]:
         """Also load the later segments up to a known first record, from which all are linked."""
         if cached_records := self._get_cached_records(self._first_indexes[position]):
             return cached_records
@@ -423,6 +455,7 @@ class LogStore:
 
     def _replace_record(self, first_index: int, record: Record) -> None:
         """Replace a gap in memory."""
+        self._deferred_repairs.pop(record.header.entry_index, None)
         segment_records = self._sealed_records_with_gaps.get(first_index, self._active_records)
         segment_records[record.header.entry_index - first_index] = record
         if segment_records is not self._active_records:
@@ -471,12 +504,14 @@ class LogStore:
             self._queue_operation(records.write_file, name, content)
 
     def _write_record(self, first_index: int, record: Record, data: bytes) -> None:
-        name, buffers = (
-            records.get_segment_name(first_index),
-            [records.encode_record_prefix(record), data],
+        self._write_segment(
+            first_index, record.offset, [records.encode_record_prefix(record), data]
         )
-        self._prepare_write(self._unsynced_names, name, record.offset)
-        self._operations.append(partial(self.filesystem.write, name, record.offset, buffers))
+
+    def _write_segment(self, first_index: int, offset: int, buffers: list[bytes]) -> None:
+        name = records.get_segment_name(first_index)
+        self._prepare_write(self._unsynced_names, name, offset)
+        self._operations.append(partial(self.filesystem.write, name, offset, buffers))
 
     def _write_slot(self, first_index: int, record: Record) -> None:
         self._pending_slots.append((first_index, record))
