@@ -1,4 +1,4 @@
-# Three faults that replicas cannot tell from another
+# Four faults that replicas cannot tell from another
 
 Each has an expected failure in `tests/known_issues/test_undetectable_rollbacks.py`.
 
@@ -28,3 +28,9 @@ of its memory and disk. B and C elect a leader without the entry.
 If B had only been paused at the snapshot, and A had stopped then, B and C would have the same memory, disks and
 messages, and must elect a leader, because any pause and one stopped replica are tolerated. Clocks may jump, so they
 prove nothing. Only a counter outside the snapshot, such as a hypervisor's generation ID, tells the two apart.
+
+## `recover` cannot name entries of which no survivor has heard
+
+C stops, and A and B commit an entry. A is then lost for good, and B's disk is wiped. C and the empty B have the same disks and
+messages as if A and B had committed nothing, or any number of entries. So no output of `recover` can depend on that entry. Only a commit
+that waits for every replica would prevent it, and the fault budget promises commits with one replica down.
