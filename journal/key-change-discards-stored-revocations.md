@@ -1,4 +1,4 @@
-# A key change discards the stored revocations (open)
+# A key change discards the stored revocations
 
 **Found by** an independent model tester, in 3 of 3 runs. A replica, a member and an operator ran in their directories in `consortium`,
 and had stored another operator's revocation. `enroll --request` advised deleting `key.pem`, and then replaced `revocations.json` with the authority's list.
@@ -6,6 +6,9 @@ After a restart, the recovering replica answered a revoked operator, and the mem
 
 **Cause.** `enroll` takes a directory without `key.pem` for unused, and does not merge its list.
 
-**Fix to try.** Always merge the list of a member, an operator or a worker host, and that of a replica with a log.
+**Fix.** `enroll` merges every directory's list, [except an unused key's serials](restored-key-merges-an-unused-revocation.md).
 
-**Test.** `test_key_change_with_a_request_keeps_the_stored_revocations` in `tests/known_issues/test_merged_revocations.py`.
+**Rejected.** Taking a `log` directory as a sign of use: `init` creates one, also in a directory that is only copied.
+
+**Test.** `test_key_change_with_a_request_keeps_the_stored_revocations` in `tests/deployment/test_stored_revocations.py`.
+Each of 27 mutations of the merge, the cutoff and the lock fails a test.

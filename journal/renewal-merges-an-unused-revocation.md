@@ -7,8 +7,8 @@ did not start: `key.pem is not the key of certificate.pem`. Copying only `certif
 
 **Cause.** `enroll` merges the directory's stored list. That list can come from an earlier `enroll` and revoke the live key.
 
-**Fix.** Only a directory with a key can be in use, so only its list is merged.
+**Failed attempt.** Merging only the list of a directory with a key [lost revocations at a key change](key-change-discards-stored-revocations.md).
 
-**Cost.** A directory in use whose key is deleted for a key change loses its list, which is still open. A replica's damaged list stays so until it has a serial.
+**Fix.** Only [the unused key's serials](restored-key-merges-an-unused-revocation.md) are removed.
 
 **Test.** `test_renewal_after_an_unused_key_keeps_the_earlier_certificate_of_its_key`.

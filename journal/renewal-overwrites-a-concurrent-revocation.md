@@ -5,8 +5,7 @@ another operator revoked `bob`, and then emptied `revocations.json`. After a res
 
 **Cause.** `enroll` reads the stored list before it writes the roster and the certificates. The running process does not write it again.
 
-**Fix.** The list is read again just before its write, and is not written if it gains no serial. If it gains one, a revocation that is stored during
-that write can still be overwritten, until the cluster supplies it again.
+**Fix.** The list is read again just before its write, and is not written if it gains no serial. All writers [share a lock](growing-list-overwrites-a-concurrent-revocation.md).
 
 **Test.** `test_renewal_keeps_a_revocation_that_is_stored_during_the_command`.
 

@@ -7,4 +7,7 @@ After a rollback of its disk, it was revoked.
 
 **Cause.** The renewal is the key's first certificate in that roster, so its cutoff covers the key's earlier one.
 
-**Still open.** `test_renewal_with_an_outdated_roster_keeps_the_earlier_certificate_of_its_key` in `tests/known_issues/test_replica_cutoffs.py`.
+**Fix.** A directory whose certificate is of the same key keeps its cutoff: `test_renewals_keep_a_certificate_that_only_their_directory_has`.
+
+**Still open** if the directory lacks that certificate too. The inputs of `enroll` then equal those of a replacement with a new key, which needs the cutoff.
+See `test_renewal_with_an_outdated_roster_keeps_the_earlier_certificate_of_its_key` in `tests/known_issues/test_replica_cutoffs.py`.

@@ -2,15 +2,19 @@
 
 import random
 import shutil
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from fedauc.deployment import provisioning
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
-from fedauc.pki.authority import read_identity
+from fedauc.pki.authority import generate_key, read_identity
 from fedauc.pki.certificates import Credentials, read_certificate
 from fedauc.pki.cutoffs import list_cutoff_serials, read_clock_ms
+from fedauc.pki.revocation_list import RevocationList
+from tests.pki.test_revocation_list import store_serials
 
 MINUTE_MS = 60_000
 
@@ -97,3 +101,80 @@ def test_issue_times_are_after_the_cutoffs_of_earlier_keys_with_a_slow_clock(
     assert not renewed.is_revoked(old.revocations.serials)
     new = enroll_replica(deployment, "1", tmp_path / "new")
     assert old.identity.is_revoked({serial for serial in new.revocations.serials if serial < 0})
+
+
+@pytest.mark.parametrize(
+    "interrupted_file", [None, "roster.json", "revocations.json", "certificate.pem"]
+)
+def test_new_key_in_the_default_directory_revokes_the_old_machine_without_a_roster(
+    deployment, tmp_path, monkeypatch, interrupted_file
+):
+    def replace_or_interrupt(path, target):
+        if target.name == interrupted_file:
+            raise KeyboardInterrupt
+        return replace_path(path, target)
+
+    directory, replace_path = deployment / "replicas" / "1", Path.replace
+    old = Credentials(directory.rename(tmp_path / "old"))
+    (deployment / "operator" / "roster.json").unlink()
+    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
+    if interrupted_file:
+        with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+            patch.setattr(Path, "replace", replace_or_interrupt)
+            renew_replica(deployment)
+    renew_replica(deployment)
+    assert old.identity.is_revoked(RevocationList(directory).serials)
+
+
+def test_requested_key_revokes_the_old_machine_without_a_roster(deployment, tmp_path, monkeypatch):
+    directory, public_key = deployment / "replicas" / "1", generate_key().public_key()
+    old = Credentials(directory.rename(tmp_path / "old"))
+    (deployment / "operator" / "roster.json").unlink()
+    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
+    for output_directory in (None, tmp_path / "new"):
+        enroll_applicants(
+            deployment, [Applicant("replica", "1", None, public_key, output_directory)]
+        )
+        assert old.identity.is_revoked(RevocationList(output_directory or directory).serials)
+
+
+def test_renewals_keep_a_certificate_that_only_their_directory_has(deployment, monkeypatch):
+    shutil.rmtree(deployment / "replicas")
+    roster_path, public_key = deployment / "operator" / "roster.json", generate_key().public_key()
+    outdated_roster = roster_path.read_bytes()
+    identity = renew_replica(deployment, public_key)
+    roster_path.write_bytes(outdated_roster)
+    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
+    for _ in range(2):
+        renew_replica(deployment, public_key)
+        assert not identity.is_revoked(RevocationList(deployment / "replicas" / "1").serials)
+
+
+def test_repeated_request_keeps_its_cutoff_without_a_roster(deployment, tmp_path, monkeypatch):
+    directory, public_key = deployment / "replicas" / "1", generate_key().public_key()
+    old = Credentials(directory.rename(tmp_path / "old"))
+    (deployment / "operator" / "roster.json").unlink()
+    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
+    renew_replica(deployment, public_key)
+    (directory / "certificate.pem").unlink()  # As after an interruption before its write.
+    renew_replica(deployment, public_key)
+    assert old.identity.is_revoked(RevocationList(directory).serials)
+
+
+def test_key_without_an_issue_time_gets_no_cutoff(deployment, monkeypatch):
+    shutil.rmtree(deployment / "replicas")
+    (deployment / "operator" / "roster.json").unlink()
+    set_clock(monkeypatch, 0)  # The issue time of an earlier release's certificate.
+    renew_replica(deployment)
+    assert not RevocationList(deployment / "replicas" / "1").serials
+
+
+def test_revoked_key_that_only_its_directory_has_is_replaced(deployment):
+    roster_path, directory = deployment / "operator" / "roster.json", deployment / "members" / "a"
+    outdated_roster = roster_path.read_bytes()
+    enroll_applicants(deployment, [Applicant("member", "a")])
+    roster_path.write_bytes(outdated_roster)
+    revoked_key = (directory / "key.pem").read_bytes()
+    store_serials(deployment / "operator", [Credentials(directory).identity.serial])
+    enroll_applicants(deployment, [Applicant("member", "a")])
+    assert (directory / "key.pem").read_bytes() != revoked_key

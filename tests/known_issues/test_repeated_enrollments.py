@@ -2,13 +2,10 @@ import pytest
 
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment
-from fedauc.pki.certificates import Credentials
 from fedauc.pki.cutoffs import list_cutoff_serials, read_clock_ms
-from fedauc.pki.revocation_list import RevocationList
 from tests.deployment.test_outdated_roster import (
     MINUTE_MS,
     enroll_replica,
-    renew_replica,
     set_clock,
 )
 
@@ -24,21 +21,10 @@ def deployment(tmp_path):
 def test_revocation_covers_a_key_change_that_follows_one_with_a_fast_clock(
     deployment, tmp_path, monkeypatch
 ):
+    """The cutoff is that of an operator who cannot reach the replica."""
     time_ms = read_clock_ms()
     set_clock(monkeypatch, time_ms + 50 * MINUTE_MS)
     enroll_replica(deployment, "1", tmp_path / "unused")
     set_clock(monkeypatch, time_ms + MINUTE_MS)
     identity = enroll_replica(deployment, "1", tmp_path / "installed").identity
     assert identity.is_revoked(set(list_cutoff_serials("replica", "1", time_ms + 2 * MINUTE_MS)))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cutoff requires --output")
-def test_new_key_in_the_default_directory_revokes_the_old_machine_without_a_roster(
-    deployment, tmp_path, monkeypatch
-):
-    directory = deployment / "replicas" / "1"
-    old = Credentials(directory.rename(tmp_path / "old"))
-    (deployment / "operator" / "roster.json").unlink()
-    set_clock(monkeypatch, read_clock_ms() + MINUTE_MS)
-    renew_replica(deployment)
-    assert old.identity.is_revoked(RevocationList(directory).serials)

@@ -2,6 +2,7 @@ import asyncio
 import errno
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -68,3 +69,21 @@ def test_client_accepts_exactly_the_serials_that_a_majority_reports(tmp_path, re
             reporter_ids[serial].add(replica_id)
         expected = {key for key, ids in reporter_ids.items() if len(ids) > replica_count // 2}
         assert revocations.serials == expected
+
+
+def test_concurrent_writers_keep_each_others_serials(tmp_path, monkeypatch):
+    def store_range(first_serial):
+        revocations = RevocationList(tmp_path)
+        barrier.wait()
+        for serial in range(first_serial, first_serial + 25):
+            revocations.add_serials([serial])
+            revocations.write_file()
+            assert serial in RevocationList(tmp_path).serials
+
+    monkeypatch.setattr(revocation_list, "LOCK_TIMEOUT_SECONDS", 600)
+    monkeypatch.setattr(revocation_list, "LOCK_RETRY_SECONDS", 0)
+    barrier = threading.Barrier(4)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(store_range, range(0, 100, 25)))
+    assert RevocationList(tmp_path).serials == set(range(100))
+    assert [path.name for path in tmp_path.iterdir()] == [REVOCATION_FILE]

@@ -37,7 +37,14 @@ from fedauc.deployment.config import (
     load_worker_host_config,
     save_config,
 )
-from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster
+from fedauc.deployment.revocation_changes import (
+    RevocationChange,
+    get_min_issue_time,
+    plan_replica_change,
+    read_stored_serials,
+    write_revocations,
+)
+from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster, load_roster
 from fedauc.errors import FedaucError
 from fedauc.files import is_temporary_file, write_private_file
 from fedauc.pki.authority import (
@@ -60,9 +67,9 @@ from fedauc.pki.certificates import (
     check_private,
     read_certificate,
 )
-from fedauc.pki.cutoffs import find_unrevoked_time, list_cutoff_serials, read_clock_ms
+from fedauc.pki.cutoffs import find_unrevoked_time, read_clock_ms
 from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
-from fedauc.pki.revocation_list import REVOCATION_FILE, RevocationList, encode_serials
+from fedauc.pki.revocation_list import REVOCATION_FILE
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
@@ -100,7 +107,8 @@ def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
         OperatorConfig(directory=operator_directory, cluster_id=cluster_id, replicas=replicas)
     )
     applicants = [Applicant("replica", str(replica_id)) for replica_id in range(len(replicas))]
-    enroll_applicants(directory, [Applicant("operator", FIRST_OPERATOR_NAME), *applicants])
+    first_operator = Applicant("operator", FIRST_OPERATOR_NAME)
+    enroll_applicants(directory, [first_operator, *applicants], is_new_cluster=True)
     for replica_id, applicant in enumerate(applicants):
         config = load_replica_config(get_output_directory(directory, applicant))
         bootstrap_log(config.log_directory, cluster_id, replica_id, len(replicas))
@@ -111,7 +119,10 @@ def enroll_members(directory: Path, members: Sequence[tuple[str, tuple[int, int]
 
 
 def enroll_applicants(
-    directory: Path, applicants: Sequence[Applicant], lifetime: timedelta = DEFAULT_LIFETIME
+    directory: Path,
+    applicants: Sequence[Applicant],
+    lifetime: timedelta = DEFAULT_LIFETIME,
+    is_new_cluster: bool = False,
 ) -> None:
     """Issue a certificate to each applicant, or to none if one is invalid."""
     operator = load_operator_config(directory / "operator")
@@ -124,10 +135,7 @@ def enroll_applicants(
                 f"the roster would have {len(names):,} members; the limit is {MAX_MEMBER_COUNT:,}"
             )
         newest = {(item.identity.role, item.identity.name): item for item in roster.certificates}
-        revoked_serials = {
-            *RevocationList(operator.directory).serials,
-            *roster.list_revoked_serials(),
-        }
+        revoked_serials = {*read_stored_serials(operator.directory), *roster.list_revoked_serials()}
         revoked_keys = {
             item.public_key
             for item in roster.certificates
@@ -144,22 +152,18 @@ def enroll_applicants(
                 previous = None  # These directories are used as they are, so they need their key.
             key_path = config.directory / KEY_FILE
             # A roster from a backup lacks a later key, whose serial may be revoked.
-            with suppress(OSError, ValueError, FedaucError):
-                stored_certificate = read_certificate(config.directory / CERTIFICATE_FILE)
-                if read_identity(stored_certificate).is_revoked(revoked_serials):
-                    revoked_keys.add(
-                        encode_public_key(cast(PublicKey, stored_certificate.public_key()))
-                    )
+            stored = _read_stored_certificate(config.directory)
+            if stored and stored.identity.is_revoked(revoked_serials):
+                revoked_keys.add(stored.public_key)
             public_key, changes = _select_key(
                 applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
             key_changes.update(changes)
-            # A directory with a key may be in use, and know more revocations than the authority.
-            has_key = bool(changes.get(key_path, key_path.exists()))
-            stored_serials = RevocationList(config.directory).serials if has_key else frozenset()
+            # The directory may be in use, and know more revocations than the authority.
+            stored_serials = read_stored_serials(config.directory)
             time_ms, encoded_key = read_clock_ms(), encode_public_key(public_key)
             if applicant.role == "replica":
-                time_ms = max(time_ms, _get_min_issue_time(roster, applicant.name, encoded_key))
+                time_ms = max(time_ms, get_min_issue_time(roster, applicant.name, encoded_key))
             issue_time_ms = find_unrevoked_time(
                 applicant.role, applicant.name, time_ms, revoked_serials | stored_serials
             )
@@ -172,27 +176,42 @@ def enroll_applicants(
                 applicant.role, applicant.name, public_key, lifetime, host, issue_time_ms
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
-            files[CERTIFICATE_FILE] = encode_certificate(certificate)
             issued = IssuedCertificate(read_identity(certificate), encoded_key)
-            replaced_serials: set[int] = set()
-            if applicant.role == "replica":
-                is_replacement = applicant.output_directory is not None
-                replaced_serials = _list_replaced_serials(roster, issued, is_replacement)
-            outputs.append((config, files, replaced_serials, has_key))
+            change = RevocationChange()
+            if isinstance(config, ReplicaConfig) and not is_new_cluster:
+                # An interrupted replacement leaves its key, which the roster may already list.
+                is_replacement = applicant.output_directory is not None or key_path.exists()
+                change = plan_replica_change(
+                    config, roster, issued, stored, stored_serials, is_replacement
+                )
+            outputs.append((config, files, change, encode_certificate(certificate)))
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
             if key_data is None:
                 key_path.unlink(missing_ok=True)
             else:
                 write_private_file(key_path, key_data, is_durable=True)
-    for config, files, replaced_serials, has_key in outputs:
+    for config, files, change, certificate_data in outputs:
         for file_name, data in files.items():
             write_private_file(config.directory / file_name, data, is_durable=True)
-        _write_revocations(config, revoked_serials | replaced_serials, is_merged=has_key)
+        write_revocations(config, revoked_serials, change)
+        write_private_file(config.directory / CERTIFICATE_FILE, certificate_data, is_durable=True)
         # A renewed certificate must stay readable by the service when another user installs it.
         (config.directory / CERTIFICATE_FILE).chmod(0o644)
         if not (config.directory / f"{config.role}.toml").exists():
             save_config(config)
+
+
+def has_earlier_enrollment(directory: Path, applicants: Sequence[Applicant]) -> bool:
+    """Return whether any applicant is known to have a certificate, which may be revoked."""
+    certificates = load_roster(directory / "operator").certificates
+    names = {(item.identity.role, item.identity.name) for item in certificates}
+    return any(
+        item.role == "replica"
+        or (item.role, item.name) in names
+        or (get_output_directory(directory, item) / CERTIFICATE_FILE).exists()
+        for item in applicants
+    )
 
 
 def get_output_directory(directory: Path, applicant: Applicant) -> Path:
@@ -212,43 +231,12 @@ def create_request(directory: Path) -> Path:
     return directory / REQUEST_FILE
 
 
-def _write_revocations(config: Config, serials: set[int], is_merged: bool) -> None:
-    """An unchanged list is not written, because a running process may be extending it."""
-    path, stored_serials = (
-        config.directory / REVOCATION_FILE,
-        RevocationList(config.directory).serials,
-    )
-    if is_merged:
-        serials = serials | stored_serials
-    if serials != stored_serials or (isinstance(config, ReplicaConfig) and not path.exists()):
-        write_private_file(path, encode_serials(serials), is_durable=True)
-
-
-def _get_min_issue_time(roster: Roster, replica_name: str, public_key: bytes) -> int:
-    """Return a time after the cutoff of the ID's newest key, which only its directory may know."""
-    if not (certificates := roster.list_certificates("replica", replica_name)):
-        return 0
-    newest_key = certificates[-1].public_key
-    times = [item.identity.issue_time_ms for item in certificates if item.public_key == newest_key]
-    return min(times) + (public_key != newest_key)
-
-
-def _list_replaced_serials(
-    roster: Roster, issued: IssuedCertificate, is_replacement: bool
-) -> set[int]:
-    """Return the serials that revoke the other keys of a replica's ID.
-
-    A cutoff before the first certificate of its key covers those that an outdated `roster` lacks.
-    """
-    name, first_time_ms, serials = issued.identity.name, issued.identity.issue_time_ms, set()
-    for item in roster.list_certificates("replica", name):
-        if item.public_key == issued.public_key:
-            first_time_ms = min(first_time_ms, item.identity.issue_time_ms)
-        else:
-            serials.add(item.identity.serial)
-    if (serials or is_replacement) and first_time_ms:
-        serials.update(list_cutoff_serials("replica", name, first_time_ms - 1))
-    return serials
+def _read_stored_certificate(directory: Path) -> IssuedCertificate | None:
+    with suppress(OSError, ValueError, FedaucError):
+        certificate = read_certificate(directory / CERTIFICATE_FILE)
+        public_key = encode_public_key(cast(PublicKey, certificate.public_key()))
+        return IssuedCertificate(read_identity(certificate), public_key)
+    return None
 
 
 def _select_key(
@@ -322,7 +310,7 @@ def _is_unfinished_output(directory: Path, public_key: PublicKey, operator_direc
             return path.read_bytes() == (operator_directory / path.name).read_bytes()
         if path.name == CERTIFICATE_FILE:
             return read_certificate(path).public_key() == public_key
-        return path.name == REVOCATION_FILE and (directory / CERTIFICATE_FILE).exists()
+        return path.name == REVOCATION_FILE and (directory / AUTHORITY_FILE).exists()
 
     return all(map(is_expected, _list_files(directory)))
 

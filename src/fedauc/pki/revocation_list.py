@@ -2,22 +2,36 @@
 
 A list only grows, so any two merge by their union. It is stored beside the party's certificate,
 because a replica applies its log only after a recovery, in which its peers already vote.
+Every writer reads, merges and replaces the file under one lock.
 """
 
 import asyncio
+import fcntl
 import logging
+import os
+import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
+from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 
 REVOCATION_FILE = "revocations.json"
+# It exists only during a write. `is_temporary_file` matches it, because a kill can leave it.
+LOCK_FILE = f".{REVOCATION_FILE}.00000000.tmp"
+LOCK_TIMEOUT_SECONDS = 10.0
+LOCK_RETRY_SECONDS = 0.01
 WRITE_RETRY_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
+
+
+class RevocationFileError(FedaucError):
+    """A stored revocation list is unreadable or damaged."""
 
 
 def encode_serials(serials: Iterable[int]) -> bytes:
@@ -28,6 +42,39 @@ def decode_serials(data: bytes) -> frozenset[int]:
     return msgspec.json.decode(data, type=frozenset[int])
 
 
+def read_serials(directory: Path) -> frozenset[int]:
+    """Return the stored serials, or none without a file. Raises `RevocationFileError`."""
+    path = directory / REVOCATION_FILE
+    try:
+        return decode_serials(path.read_bytes())
+    except FileNotFoundError:
+        return frozenset()
+    except (OSError, msgspec.DecodeError) as error:
+        raise RevocationFileError(f"{path} is damaged or unreadable: {error}") from error
+
+
+@contextmanager
+def lock_revocation_file(directory: Path) -> Iterator[None]:
+    """Exclude other writers, or raise `TimeoutError`. A member locks `directory` itself."""
+    path, deadline = directory / LOCK_FILE, time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        with path.open("ab") as lock_file:
+            is_locked = False
+            with suppress(BlockingIOError, FileNotFoundError):
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # The previous holder may have deleted the file since `open`.
+                is_locked = os.path.samestat(os.fstat(lock_file.fileno()), path.stat())
+            if is_locked:
+                try:
+                    yield
+                finally:
+                    path.unlink(missing_ok=True)
+                return
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"another process has locked {path} for {LOCK_TIMEOUT_SECONDS:g} s")
+        time.sleep(LOCK_RETRY_SECONDS)
+
+
 class RevocationList:
     def __init__(self, directory: Path) -> None:
         self.serials: frozenset[int] = frozenset()
@@ -35,11 +82,9 @@ class RevocationList:
         self._path = directory / REVOCATION_FILE
         self._write_lock = asyncio.Lock()
         try:
-            self.serials = decode_serials(self._path.read_bytes())
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            logger.warning("%s is damaged, and is rebuilt from the cluster: %s", self._path, error)
+            self.serials = read_serials(directory)
+        except RevocationFileError as error:
+            logger.warning("%s; it is rebuilt from the cluster", error)
         self._stored_serials = self.serials
 
     def add_serials(self, serials: Iterable[int]) -> None:
@@ -50,11 +95,15 @@ class RevocationList:
 
     def write_file(self) -> None:
         if (serials := self.serials) != self._stored_serials:
-            write_private_file(self._path, encode_serials(serials), is_durable=True)
+            with lock_revocation_file(self._path.parent):
+                merged_serials = serials
+                with suppress(RevocationFileError):
+                    merged_serials |= read_serials(self._path.parent)
+                write_private_file(self._path, encode_serials(merged_serials), is_durable=True)
             self._stored_serials = serials
 
     def merge_into_file(self) -> None:
-        """Write a file that other processes also write. A failure is only logged."""
+        """Add the serials that other processes stored, and write. A failure is only logged."""
         self.add_serials(RevocationList(self._path.parent).serials)
         try:
             self.write_file()
