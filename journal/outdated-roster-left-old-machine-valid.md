@@ -12,7 +12,7 @@ roster's newest key for its ID, because the operator may not know that cutoff.
 
 **Tests.** `tests/deployment/test_outdated_roster.py`. Two tests that compare whole revocation lists now expect the cutoffs too.
 
-**Still open** if the roster lacks the old key and the clock is also behind that key's issue time: `tests/known_issues/test_duplicate_replicas.py`.
+**Still open** if the roster lacks the old key and the clock is also behind that key's issue time: [no offline rule can order the two](restore-cannot-identify-old-machines.md).
 
 **Cost.** About 20 more serials in every party's list for each restored replica.
 It can also [revoke a restored replica](restore-revokes-its-own-replicas.md) after a fast clock, or [a key's earlier certificate](renewal-revokes-its-own-key.md).
