@@ -35,7 +35,7 @@ its directory did not know as revoked. An independent model tester found two reg
 `tests/pki/test_cutoffs.py`. Two tests that compare whole revocation lists now expect the cutoffs too.
 
 **Open**, in `tests/known_issues/test_certificates.py`: a wrong clock together with a stale roster. And, as in earlier releases, `enroll`
-certifies a revoked key again if its directory has not learned of the revocation.
+certifies a revoked key again if its directory has not learned of the revocation, and it [reaches no majority](enroll-certified-a-revoked-key.md).
 
 **Cost.** A revocation adds about 20 serials, at most 45, to every party's list; a repetition adds fewer. A replica sends the list to each member
 that connects, at 9 bytes per serial. While the roster lists a revoked member, a submission also asks each replica for its status, for up to 2 s.

@@ -177,12 +177,12 @@ def test_replacement_replica_gets_a_revocation_of_the_api(cluster, tmp_path, ope
     assert is_in_replacement()
 
 
-def test_revocation_of_the_only_replica_asks_for_a_new_key(tmp_path, monkeypatch):
+def test_unconfirmed_revocation_of_the_only_replica_asks_for_a_repetition(tmp_path, monkeypatch):
     create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
     monkeypatch.setattr(Cluster, "revoke", Mock(side_effect=FedaucError("no leader answered")))
     with pytest.raises(FedaucError) as failure:
         revoke_identity(tmp_path, "0", "replica")
-    assert "new key" in str(failure.value) and "repeat" not in str(failure.value)
+    assert "repeat" in str(failure.value) and "serves nobody" not in str(failure.value)
 
 
 def test_revocation_of_the_only_replica_is_confirmed(tmp_path):

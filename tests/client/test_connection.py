@@ -138,3 +138,23 @@ async def test_one_replica_cannot_revoke_the_leader(cluster, tmp_path):
     serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
     cluster.revoked_serials = [serial], [], []
     assert await client.call_leader(CHUNK, int) == 1
+
+
+@run_in_loop
+async def test_leaders_revocation_is_stored_if_the_fastest_peer_lacks_it(cluster, tmp_path):
+    client = await cluster.connect(tmp_path, timeout_seconds=20)
+    cluster.revoked_serials = [], [1000], [1000]
+    fetch_status, replying_ids = client.fetch_status, set()
+
+    async def fetch_status_in_order(replica_id):
+        if replica_id == 2:
+            while not replying_ids >= {0, 1}:
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(0.1)
+        status = await fetch_status(replica_id)
+        replying_ids.add(replica_id)
+        return status
+
+    client.fetch_status = fetch_status_in_order
+    await client.call_leader(api.GetAppliedIndex(), int)
+    assert client.config.credentials.revocations.serials == {1000}

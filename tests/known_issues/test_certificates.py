@@ -56,8 +56,8 @@ def test_restore_keeps_another_operators_last_revocation(tmp_path):
     assert 1000 in Credentials(tmp_path / "restored").revocations.serials
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="enroll does not contact the cluster")
-def test_enrollment_replaces_a_key_that_another_operator_has_just_revoked(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="enroll cannot reach the cluster")
+def test_offline_enrollment_replaces_a_key_that_another_operator_has_just_revoked(tmp_path):
     with run_cluster(tmp_path) as cluster:
         applicants = [Applicant("member", "bank", (10, 10))]
         enroll_applicants(cluster.directory, [*applicants, Applicant("operator", "alice")])
@@ -65,8 +65,8 @@ def test_enrollment_replaces_a_key_that_another_operator_has_just_revoked(tmp_pa
         revoked_key = key_path.read_bytes()
         with Cluster(cluster.directory / "operators" / "alice", TIMEOUT_SECONDS) as client:
             client.revoke(client.list_serials("member", "bank"))
-        enroll_applicants(cluster.directory, applicants)
-        assert key_path.read_bytes() != revoked_key
+    enroll_applicants(cluster.directory, applicants)
+    assert key_path.read_bytes() != revoked_key
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="clocks order offline events")

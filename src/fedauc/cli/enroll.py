@@ -66,16 +66,29 @@ def enroll_identity(
     if address is not None and role != "worker":
         raise FedaucError("--address requires --role worker")
 
+    def enroll_applicants(applicants: list[provisioning.Applicant]) -> None:
+        if provisioning.has_earlier_enrollment(directory, applicants):
+            fetch_revocations(directory / "operator")
+        provisioning.enroll_applicants(directory, applicants, timedelta(days=days))
+
     if name is not None:
         endpoint = None if address is None else parse_worker_host_address(address)
         public_key = verify_signing_request(request.read_bytes()) if request else None
         applicant = provisioning.Applicant(role, name, ceilings, public_key, output, endpoint)
-        provisioning.enroll_applicants(directory, [applicant], timedelta(days=days))
+        enroll_applicants([applicant])
         output_directory = provisioning.get_output_directory(directory, applicant)
         print(f"{output_directory}: {role} {name}, valid for {days} days")
     elif roster is not None:
         applicants = read_roster_file(roster)
-        provisioning.enroll_applicants(directory, applicants, timedelta(days=days))
+        enroll_applicants(applicants)
         print(f"{directory / 'members'}: {len(applicants)} members, valid for {days} days")
     else:
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
+
+
+def fetch_revocations(operator_directory: Path) -> None:
+    """Store the cluster's revocations if a majority of the replicas is reachable."""
+    from fedauc.client.cluster import Cluster
+
+    with Cluster(operator_directory) as cluster:
+        cluster.get_replica_statuses()

@@ -76,8 +76,8 @@ def revoke_identity(
             is_refused = isinstance(error, CredentialsRejectedError) and "is revoked" in str(error)
             # An operator who repeats its own revocation is confirmed by the refusal.
             if not (is_refused and _select_certificate_serials(serials)[-1:] == [identity.serial]):
-                advice = REPLICA_ADVICE if role == "replica" else "repeat the command"
-                advice = ONLY_REPLICA_ADVICE if is_only_replica else advice
+                has_peers = role == "replica" and not is_only_replica
+                advice = REPLICA_ADVICE if has_peers else "repeat the command"
                 raise FedaucError(f"the revocation is not confirmed; {advice}: {error}") from error
     clear_pending_revocations(config.directory, serials)
     print(f"revoked {role} {name}: {len(_select_certificate_serials(serials))} certificate(s)")

@@ -6,7 +6,7 @@ import logging
 import sys
 import uuid
 from collections.abc import AsyncIterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from numbers import Integral
 from pathlib import Path
 from types import NoneType
@@ -14,7 +14,13 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from fedauc.client.connection import ClusterConnection, RequestError, Result, UnavailableError
+from fedauc.client.connection import (
+    ClusterConnection,
+    RequestError,
+    Result,
+    RevokedReplicaConnection,
+    UnavailableError,
+)
 from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
@@ -41,6 +47,7 @@ class AsyncCluster:
     ) -> None:
         """`timeout_seconds` bounds how long one request waits for a leader."""
         self._connection = ClusterConnection(load_operator_config(Path(directory)), timeout_seconds)
+        self._timeout_seconds = timeout_seconds
 
     def close(self) -> None:
         self._connection.close()
@@ -92,12 +99,14 @@ class AsyncCluster:
                 call = self._connection.call_replica(replica_id, request, NoneType)
                 await asyncio.wait_for(call, TIMEOUTS.status_seconds)
 
-        # The only replica would report its own revocation, and the client would then refuse it
-        # before `Revoke`. It has no peer to notify, and learns `serials` from its log.
-        if len(config.replicas) > 1 or not select_range_serials("replica", "0", serials):
-            await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
         try:
-            await self._call_leader(api.Revoke(serials), NoneType)
+            if len(config.replicas) == 1 and select_range_serials("replica", "0", serials):
+                # No peer can deliver `serials`, and an earlier attempt may have stored them here.
+                with closing(RevokedReplicaConnection(config, self._timeout_seconds)) as connection:
+                    await connection.call_leader(_validate_request(api.Revoke(serials)), NoneType)
+            else:
+                await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
+                await self._call_leader(api.Revoke(serials), NoneType)
         except UnavailableError as error:
             message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
             raise UnavailableError(message) from error
@@ -105,7 +114,15 @@ class AsyncCluster:
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
         """Return serials with which `revoke` covers every certificate issued to the name so far."""
-        return await self._call_leader(api.ListSerials(role, name, read_clock_ms()), list[int])
+        time_ms, config = read_clock_ms(), self._connection.config
+        if role == "replica" and name in map(str, range(len(config.replicas))):
+            # Its issue time can be ahead of this clock. An open connection may predate a renewal.
+            connection = ClusterConnection(config, self._timeout_seconds)
+            with closing(connection), suppress(FedaucError, TimeoutError):
+                call = connection.fetch_identity(int(name))
+                identity = await asyncio.wait_for(call, TIMEOUTS.status_seconds)
+                time_ms = max(time_ms, identity.issue_time_ms)
+        return await self._call_leader(api.ListSerials(role, name, time_ms), list[int])
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.

@@ -7,6 +7,7 @@ certificate is revoked.
 
 import asyncio
 import itertools
+import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,6 +17,8 @@ import msgspec
 
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
+from fedauc.pki.certificates import Credentials
+from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import (
@@ -42,6 +45,8 @@ CONTROL_LIMITS = Limits(
 RETRY_SECONDS = 0.05
 PROBES_PER_TIMEOUT = 6
 
+logger = logging.getLogger(__name__)
+
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
 
 
@@ -66,6 +71,7 @@ class ClusterConnection:
         self._timeout_seconds = timeout_seconds
         self._leader_id: int | None = None
         self._leader_connection: Connection | None = None  # Has passed `_verify_leader`.
+        self._leader_serials: frozenset[int] = frozenset()  # Its list at that time.
         self._reports = RevocationReports(config.credentials.revocations, len(config.replicas))
         self._call_ids = itertools.count(1)
         self._connections: dict[int, Connection] = {}
@@ -78,6 +84,14 @@ class ClusterConnection:
         """A TLS shutdown would outlive the caller's event loop, which would leak the sockets."""
         for connection in list(self._connections.values()):
             connection.abort("the client is done")
+        if serials := self._leader_serials - self.config.credentials.revocations.serials:
+            logger.warning(
+                "%d revoked serial(s) of the leader are not stored in %s, because no majority of "
+                "the replicas reported them; `enroll` and a restore need them, so run "
+                "`fedauc status` when a majority is reachable",
+                len(serials),
+                self.config.directory,
+            )
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
@@ -195,9 +209,15 @@ class ClusterConnection:
 
     async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
         """Also store each revocation that a majority has now reported."""
+        identity = await self.fetch_identity(replica_id)
         status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
         self._reports.add_report(replica_id, status.revoked_serials)
+        if status.is_serving and identity.is_revoked(self.config.credentials.revocations.serials):
+            raise UnavailableError("its certificate is revoked")
         return status
+
+    async def fetch_identity(self, replica_id: int) -> Identity:
+        return (await self._get_connection(replica_id)).identity
 
     def _get_deadline(self, start_time: float) -> float:
         if self._leader_id in self._connections:
@@ -218,7 +238,7 @@ class ClusterConnection:
         if not status.is_serving:
             raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
         if not self._is_verified(replica_id):
-            await self._verify_leader(replica_id)
+            await self._verify_leader(replica_id, frozenset(status.revoked_serials))
         self._leader_id = replica_id
 
     def _is_verified(self, replica_id: int) -> bool:
@@ -227,8 +247,12 @@ class ClusterConnection:
             connection and connection.is_open and connection.identity.name == str(replica_id)
         )
 
-    async def _verify_leader(self, leader_id: int) -> None:
-        """Raise `UnavailableError` if a peer reports it as revoked, and no majority disagrees."""
+    async def _verify_leader(self, leader_id: int, leader_serials: frozenset[int]) -> None:
+        """Raise `UnavailableError` if a peer reports it as revoked, and no majority disagrees.
+
+        It also waits for a majority's reports of `leader_serials`, which a fast peer may lack.
+        """
+        revocations = self.config.credentials.revocations
         connection = self._connections[leader_id]
         peer_ids = [id_ for id_ in range(len(self.config.replicas)) if id_ != leader_id]
 
@@ -246,7 +270,7 @@ class ClusterConnection:
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(TIMEOUTS.status_seconds):
-                    while probes and not has_majority():
+                    while probes and not (has_majority() and leader_serials <= revocations.serials):
                         done, probes = await asyncio.wait(probes, return_when="FIRST_COMPLETED")
                         verdicts += [probe.result() for probe in done]
         finally:
@@ -254,7 +278,7 @@ class ClusterConnection:
                 probe.cancel()
         if False in verdicts and not has_majority():
             raise UnavailableError("another replica reports that its certificate is revoked")
-        self._leader_connection = connection
+        self._leader_connection, self._leader_serials = connection, leader_serials
 
     async def _get_connection(self, replica_id: int) -> Connection:
         def accept_connection(connection: Connection) -> None:
@@ -289,3 +313,19 @@ class ClusterConnection:
         for connection, future in self._calls.values():
             if connection is closed_connection and not future.done():
                 future.set_exception(UnavailableError(reason))
+
+
+class RevokedReplicaConnection(ClusterConnection):
+    """Accepts a revoked replica. Only for sending a cluster's only replica its own revocation."""
+
+    def __init__(self, config: OperatorConfig, timeout_seconds: float) -> None:
+        config = msgspec.structs.replace(config)
+        config.credentials = Credentials(config.directory)
+        config.credentials.revocations.serials = frozenset()
+        super().__init__(config, timeout_seconds)
+
+    async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
+        return await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
+
+    async def _verify_leader(self, leader_id: int, leader_serials: frozenset[int]) -> None:
+        """The only replica has no peer to ask."""
