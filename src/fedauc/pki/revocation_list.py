@@ -57,6 +57,7 @@ def read_serials(directory: Path) -> frozenset[int]:
 def lock_revocation_file(directory: Path) -> Iterator[None]:
     """Exclude other writers, or raise `TimeoutError`. A member locks `directory` itself."""
     path, deadline = directory / LOCK_FILE, time.monotonic() + LOCK_TIMEOUT_SECONDS
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     while True:
         with path.open("ab") as lock_file:
             is_locked = False
