@@ -81,8 +81,7 @@ def test_float32_rounding_of_large_scores_is_accepted(tmp_path, create_model):
     assert not try_export(model, tmp_path / "model.onnx", tolerance)
 
 
-def test_graph_is_verified_without_onnx_runtime(tmp_path, create_model, monkeypatch):
+def test_export_is_refused_without_onnx_runtime(tmp_path, create_model, monkeypatch):
     monkeypatch.setitem(sys.modules, "onnxruntime", None)
-    assert not try_export(create_model(torch.tanh), tmp_path / "model.onnx")
-    model = create_model(lambda units: units - units.mean(0))
+    model = create_model(torch.tanh)
     assert "install onnxruntime" in try_export(model, tmp_path / "refused.onnx")

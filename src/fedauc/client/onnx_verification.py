@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 import onnx
 import torch
-from onnx.reference import ReferenceEvaluator
 
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.algorithms.torch_inspection import ForwardPass
@@ -31,9 +30,11 @@ def verify_module_graph(
     """Raise `ModelFileError` if the scores differ by more than float32 rounding explains."""
     rows, weights = _generate_rows(spec), np.concatenate(list(parameters.values()), axis=None)
     try:
-        runtime, remedy = import_module("onnxruntime"), ""
-    except ImportError:
-        runtime, remedy = None, "; install onnxruntime, because onnx.reference may be at fault"
+        runtime = import_module("onnxruntime")
+    except ImportError as error:
+        raise ModelFileError(
+            "the module's ONNX graph cannot be verified; install onnxruntime, or fedauc[torch]"
+        ) from error
     try:
         expected = compute_precise_scores(network, weights, rows)
         rounding_errors = np.abs(network.compute_scores(weights, rows) - expected)
@@ -41,9 +42,7 @@ def verify_module_graph(
         # A batch of one row detects a dimension that `squeeze` removes.
         actual = np.concatenate([run_graph(rows[:1]), run_graph(rows[1:])])
     except Exception as error:  # Neither the module nor the runtimes have an exception type.
-        raise ModelFileError(
-            f"the module's ONNX graph cannot be verified: {error!r}{remedy}"
-        ) from error
+        raise ModelFileError(f"the module's ONNX graph cannot be verified: {error!r}") from error
     rounding_error = rounding_errors[np.isfinite(rounding_errors)].max(initial=0)
     tolerance = max(_SCORE_TOLERANCE, _ROUNDING_ERROR_FACTOR * rounding_error)
     is_different = ~np.isclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True)
@@ -52,21 +51,16 @@ def verify_module_graph(
             f"PyTorch cannot export the module to ONNX: its graph gives other scores for "
             f"{is_different.sum():,} of {len(rows):,} generated rows, by up to "
             f"{np.abs(actual - expected)[is_different].max():.2g}; "
-            f"{_describe_cause(graph, network, rows)}{remedy}"
+            f"{_describe_cause(graph, network, rows)}"
         )
 
 
 def _load_graph(graph: onnx.ModelProto, runtime: Any) -> Callable[[FloatArray], FloatArray]:
-    """`runtime` is the package `onnxruntime`, or None for ONNX's reference evaluator."""
-    session: Any
-    if runtime is None:
-        session = ReferenceEvaluator(graph)
-    else:
-        options = runtime.SessionOptions()
-        options.intra_op_num_threads = 1
-        options.log_severity_level = 4  # Errors are also raised.
-        providers = ["CPUExecutionProvider"]
-        session = runtime.InferenceSession(graph.SerializeToString(), options, providers)
+    options = runtime.SessionOptions()
+    options.intra_op_num_threads = 1
+    options.log_severity_level = 4  # Errors are also raised.
+    providers = ["CPUExecutionProvider"]
+    session = runtime.InferenceSession(graph.SerializeToString(), options, providers)
     return lambda rows: session.run(None, {"rows": rows})[0].reshape(len(rows))
 
 

@@ -1,7 +1,8 @@
 """Splits a held-out table so that no earlier model has trained on its report rows."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -10,9 +11,15 @@ from numpy.typing import NDArray
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.lineage import LineageError, RowTracer
-from fedauc.data.row_hashes import hash_constants, hash_rows, hash_whole_rows
+from fedauc.data.row_hashes import (
+    Hashes,
+    hash_constants,
+    hash_rows,
+    hash_whole_rows,
+    separate_equal_rows,
+)
 from fedauc.data.rows import Holdout
-from fedauc.data.sketches import create_table_sketch
+from fedauc.data.sketches import count_distinct, create_table_sketch
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.split import (
     Split,
@@ -26,6 +33,9 @@ from fedauc.data.split import (
 from fedauc.data.threads import create_array_executor
 
 MAX_LISTED_GROUP_COUNT = 64
+MAX_POSITIONAL_FRAUD_SHARE = (
+    0.1  # Another rule halves the next report, so a few rows are no reason.
+)
 
 LabelledBatches = tuple[list[Batch], NDArray[np.bool_]]
 
@@ -53,6 +63,34 @@ def select_rule(fresh: SplitRule, splits: list[Split], column_names: Collection[
                 rule, split_column=fresh.split_column, reference_fraction=fresh.reference_fraction
             )
     return fresh
+
+
+def refine_rule(
+    rule: SplitRule, column_lists: Iterable[Sequence[str]], rows: LabelledBatches
+) -> SplitRule:
+    """Add each of `column_lists` if it distinguishes many fraud rows that are split by position.
+
+    Such rows trade parts when the table's order changes, which is harmless only for equal rows.
+    """
+    batches, labels = rows
+    for columns in () if rule.split_column else column_lists:
+        keys = set(map(normalize_column_name, rule.columns))
+        if not (added := [name for name in columns if normalize_column_name(name) not in keys]):
+            continue
+        hashes = _hash_batches(batches, rule)
+        is_moved = labels & (separate_equal_rows(hashes, labels) != hashes)
+        if is_moved.sum() <= (max_count := MAX_POSITIONAL_FRAUD_SHARE * labels.sum()):
+            break
+        refined = msgspec.structs.replace(rule, columns=(*rule.columns, *added))
+        distinct_count = count_distinct(_hash_batches(batches, refined)[is_moved])
+        if distinct_count - count_distinct(hashes[is_moved]) > max_count:
+            rule = refined
+    return rule
+
+
+def _hash_batches(batches: list[Batch], rule: SplitRule) -> Hashes:
+    with create_array_executor() as executor:
+        return np.concatenate(list(executor.map(partial(hash_rows, rule=rule), batches)))
 
 
 def trace_rows(
@@ -102,7 +140,11 @@ def split_table(
     is_report = mark_report_rows(hashes, labels, rule.reference_fraction)
 
     tables = parent.list_tables()
-    if rule.reference_fraction and not is_report.all():
+    # With a fraction of 0, the rows outside the report train only through copies in `reference`.
+    has_copies = (
+        reference and np.isin(tracer.row_hashes[rule][~is_report], reference.row_hashes).any()
+    )
+    if (rule.reference_fraction or has_copies) and not is_report.all():
         tables.insert(0, _describe_table(holdout, tracer, rule, rules, ~is_report))
         if tables[0].sketch.is_recognizable():  # It has the rules of the tables that are not.
             tables = [table for table in tables if table.sketch.is_recognizable()]

@@ -275,9 +275,16 @@ class RowTracer:
                     is_trained |= self._apply_rules(table)
                     rules += [rule for rule in table.rules if rule in self.row_hashes]
         is_found = is_trained.copy()
-        for rule in {r for table in overlapping for r in table.rules[1:] if not r.split_column}:
-            if rule in self._row_digests:  # It selects a share of equal rows, not particular ones.
-                is_found |= count_occurrences(self._row_digests[rule]) > 1
+        # An inherited rule selects a share of equal rows, not particular ones. They are
+        # interchangeable only if they are also equal in the columns of their table's own rule.
+        positional_rules = {
+            table.rules[0] if set(rule.columns) < set(table.rules[0].columns) else rule
+            for table in overlapping
+            for rule in table.rules[1:]
+            if not rule.split_column
+        }
+        for rule in positional_rules & self._row_digests.keys():
+            is_found |= count_occurrences(self._row_digests[rule]) > 1
         if any(self._match_table(table, is_found).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "

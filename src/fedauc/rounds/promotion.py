@@ -26,6 +26,7 @@ from fedauc.algorithms.thresholds import (
 )
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from fedauc.masking.plan import MIN_GROUP_ROWS
+from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
@@ -212,7 +213,11 @@ def review_promotion(
     findings = job.table_findings + list_majority_findings(reports.values())
     # Only a promoted model can show that members' values beyond the table's range are harmless.
     is_first = not state.promoted_version
-    faults = [item for item in findings if item.is_fault or (is_first and item.kind == "scale")]
+    faults = [
+        (item, _get_fault_key(item, index >= len(job.table_findings)))
+        for index, item in enumerate(findings)
+        if item.is_fault or (is_first and item.kind == "scale")
+    ]
     accepted_columns = _list_accepted_columns(promotion, state, archive)
     accepted_keys = [
         *_list_accepted_faults(state, archive),
@@ -224,7 +229,11 @@ def review_promotion(
     absent_shares = _find_absent_holders(record, job, state, archive)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
-        *(f"held-out table: {f.text}" for f in faults if get_finding_key(f) not in accepted_keys),
+        *(
+            f"held-out table: {fault.text}"
+            for fault, key in faults
+            if key not in accepted_keys and get_finding_key(fault) not in accepted_keys
+        ),
         *([] if is_first else dependence),  # No bank has alerts to lose before the first promotion.
         *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
@@ -240,11 +249,17 @@ def review_promotion(
         is_promoted=promotion.is_promoted and not objections,
         is_unchanged=promotion.is_unchanged and not objections,
         reason="; ".join([*objections, promotion.reason, *(dependence if is_first else [])]),
-        column_faults=[get_finding_key(fault) for fault in faults if fault.column] + optional_keys,
+        column_faults=[key for fault, key in faults if fault.column] + optional_keys,
         absent_members=list(absent_shares),
         unneeded_columns=unneeded_columns if _has_optional_columns(promotion) else msgspec.UNSET,
     )
     return msgspec.structs.replace(record, promotion=promotion)
+
+
+def _get_fault_key(fault: DataFinding, is_from_members: bool) -> FindingKey:
+    """An accepted difference at the members must not cover a later change of the table."""
+    kind, column, direction = get_finding_key(fault)
+    return f"member_{kind}" if is_from_members else kind, column, direction
 
 
 def _list_accepted_faults(state: ReplicatedState, archive: Archive) -> list[FindingKey]:
