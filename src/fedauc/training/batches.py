@@ -32,6 +32,7 @@ class BatchSelector:
     def __init__(self, rows: FloatArray, min_class_rows: int) -> None:
         self._row_ids, self._min_class_rows = _assign_row_ids(rows), min_class_rows
         self.distinct_count = int(np.count_nonzero(self._row_ids == np.arange(len(rows))))
+        self.is_frequent = _find_frequent_rows(self._row_ids)
 
     def select_indexes(
         self,
@@ -69,6 +70,18 @@ class BatchSelector:
         """Return, for each of `indexes`, how many of them select an equal row."""
         row_ids = self._row_ids[indexes]
         return np.bincount(row_ids)[row_ids]
+
+
+def _find_frequent_rows(row_ids: Indexes) -> NDArray[np.bool_]:
+    """Mark the rows with over `MIN_GROUP_ROWS` times the median copy count of the distinct rows.
+
+    The threshold is relative, so that a repeated file makes no row frequent.
+    """
+    if not len(row_ids):
+        return np.zeros(0, np.bool_)
+    copy_counts = np.bincount(row_ids)
+    threshold = MIN_GROUP_ROWS * float(np.median(copy_counts[copy_counts > 0]))
+    return copy_counts[row_ids] > threshold
 
 
 def _assign_row_ids(rows: FloatArray) -> Indexes:

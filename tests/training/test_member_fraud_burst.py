@@ -1,7 +1,6 @@
-"""Clipping counts a burst of equal fraud rows once, and a reference without it adds nothing."""
+"""A clipped sum must teach a burst of equal fraud rows that the reference lacks."""
 
 import numpy as np
-import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.training.holdout import LabelledRows
@@ -12,12 +11,13 @@ MAX_CLIPPING_LOSS = 0.025  # Of the AUC.
 BURST_SHARE = 0.4  # Of the fraud rows of the members and of the held-out table.
 BURST_ROW = -3, 0, 0, 0
 FRAUD_MEANS = 0.8, 0.8, 0.5, 0
+CONTINUOUS_INPUTS = 0, 1, 2, 3
 MEMBER_COUNT, ROW_COUNTS = 6, (1500, 5000)
 
 
-def draw_class_rows(generator, burst_share):
+def draw_class_rows(generator, burst_share, row_counts=ROW_COUNTS):
     fraud_rows, legitimate_rows = (
-        generator.standard_normal((count, len(FRAUD_MEANS)), np.float32) for count in ROW_COUNTS
+        generator.standard_normal((count, len(FRAUD_MEANS)), np.float32) for count in row_counts
     )
     fraud_rows += FRAUD_MEANS
     fraud_rows[generator.random(len(fraud_rows)) < burst_share] = BURST_ROW
@@ -36,14 +36,18 @@ def measure_auc(consortium, sum_noise):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copies weigh as much as one row")
-def test_clipping_costs_little_auc_with_a_burst_that_the_reference_lacks():
+def measure_clipping_loss(
+    member_count=MEMBER_COUNT, row_counts=ROW_COUNTS, continuous_inputs=CONTINUOUS_INPUTS
+):
     generator = np.random.default_rng(0)
     members = [
-        MemberRows(*draw_class_rows(generator, BURST_SHARE), ROW_COUNTS)
-        for _ in range(MEMBER_COUNT)
+        MemberRows(*draw_class_rows(generator, BURST_SHARE, row_counts), row_counts)
+        for _ in range(member_count)
     ]
-    holdout = draw_labelled_rows(generator, BURST_SHARE)
-    consortium = Consortium(members, *holdout, reference=draw_labelled_rows(generator, 0))
-    expected, actual = (measure_auc(consortium, sum_noise) for sum_noise in (0, 1))
-    assert expected - actual < MAX_CLIPPING_LOSS
+    holdout, reference = (draw_labelled_rows(generator, share) for share in (BURST_SHARE, 0))
+    consortium = Consortium(members, *holdout, continuous_inputs, reference=reference)
+    return measure_auc(consortium, sum_noise=0) - measure_auc(consortium, sum_noise=1)
+
+
+def test_clipping_costs_little_auc_with_a_burst_that_the_reference_lacks():
+    assert measure_clipping_loss() < MAX_CLIPPING_LOSS

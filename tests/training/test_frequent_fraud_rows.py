@@ -1,4 +1,4 @@
-"""Clipping a row's copies together removes the evidence of a frequent fraud row."""
+"""Clipping a row's copies together must keep the evidence of a frequent fraud row."""
 
 import numpy as np
 import pyarrow as pa
@@ -42,7 +42,6 @@ def measure_auc(directory, **options):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copies weigh as much as one row")
 @pytest.mark.parametrize("reference_fraction", [0, 0.5])
 def test_clipping_costs_little_auc_with_a_frequent_fraud_row(tmp_path, reference_fraction):
     losses = []

@@ -1,9 +1,8 @@
-"""Clipping a row's copies together removes the evidence of a frequent legitimate row."""
+"""Clipping a row's copies together must keep the evidence of a frequent legitimate row."""
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
@@ -41,7 +40,6 @@ def measure_auc(directory, sum_noise):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copies weigh as much as one row")
 def test_clipped_copies_cost_little_auc_without_reference_rows(tmp_path):
     generator = np.random.default_rng(0)
     (tmp_path / "members").mkdir()

@@ -1,0 +1,54 @@
+"""The gradient term that restores a frequent row's weight in a clipped sum.
+
+A row's copies share one norm limit, so clipping gives a burst of equal rows the weight of one row.
+A member therefore applies the excess of their loss coefficients to a quantized row. That term
+exceeds the noise, but its direction is the same for all rows of one grid cell. The coefficients
+follow the exact row's score: with the quantized row's, the two scores could diverge.
+See journal/frequent-rows-with-clipping.md.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.noise import LossBatch
+from fedauc.algorithms.scores import interpolate_table
+from fedauc.training.broadcast import Broadcast
+
+QUANTIZATION_STEP = 1.0  # Continuous inputs are normal scores, so this is one standard deviation.
+
+
+class FrequentRows(NamedTuple):
+    """The copies of frequent rows in a clipped batch. Each array has one entry per copy."""
+
+    rows: FloatArray
+    quantized_rows: FloatArray
+    row_weights: FloatArray | float
+    limit_factors: FloatArray
+
+    def sum_excess_gradients(
+        self, model: Model, broadcast: Broadcast, class_index: int, generator: np.random.Generator
+    ) -> FloatArray:
+        """A copy's excess is its coefficient under its own limit minus that under the shared."""
+        assert broadcast.sum_noise
+        weights, table = broadcast.weights, broadcast.compute_class_table(class_index)
+        limits, quantized_limits = (
+            broadcast.sum_noise.compute_coefficient_limits(model, weights, class_index, rows)
+            for rows in (self.rows, self.quantized_rows)
+        )
+        assert limits is not None
+        scores = model.compute_scores(weights, self.rows)
+        coefficients = (self.row_weights * interpolate_table(table, scores)).clip(-limits, limits)
+        shared_limits = self.limit_factors * limits
+        excesses = coefficients - coefficients.clip(-shared_limits, shared_limits)
+        sign_table = np.full_like(table, 1 if class_index else -1)
+        batch = LossBatch(self.quantized_rows, sign_table, excesses, quantized_limits)
+        return broadcast.noise.sum_gradients(model, weights, [batch], generator)[0][1]
+
+
+def quantize_rows(rows: FloatArray, continuous_inputs: Sequence[int]) -> FloatArray:
+    quantized, inputs = rows.copy(), list(continuous_inputs)
+    quantized[:, inputs] = QUANTIZATION_STEP * np.rint(rows[:, inputs] / QUANTIZATION_STEP)
+    return quantized

@@ -1,0 +1,76 @@
+"""A frequent row keeps its weight in a clipped sum, but only in the direction of its grid cell."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fedauc.data.rows import MemberRows
+from fedauc.training.broadcast import decode_broadcast, encode_broadcast
+from fedauc.training.frequent_rows import FrequentRows
+from fedauc.training.local import create_local_trainer
+from fedauc.training.settings import TrainingSettings
+from fedauc.training.sum_noise import SumNoise
+from tests.training.support import INPUT_WIDTH, Job, create_consortium
+from tests.training.test_opened_sums import MODEL, repeat_rows
+
+CONSORTIUM = create_consortium([(300, 300)])
+[MEMBER_ROWS] = CONSORTIUM.members
+
+
+@pytest.fixture
+def job(monkeypatch):
+    monkeypatch.setattr(SumNoise, "add_noise", Mock())
+    return Job(CONSORTIUM, TrainingSettings(model=MODEL, regularization=0))
+
+
+def append_rows(class_index, rows):
+    samples = list(MEMBER_ROWS[:2])
+    samples[class_index] = np.concatenate([samples[class_index], rows], dtype=np.float32)
+    return MemberRows(*samples, tuple(map(len, samples)))
+
+
+def compute_gradients(job, rows, table_factor=1.0):
+    broadcast = decode_broadcast(job.snapshots[0].broadcast)
+    data = encode_broadcast(broadcast._replace(tables=broadcast.tables * np.float32(table_factor)))
+    trainer = create_local_trainer(job.engine.create_member_plan(job.plan, 0), rows, noise_seed=0)
+    return trainer.compute_update(data, 0).gradients
+
+
+def compute_excess_gradients(job, rows, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(FrequentRows, "sum_excess_gradients", Mock(return_value=0))
+        clipped = compute_gradients(job, rows)
+    return compute_gradients(job, rows) - clipped
+
+
+@pytest.mark.parametrize("copy_count", [50, 300, 3000])
+@pytest.mark.parametrize("class_index", range(2))
+def test_copies_have_the_loss_coefficients_of_as_many_distinct_rows(job, class_index, copy_count):
+    generator = np.random.default_rng(copy_count)
+    copies = np.tile(generator.standard_normal(INPUT_WIDTH), (copy_count, 1))
+    mass_indexes = decode_broadcast(job.snapshots[0].broadcast).sum_noise.mass_indexes
+    actual, expected = (  # With this `table_factor`, no row reaches its own limit.
+        compute_gradients(job, append_rows(class_index, rows), 0.1)[class_index, mass_indexes]
+        for rows in (copies, generator.normal(copies, 1e-3))
+    )
+    assert actual == pytest.approx(expected, rel=0.03)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("class_index", range(2))
+def test_excess_has_one_direction_for_all_rows_of_a_grid_cell(job, class_index, seed, monkeypatch):
+    generator, directions = np.random.default_rng(seed), []
+    center = generator.integers(-2, 3, INPUT_WIDTH)
+    for offset in (-0.49, 0.49, generator.uniform(-0.49, 0.49, INPUT_WIDTH)):
+        rows = append_rows(class_index, np.tile(center + offset, (900, 1)))
+        excess = compute_excess_gradients(job, rows, monkeypatch)[class_index]
+        directions.append(excess / np.linalg.norm(excess))
+    assert np.ptp(directions, axis=0).max() < 1e-4
+
+
+def test_repeated_file_has_no_excess(job, monkeypatch):
+    """The first row occurs 20 times in the file, which is repeated 40 times."""
+    samples = [rows[np.r_[:60, [0] * 19]] for rows in MEMBER_ROWS[:2]]
+    rows = repeat_rows(MemberRows(*samples, (79, 79)), 40)
+    assert not compute_excess_gradients(job, rows, monkeypatch).any()
