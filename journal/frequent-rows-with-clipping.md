@@ -70,5 +70,5 @@ The run with .563 reached .86, but validation on the reference without the burst
   A limit relative to the other members' row weights is untried.
 
 **A test that passes only for its seed.** In `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise`, seeds 0 to 7 give .41 to .85
-against a limit of .5, so `tests/known_issues/test_false_pattern_seeds.py` shows the mean as an expected failure. This is a regression:
-an independent model tester measured .13 to .32 with 0.3.0 on seeds 0 to 3.
+against a limit of .5, so `tests/known_issues/test_false_pattern_seeds.py` shows the mean as an expected failure.
+[0.3.0 has the same weakness](false-patterns-keep-weight.md).

@@ -118,3 +118,19 @@ def test_noise_penalty_excludes_no_member_with_a_small_reference(seed):
     rounds.restore_state(msgspec.msgpack.encode(state))
     multipliers = [rounds.run_round(8 * draw_noise(rounds)).multipliers[0] for _ in range(10)]
     assert min(multipliers) == 1 / 16
+
+
+@pytest.mark.parametrize("reference_penalty", [4, 5])
+@pytest.mark.parametrize("seed", range(5))
+def test_reference_penalty_does_not_hide_noise(reference_penalty, seed):
+    """Member 0 has a quarter of the rows and adds noise. Members 1 to 3 share only its penalty."""
+    rounds, multipliers = create_rounds(seed, gradients=False), []
+    rounds.class_weights[:], rounds.class_weights[0] = 4500 / (MEMBER_COUNT - 1), 1500
+    offsets = np.zeros((MEMBER_COUNT, 2, PARAMETER_COUNT))
+    for _ in range(20):
+        rounds.leader._penalties["reference"][:4] = reference_penalty
+        offsets[0, 0] = draw_noise(rounds)
+        multipliers.append(rounds.run_round(common_offset=offsets).multipliers)
+    mean_multipliers = np.mean(multipliers[8:], axis=0)
+    assert mean_multipliers[0] < 1 / 16
+    assert mean_multipliers[1:4].min() > 1 / 8

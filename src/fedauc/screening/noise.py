@@ -6,6 +6,8 @@ that hypothesis's log likelihood ratios, over the rounds in which the basis miss
 
 The test is of the sum without this screen's penalties. In the screened sum, a member's evidence
 falls with its weight's square, so colluders would keep the weight at which it equals the decay.
+A reference penalty reduces the evidence likewise, so each member's test also omits its own. Those
+of other members stay, because their lasting offsets would increase the tested sum's variance.
 
 Near the optimum, D is the noise minus the reference gradients. Those are projected out first: their
 sampling error is the same in every round, and would hide the noise. See journal/noise-screen.md.
@@ -15,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.screening.cohort import RANDOM, Cohort, Vector, find_persistent_offsets
+from fedauc.screening.discrepancy import DiscrepancyScreen
 from fedauc.screening.vectors import TINY
 
 PENALTY_FACTOR = 2**-0.125
@@ -53,17 +56,21 @@ class NoiseScreen:
             restored_share = min(reference.max_noise_norm / min_norm, 1) ** 2
             restored_weights = restored_share * (earlier - multipliers)
             noise += restored_weights @ offsets
-            variance = float(np.square(noise).mean() + TINY)
-            severity = np.log2(max(ratio * variance / screened_variance, 1))
-            offsets *= ((multipliers + restored_weights) * counted_norms / norms)[:, None]
-            evidence = (offsets * (noise - offsets / 2)).sum(axis=1) / variance
+            reference_factors = cohort.screen_factors.get(DiscrepancyScreen.name, 1)
+            own_weights = restored_share * (earlier / reference_factors - earlier)
+            tested_noise = noise + own_weights[:, None] * offsets  # One sum per update.
+            variances = np.square(tested_noise).mean(axis=1) + TINY
+            severities = np.log2(np.maximum(ratio * variances / screened_variance, 1))
+            tested_weights = multipliers + restored_weights + own_weights
+            offsets *= (tested_weights * counted_norms / norms)[:, None]
+            evidence = (offsets * (tested_noise - offsets / 2)).sum(axis=1) / variances
             if reference.has_sum_noise:
                 # A large honest member's required noise is evidence too. While the excess is
                 # slight, one round must not remove a weight that takes 30 rounds to recover.
                 is_large = cohort.shares.max(axis=1) > LARGE_SHARE
                 evidence[is_large] -= evidence[is_large].clip(0, LARGE_MEMBER_EVIDENCE)
-                evidence[is_large] = evidence[is_large].clip(max=severity**2 / 2)
-            changes = np.rint(PENALTY_GAIN * severity * evidence - 1)
+                evidence[is_large] = evidence[is_large].clip(max=severities[is_large] ** 2 / 2)
+            changes = np.rint(PENALTY_GAIN * severities * evidence - 1)
             changes[is_persistent] = changes[is_persistent].clip(min=1)
             limit = np.interp(restored_share, (0, 1), (SMALL_REFERENCE_MAX_PENALTY, MAX_PENALTY))
             penalties[:] = (penalties + changes * cohort.has_rows).clip(0, np.rint(limit))

@@ -1,7 +1,7 @@
 """One member of 12 adds shared noise, on the `regional-12` table of docs/results.md.
 
 In about one job of 25, the reference screen lowers that member's weight before the noise screen's
-warm-up ends. The noise screen then finds too little evidence, and the weight stays above 0. Which
+warm-up ends. The noise screen must still find the evidence, and remove the remaining weight. Which
 seeds do so depends on rounding errors, so the test sets a minimum for the reference penalty.
 """
 
@@ -41,7 +41,6 @@ def test_noise_screen_removes_the_weight_without_a_reference_penalty(experiment)
     assert any(measure_hostile_weight(experiment, seed) <= MAX_MEAN_WEIGHT for seed in SEEDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that penalty hides the evidence")
 def test_noise_screen_removes_the_weight_despite_a_reference_penalty(experiment, monkeypatch):
     compute_multipliers = DiscrepancyScreen.compute_multipliers
 
