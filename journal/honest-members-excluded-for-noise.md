@@ -15,13 +15,13 @@
 | wide-1000, small set against all honest (3) | .009 | Not run | .0074 |
 | regional-300 with 20 million rows, against all honest: small set; large set (2) | .009; .017 | Not run | .0019; .0067 |
 
-**Still open.** On the smaller table, 2 of 10 runs exceed the margin, with either warm-up. The tester measured .0046 there, and at most
-.0016 in three runs on a real cluster. No fix was tried.
+**[Fixed later](reference-penalty-hid-noise.md).** On the smaller table, 2 of 10 runs exceeded the margin, with either warm-up. The tester measured .0046 there, and at most
+.0016 in three runs on a real cluster.
 
 **Cause of the kept weight.** In 2 of 51 seeds, the reference screen lowered the member's weight to between 1/8 and 1/2 within four rounds.
 The noise screen tests the sum after that penalty, so its own penalty stayed at 0 to 2, against 44 in a typical job. Seed 47 kept 1/16 to 1/2
 of its weight for the whole job, and lost .0036 against absent. Seed 32 lost the weight in round 15, and no AUC. Which seeds do so
 depends on the BLAS kernel. With a reference penalty of at least 4, 11 of 12 seeds kept a mean weight of 0.15 to 0.21 in rounds 7 to 11.
 
-**Its test.** `test_noise_screen_removes_the_weight_despite_a_reference_penalty` in `tests/known_issues/test_shared_noise_weight.py`
-is an expected failure with that minimum. It measures the weight, not the AUC.
+**Its test.** `test_noise_screen_removes_the_weight_despite_a_reference_penalty` in `tests/screening/test_shared_noise_weight.py`
+sets that minimum. It measures the weight, not the AUC.

@@ -125,4 +125,4 @@ Of 30 honest jobs on ten public tables, 29 kept their AUC, and one lost .0004. O
 recall .32 in both. Slow holders' rare patterns on regional-300 are unchanged on seeds 401-405.
 
 **Open.** Seed 23102 exceeds the margin of .025 with 250 reference fraud rows, as it did before (.0269). Those members' absence costs .0234, and a screen cannot supply the rows that a member withholds.
-`tests/known_issues/test_hostile_members.py` has a table on which the loss is .07. If the reference screen lowers a noisy member first, the noise screen gets no evidence, and the member keeps 1 to 3 sixteenths.
+`tests/known_issues/test_hostile_members.py` has a table on which the loss is .07. A reference penalty [no longer hides a member's noise](reference-penalty-hid-noise.md).
