@@ -6,9 +6,12 @@ import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, contextmanager, suppress
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import extend_consent
@@ -216,6 +219,67 @@ async def test_change_between_announcement_and_start_takes_effect(member, change
     (report,) = member.reports
     expected = (["consent"], 2 * ROW_COUNT) if change == "consent" else ([], ROW_COUNT)
     assert ([finding.kind for finding in report.findings], sum(report.row_counts)) == expected
+
+
+def apply_changes_after_calls(target, method_name, changes):
+    """Apply one of `changes` after each call of the method, until none is left."""
+    method, remaining = getattr(target, method_name), iter(changes)
+
+    def call_method(*arguments):
+        result = method(*arguments)
+        next(remaining, lambda: None)()
+        return result
+
+    setattr(target, method_name, call_method)
+
+
+def withdraw_columns(member, names):
+    columns = [name for name in member.bank.spec.column_names if name not in names]
+    save_consent(member.config.directory, Consent(label="label", columns=columns))
+
+
+async def load_job(member):
+    member.handle_message(0, Leadership(1))
+    await member._load_job(member.create_assignment())
+    (report,) = member.reports
+    return report
+
+
+@pytest.mark.parametrize("method_name", ["load_rows", "save_state"])
+@run_in_loop
+async def test_optional_columns_that_are_withdrawn_while_joining_are_withheld(member, method_name):
+    member.bank.fit_spec(optional=(names := ("country", "risk", "velocity")))
+    changes = [partial(withdraw_columns, member, names[:count]) for count in (1, 2, 3)]
+    apply_changes_after_calls(member._loader, method_name, changes)
+    findings = (await load_job(member)).findings
+    assert tuple(item.column for item in findings if item.kind == "consent") == names
+
+
+@pytest.mark.parametrize("method_name", ["load_rows", "save_state"])
+@run_in_loop
+async def test_required_column_that_is_withdrawn_while_joining_stops_the_join(member, method_name):
+    changes = [partial(withdraw_columns, member, ["risk"])]
+    apply_changes_after_calls(member._loader, method_name, changes)
+    with suppress(consent.ConsentError):
+        await load_job(member)
+    assert not member.reports
+
+
+@run_in_loop
+async def test_files_that_change_during_every_read_are_read_twice(member):
+    apply_changes_after_calls(member._loader, "load_rows", [member.bank.add_day] * 5)
+    assert sum((await load_job(member)).row_counts) == 3 * ROW_COUNT
+
+
+@pytest.mark.parametrize("copy_count", [1, 5])
+@pytest.mark.parametrize("min_class_rows", [1000, 2000])
+def test_sample_has_min_class_rows_distinct_rows(tmp_path, min_class_rows, copy_count):
+    bank = WindowBank(tmp_path, day_count=1)
+    pq.write_table(pa.concat_tables([bank.draw_table(None, 2500, 0)] * copy_count), bank.paths[0])
+    bank.config.min_class_rows = min_class_rows
+    bank.run_job()
+    assert len(np.unique(bank.checked.rows.negative, axis=0)) >= min_class_rows
+    assert bank.row_count == 2500 * copy_count
 
 
 @pytest.mark.parametrize("change", ["consent", "deletion"])

@@ -38,6 +38,10 @@ from fedauc.protocol.data_report import (
     DataReport,
 )
 from fedauc.protocol.job import JobSpec
+from fedauc.training.payload import MAX_BATCH_ROWS
+
+# `min_class_rows` counts distinct rows, so the sample has this multiple of it, to allow for copies.
+MIN_SAMPLE_FACTOR = 16
 
 
 class DataFaultError(FedaucError):
@@ -138,6 +142,8 @@ class DataLoader:
         attempt_id: str = "",
     ) -> CheckedRows:
         """Changes only the cache, so a job that never starts leaves no trace."""
+        min_limit = MIN_SAMPLE_FACTOR * min(self._config.min_class_rows, MAX_BATCH_ROWS)
+        row_limits = max(row_limits[0], min_limit), max(row_limits[1], min_limit)
         consent = self._load_consent()
         withheld_columns = consent.check_job(label, spec)
         request = ColumnRequest(
@@ -186,7 +192,11 @@ class DataLoader:
     def is_current(self, checked: CheckedRows) -> bool:
         """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
         statuses = read_statuses(scan_source(self.source).paths)
-        return (checked.consent, checked.file_statuses) == (self._load_consent(), statuses)
+        return checked.file_statuses == statuses and self.has_consent(checked.consent)
+
+    def has_consent(self, expected: Consent) -> bool:
+        """Whether consent.toml, with the pins that are not saved yet, equals `expected`."""
+        return self._load_consent() == expected
 
     def register_rows(self, checked: CheckedRows) -> DataReport:
         """Pin the job's columns, and make its partitions a baseline, both in memory."""
