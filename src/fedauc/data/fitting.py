@@ -13,6 +13,7 @@ The alternatives and their measurements are in journal/feature-encoding.md.
 
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from statistics import NormalDist
 
 import numpy as np
@@ -101,8 +102,9 @@ def fit_spec(
                 raise
             return old
         if may_be_quantity(column):
-            fitted = _fit_numeric(name, column.numbers, compute_min_listed_rows(values.total()))
-            quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
+            with suppress(UnusableColumnError):  # Long codes can all be equal as float32.
+                fitted = _fit_numeric(name, column.numbers, compute_min_listed_rows(values.total()))
+                quantities[name] = replace(fitted, levels=(), has_missing_indicator=False)
         return CategoricalColumn(values, None, is_public)
 
     with create_array_executor(COLUMN_THREAD_COUNT) as executor:
