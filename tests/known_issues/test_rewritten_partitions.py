@@ -1,53 +1,14 @@
 """Rewritten files that train with wrong rows, or are left out with valid ones."""
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from tests.member import test_job_sequences
 from tests.member.support import ROW_COUNT, WindowBank, replace_column
+from tests.member.test_rewritten_labels import draw_days, export_files, set_labels
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="valid files have the same names and counts"
 )
-
-
-def set_labels(table, value):
-    return replace_column(table, "label", np.broadcast_to(value, len(table)).copy())
-
-
-def export_files(bank, tables, is_renamed=False):
-    """Replace the source with `tables`, by name. Return the row count that a job uses."""
-    source = bank.directory / "data"
-    source.mkdir(exist_ok=True)
-    for path in source.iterdir():
-        path.unlink()
-    suffix = bank.generator.bytes(4).hex() if is_renamed else "0"
-    for name, table in tables.items():
-        pq.write_table(table, source / f"{name}-{suffix}.parquet")
-    bank.run_job()
-    return bank.row_count
-
-
-def draw_days(bank):
-    counts = enumerate([30, 30, 30, 0])
-    return {f"day-{day}": bank.draw_table(fraud_count=count) for day, count in counts}
-
-
-def test_file_of_mostly_fraud_that_loses_its_legitimate_labels_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    tables = {f"day-{day}": bank.draw_table(fraud_count=360) for day in range(4)}
-    export_files(bank, tables)
-    tables["day-1"] = set_labels(tables["day-1"], True)
-    assert export_files(bank, tables) == 3 * ROW_COUNT
-
-
-def test_file_that_loses_its_labels_beside_a_copy_of_its_fraud_rows_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    export_files(bank, tables := draw_days(bank))
-    tables |= {"copy": tables["day-1"], "day-1": set_labels(tables["day-1"], False)}
-    assert export_files(bank, tables) == 4 * ROW_COUNT
 
 
 def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
@@ -57,31 +18,6 @@ def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
     excess = set_labels(table, table["velocity"].to_numpy() >= 3)
     export_files(bank, tables | {"day-4": excess}, is_renamed=True)
     assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT
-
-
-def test_moving_window_that_loses_every_label_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    days = [bank.draw_table(None, ROW_COUNT + day) for day in range(6)]
-    tables = [*days[:4], set_labels(days[4], False)]
-    export_files(bank, {f"part-{index}": table for index, table in enumerate(tables)}, True)
-    tables = {f"part-{index}": set_labels(table, False) for index, table in enumerate(days[1:])}
-    assert export_files(bank, tables, is_renamed=True) < 3 * ROW_COUNT
-
-
-def test_renamed_file_with_inverted_labels_beside_many_cases_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    bank.fit_spec(ignore=("age_days", "velocity", "risk"))  # These would have column faults.
-    tables = draw_days(bank) | {"cases": bank.draw_table(None, 300, 300)}
-    export_files(bank, tables, is_renamed=True)
-    tables["day-1"] = set_labels(tables["day-1"], ~tables["day-1"]["label"].to_numpy())
-    assert export_files(bank, tables, is_renamed=True) == 3 * ROW_COUNT + 300
-
-
-def test_file_that_loses_its_labels_and_doubles_its_rows_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    export_files(bank, tables := draw_days(bank))
-    tables["day-1"] = set_labels(pa.concat_tables([tables["day-1"]] * 2), False)
-    assert export_files(bank, tables) == 3 * ROW_COUNT
 
 
 def test_partly_repaired_first_export_in_cents_is_not_used(tmp_path):

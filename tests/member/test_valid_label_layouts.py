@@ -49,3 +49,20 @@ def test_two_windows_sorted_by_label_are_used(tmp_path):
             for start in range(0, len(window), 1000)
         }
         assert count_excluded_rows(bank, tables) == 0
+
+
+def test_case_file_whose_few_open_cases_are_confirmed_is_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    days = {f"day-{day}": bank.draw_table(None, 2500, 0) for day in range(3)}
+    cases = bank.draw_table(None, 625, 625)
+    earlier = replace_column(cases[:620], "label", [True] * 600 + [False] * 20)
+    count_excluded_rows(bank, days | {"cases": earlier})
+    assert count_excluded_rows(bank, days | {"cases": cases}) == 0
+
+
+def test_unlabelled_transactions_with_the_earlier_name_of_their_cases_are_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    table = bank.draw_table(None, 3000, 100)
+    tables = table.filter(table["label"]), replace_column(table, "label", [False] * len(table))
+    for names in ("part-0", "part-1"), ("part-1", "part-0"):
+        assert count_excluded_rows(bank, dict(zip(names, tables, strict=True))) == 0

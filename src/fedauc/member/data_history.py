@@ -46,6 +46,7 @@ class PartitionRecord(msgspec.Struct, frozen=True, array_like=True):
     row_counts: RowCounts
     fraud_hashes: list[int]
     column_set_index: int | None = None  # In `JobRecord.column_sets`. None before format 3.
+    legitimate_hashes: list[int] = []  # See `hash_legitimate_minority`.
 
 
 class FaultRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -121,6 +122,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     partitions: list[PartitionRecord]
     column_sets: list[frozenset[str]] = []  # On which partitions passed, in this or an earlier job.
     superseded_partitions: list[PartitionRecord] = []  # The last used one at each left-out path.
+    unlabelled_partitions: list[PartitionRecord] = []  # Left-out files have their fraud rows.
     profile: ProfileRecord | None  # Of the last changed partition that was used.
     # One of each kind of partition, such as a region or a file of fraud cases. By checksum.
     other_profiles: dict[str, ProfileRecord] = {}
