@@ -113,3 +113,14 @@ def test_escaped_final_quote_of_a_multiline_cell_joins_no_rows(tmp_path, line_co
     rows = [[f"t{index}", "1.5", "Book", "Bonn", note] for index, note in enumerate(notes)]
     actual = read_rows(tmp_path / "rows.csv", format_escaped_csv(rows))
     assert isinstance(actual, str) or len(actual) == len(rows)
+
+
+@pytest.mark.parametrize("chunk_bytes", [64, 1 << 22])
+@pytest.mark.parametrize("repeat_count", [1, 30])
+def test_error_of_an_unquoted_escape_names_the_row(
+    tmp_path, monkeypatch, repeat_count, chunk_bytes
+):
+    monkeypatch.setattr("fedauc.data.csv_parsing.CHUNK_BYTES", chunk_bytes)
+    notes = ["refund", "refund", "two\nlines"] * repeat_count + ['12" pizza', 'Joe "Big" Doe, Bonn']
+    data = format_escaped_csv([["t", "1.5", "Book", "Bonn", note] for note in notes])
+    assert f"row {3 * repeat_count + 2}" in read_rows(tmp_path / "rows.csv", data)

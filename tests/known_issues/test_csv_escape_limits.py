@@ -1,4 +1,4 @@
-"""Valid CSV files that are refused, and an error without a row number."""
+"""Valid CSV files that are refused."""
 
 import csv
 import io
@@ -34,13 +34,6 @@ def write_unused_escapes(path):
 @expect_failure("the evidence of escapes includes columns that are not selected")
 def test_escapes_in_an_unselected_column_are_accepted(tmp_path):
     assert count_amounts(write_unused_escapes(tmp_path / "rows.csv"), COLUMNS) == 3
-
-
-@expect_failure("the DataError has no row number")
-def test_error_of_an_unquoted_escape_names_the_row(tmp_path):
-    assert "row 4" in read_rows(
-        tmp_path / "copy.csv", write_unused_escapes(tmp_path / "a.csv").read_bytes()
-    )
 
 
 @expect_failure("three lines with one comma each count as rows without a column of numbers")

@@ -81,10 +81,12 @@ class CsvParser:
         try:
             for chunk in self._parse_chunks(thread_count, chunk_bytes):
                 self._check_rows(chunk, last_row)
-                evidence = evidence.merge_evidence(chunk.escape_evidence)
+                evidence = evidence.merge_evidence(chunk.escape_evidence, last_row)
                 if evidence.has_escaped_row and evidence.unquoted_escape_row:
                     detail = f"{evidence.unquoted_escape_row.decode()!r:.80}"
-                    raise DataError(UNQUOTED_ESCAPE_REASON, self.path, detail=detail)
+                    raise DataError(
+                        UNQUOTED_ESCAPE_REASON, self.path, row=evidence.row_number, detail=detail
+                    )
                 row_count = chunk.cells.num_rows + len(chunk.invalid_rows)
                 row_numbers = np.arange(last_row + 1, last_row + 1 + row_count)
                 skipped_indexes = [row.number - 1 for row in chunk.invalid_rows]

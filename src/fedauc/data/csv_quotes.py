@@ -23,11 +23,14 @@ class EscapeEvidence(NamedTuple):
 
     has_escaped_row: bool = False
     unquoted_escape_row: bytes = b""  # The first with a backslash before each unquoted quote.
+    row_number: int = 0  # Of `unquoted_escape_row`, from 1.
 
-    def merge_evidence(self, later: "EscapeEvidence") -> "EscapeEvidence":
+    def merge_evidence(self, later: "EscapeEvidence", row_offset: int) -> "EscapeEvidence":
+        """`row_offset` rows precede those of `later`."""
         return EscapeEvidence(
             self.has_escaped_row or later.has_escaped_row,
             self.unquoted_escape_row or later.unquoted_escape_row,
+            self.row_number if self.unquoted_escape_row else row_offset + later.row_number,
         )
 
 
@@ -58,7 +61,8 @@ def convert_backslash_escapes(
             return match[0]
         return b'"%b"' % re.sub(rb'\\(["\\])', rb"\1", text).replace(b'"', b'""')
 
-    rows, offset, has_escaped_row, unquoted_escape_row = [], 0, False, b""
+    rows: list[bytes] = []
+    offset, has_escaped_row, unquoted_escape_row, row_number = 0, False, b"", 0
     while (match := row_pattern.match(data, offset)) and "open" not in (match.lastgroup or ""):
         is_escaped = match.lastgroup in _ESCAPED_READINGS
         has_escaped_row |= is_escaped
@@ -66,9 +70,10 @@ def convert_backslash_escapes(
             unquoted_text = cell_pattern.sub(b"", match[0])
             if unquoted_text.count(b'"') == unquoted_text.count(b'\\"') > 0:
                 unquoted_escape_row = match[0]
+                row_number = 1 + sum(1 if b'"' in row else len(row.splitlines()) for row in rows)
         rows.append(cell_pattern.sub(convert_cell, match[0]) if is_escaped else match[0])
         offset = match.end()
-    evidence = EscapeEvidence(has_escaped_row, unquoted_escape_row)
+    evidence = EscapeEvidence(has_escaped_row, unquoted_escape_row, row_number)
     return ConvertedRows(b"".join(rows), data[offset:], evidence)
 
 
