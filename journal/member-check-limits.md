@@ -10,9 +10,9 @@
 | 35% of a file in cents | Make a tail shift a fault | Five tests fail: days with salaries or card testing are left out |
 | Days in cents in a single file | A run of whole numbers among decimals, in the row order of the sample, that is like the other rows when divided by 100, and that earlier jobs did not have | **Kept:** `tests/member/test_cent_blocks.py`. One day in 30 was found in 1,498 of 1,500 log-normal samples, and no block in 3,000 clean or sorted ones |
 | Other bad days in a single file | By reasoning only: without the decimals as evidence, a block is like a batch of salaries or one customer's rows, and a false fault keeps the whole member out. Leaving out only the block needs its exact counts, which the sample lacks | Open |
-| All-zero labels in a first job | Not tried. The file is the same as that of a bank without fraud | Open |
-| Random or offset labels with few or clustered fraud rows | Not tried. A lower limit would leave valid partitions out | Open |
-| A reordered repeat of a file without fraud | Not tried. It needs a digest of every cell | Open |
+| All-zero labels in a first job | No fix exists: the files are identical to a valid window whose newest day has no labels yet, which `LabelSequence` must use | Open |
+| Random or offset labels with few or clustered fraud rows | Test `label_signal` from 4 fraud rows instead of 8 | It finds 38 of 40 offsets with 6 fraud rows, but leaves out 6 of 100 valid days whose fraud rows share three columns, and 75 if those have a legitimate row's values. With 8 fraud rows, today's limit leaves out 3 and 65, which is open too |
+| A reordered repeat of a file without fraud | Search the new file for 64 sampled rows of the old one | It finds 20 of 20 repeats, but takes 13 of 20 windows with 1% new rows for repeats, and 5 with 3%. Untried: a digest of all rows, for which each read must parse every cell |
 | Findings give a chosen value's share to an eighth | Round to quarters | 15% unknown values give a finding, and 61% no fault, against the documented 25 and 60 points. Any exact threshold can be searched over several jobs |
 
 **Cost** of the kept changes: one number per column and job in the history. The search for cents takes 0.3 ms per numeric column

@@ -26,4 +26,5 @@
   As in 0.3.0, a file with a new name or row count can lose its labels unnoticed at a bank with late labels, if the hashes do not match:
   the job's columns or their values changed, or it had over 4,096 fraud rows. Such a rewrite also ends an earlier fault.
 - **Still open:** Other rows with the same path and row count are taken for a rewrite if the earlier fraud rows have left the source.
-  Both limits are in `tests/known_issues/test_label_counts.py`. The fix let some [wrong labels train](lost-labels-in-rewrites.md).
+  A sorted window's part without legitimate rows can be left out if its rows have few distinct values.
+  These limits are in `tests/known_issues/test_label_counts.py`. The fix let some [wrong labels train](lost-labels-in-rewrites.md).

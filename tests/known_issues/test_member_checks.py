@@ -45,6 +45,18 @@ def test_offset_labels_are_a_fault_with_few_fraud_rows(tmp_path):
     assert findings.get("label_signal")
 
 
+@mark_known_issue("label_signal counts the similar fraud rows of one card as independent")
+def test_days_whose_fraud_rows_belong_to_one_card_are_used(tmp_path):
+    def copy_card_columns(columns):
+        labels, names = columns["label"], ("age_days", "risk", "velocity")
+        return {name: np.where(labels, columns[name][~labels][0], columns[name]) for name in names}
+
+    bank = WindowBank(tmp_path, fraud_count=8)
+    bank.run_job()
+    for _ in range(5):
+        assert not bank.run_day(copy_card_columns, fraud_count=8).get("label_signal")
+
+
 @mark_known_issue("a reordered file is recognized only by its fraud rows")
 def test_reordered_file_without_fraud_has_no_new_rows(tmp_path):
     bank = WindowBank(tmp_path, day_count=1, fraud_count=0)

@@ -1,23 +1,23 @@
 """Rewritten files that train with wrong rows, or are left out with valid ones."""
 
+import numpy as np
 import pytest
 
 from tests.member import test_job_sequences
 from tests.member.support import ROW_COUNT, WindowBank, replace_column
-from tests.member.test_rewritten_labels import draw_days, export_files, set_labels
+from tests.member.test_rewritten_labels import export_files, set_labels
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="valid files have the same names and counts"
 )
 
 
-def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
+def test_case_file_whose_many_open_cases_are_all_confirmed_is_used(tmp_path):
     bank = WindowBank(tmp_path, day_count=0)
-    export_files(bank, tables := draw_days(bank), is_renamed=True)
-    table = bank.draw_table(fraud_count=0)
-    excess = set_labels(table, table["velocity"].to_numpy() >= 3)
-    export_files(bank, tables | {"day-4": excess}, is_renamed=True)
-    assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT
+    days = {f"day-{day}": bank.draw_table(fraud_count=0) for day in range(3)}
+    cases = bank.draw_table(fraud_count=ROW_COUNT)
+    export_files(bank, days | {"cases": set_labels(cases, np.arange(ROW_COUNT) >= 100)})
+    assert export_files(bank, days | {"cases": cases}) == 4 * ROW_COUNT
 
 
 def test_partly_repaired_first_export_in_cents_is_not_used(tmp_path):

@@ -21,8 +21,20 @@ def correct_file_to_no_fraud(directory, min_false_velocity):
     return bank.row_count
 
 
-def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path):
-    assert correct_file_to_no_fraud(tmp_path, math.inf) == 7 * ROW_COUNT
+@pytest.mark.parametrize("min_false_velocity", [3, math.inf])
+def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path, min_false_velocity):
+    assert correct_file_to_no_fraud(tmp_path, min_false_velocity) == 7 * ROW_COUNT
+
+
+@pytest.mark.parametrize("fraud_count", [150, 220, 290])
+def test_attack_that_loses_its_labels_is_not_used(tmp_path, fraud_count):
+    bank = WindowBank(tmp_path, day_count=5)
+    bank.add_day(fraud_count=0)
+    bank.add_day(fraud_count=fraud_count)
+    bank.run_job()
+    table = pq.ParquetFile(bank.paths[-1]).read()
+    pq.write_table(replace_column(table, "label", [False] * ROW_COUNT), bank.paths[-1])
+    assert bank.run_job()["label_rate"] and bank.row_count == 6 * ROW_COUNT
 
 
 @pytest.mark.parametrize(

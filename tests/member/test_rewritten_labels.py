@@ -1,4 +1,4 @@
-"""Rewritten files in which the same rows have wrong labels are left out."""
+"""Rewritten files in which the same rows change their labels."""
 
 import numpy as np
 import pyarrow as pa
@@ -107,3 +107,12 @@ def test_parts_of_an_unlabelled_window_stay_out_until_their_repair(tmp_path, par
         parts = {f"part-{start:05}": window.slice(start, part_size) for start in starts}
         row_count = export_files(bank, parts, is_renamed)
         assert row_count == 8000 if labelled_count else row_count <= 1000 * (day + 1)
+
+
+def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    export_files(bank, tables := draw_days(bank), is_renamed=True)
+    table = bank.draw_table(fraud_count=0)
+    excess = set_labels(table, table["velocity"].to_numpy() >= 3)
+    export_files(bank, tables | {"day-4": excess}, is_renamed=True)
+    assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT
