@@ -9,8 +9,9 @@
   within members, and an AUC of .545 against .611 with `sum_noise = 0` (.485 against .603 with `reference_fraction = 0`). Its batches have few distinct rows, so they count as short and lose weight.
   All members then weigh about the same in both classes, which removes the signal of a column that differs between members.
   Generated coarse tables whose members have one distribution lost at most .003.
-- **Still open.** Coarse columns: `tests/known_issues/test_coarse_columns.py`.
-- **Also open.** A burst of which no member has over 32 copies, or in a table without continuous inputs: `tests/known_issues/test_clipped_bursts.py`.
+- **Fix for coarse columns.** A batch loses weight only if it is shorter, relative to its request, than the weighted median batch. Neither one member nor a minority of the weight sets that limit.
+  `labour` has .609, and .604 with `reference_fraction = 0` (seeds 101-105). Tests: `tests/training/test_coarse_columns.py` and `test_short_batches.py`.
+- **Still open.** A burst of which no member has over 32 copies, or in a table without continuous inputs: `tests/known_issues/test_clipped_bursts.py`.
 
 | AUC before the fix, mean (worst) of five seeds, in one process | Default | `sum_noise = 0` |
 |---|---|---|
@@ -67,7 +68,6 @@ The run with .563 reached .86, but validation on the reference without the burst
   The fares stay at .857, and six other public tables change by -.001 to +.002 (three seeds). It has no effect with `reference_fraction = 0`.
   It was undone, because it lost .01 to .16 with [repeated step rows](repeated-step-rows.md) and [patterns that only members hold](coarse-member-patterns.md).
 - **A short batch keeps its weight.** `labour` has .607, and .600 with `reference_fraction = 0` (three seeds). But one member could then raise everyone's noise.
-  A limit relative to the other members' row weights is untried.
 
 **A test that passes only for its seed.** In `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise`, seeds 0 to 7 give .41 to .85
 against a limit of .5, so `tests/known_issues/test_false_pattern_seeds.py` shows the mean as an expected failure.

@@ -26,6 +26,27 @@ def compute_batch_sizes(
     return np.asarray(np.minimum(sizes, row_counts))
 
 
+def limit_short_batches(
+    class_weights: NDArray[np.float64],
+    batch_sizes: NDArray[np.int64],
+    requested_sizes: NDArray[np.float64],
+) -> NDArray[np.float64]:
+    """Return one class's weights, lowered for the batches that are shorter than the median batch.
+
+    Their rows would be heavier than the others, and the sum would need more noise. If most batches
+    are short, as with coarse columns, a limit at `requested_sizes` would equalize all weights.
+    """
+    ratios = (requested_sizes / batch_sizes.clip(1)).clip(1)
+    if np.count_nonzero(ratios > 1) < 2:
+        max_ratio = 1.0
+    else:  # No single member sets the limit, even with most of the weight.
+        order = ratios.argsort()
+        index = class_weights[order].cumsum().searchsorted(class_weights.sum() / 2)
+        max_ratio = ratios[order[min(int(index), len(order) - 2)]]
+    limited_weights = max_ratio * class_weights * batch_sizes / requested_sizes.clip(1e-30)
+    return np.where(ratios > max_ratio, limited_weights, class_weights)
+
+
 class BatchSelector:
     """Selects from one class of one member's sample, which is in random order."""
 

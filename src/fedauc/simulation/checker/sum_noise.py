@@ -43,12 +43,21 @@ def limit_short_batches(
     round_rows: tuple[int, int],
     member_count: int,
 ) -> NDArray[np.float64]:
-    """Return `class_weights`, lowered for a noisy class's batches below the requested size."""
+    """Return `class_weights`, lowered for a noisy class's batches shorter than the median."""
     totals = np.array(BROADCAST_HEADER.unpack_from(broadcast)[2:4])
     shares = np.where(totals > 0, class_weights / totals.clip(1e-30), 1 / member_count)
     sizes = np.minimum((shares * round_rows).clip(MIN_GROUP_ROWS, MAX_BATCH_ROWS), class_weights)
-    is_short = (batch_sizes < sizes) & (np.array(decode_row_deviations(broadcast)) > 0)
-    return np.where(is_short, class_weights * batch_sizes / sizes.clip(1e-30), class_weights)
+    ratios = (sizes / batch_sizes.clip(1)).clip(1)
+    limits = np.array(list(map(_compute_ratio_limit, ratios.T, class_weights.T)))
+    is_short = (ratios > limits) & (np.array(decode_row_deviations(broadcast)) > 0)
+    limited_weights = limits * class_weights * batch_sizes / sizes.clip(1e-30)
+    return np.where(is_short, limited_weights, class_weights)
+
+
+def _compute_ratio_limit(ratios: NDArray[np.float64], weights: NDArray[np.float64]) -> float:
+    """Return the weighted median of `ratios`, but at most the second largest, or 1 without one."""
+    median = min(ratio for ratio in {1, *ratios} if weights @ (ratios > ratio) <= weights.sum() / 2)
+    return float(min(median, sorted([1, *ratios])[-2]))
 
 
 @dataclass(frozen=True)

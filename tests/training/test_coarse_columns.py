@@ -1,4 +1,4 @@
-"""In a table of few coarse columns, the signal is the rows' frequencies, which clipping removes."""
+"""In a table of few coarse columns, the signal is the rows' frequencies, which the sums keep."""
 
 import numpy as np
 import pytest
@@ -39,7 +39,6 @@ def measure_auc(consortium, **options):
     return last.metrics.auc
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sums lack the rows' frequencies")
 @pytest.mark.parametrize("reference_fraction", [0, 0.5])
 def test_clipping_costs_little_auc_with_few_coarse_columns(reference_fraction):
     losses = []
