@@ -19,6 +19,9 @@ class Timeouts:
     health_interval_seconds: float = 0.25
 
     handshake_seconds: float = 20.0
+    # After this silence in a handshake, a client probes the server with the second timeout.
+    handshake_silence_seconds: float = 4.0
+    probe_seconds: float = 1.0
     eviction_age_seconds: float = 3.0  # Of an unauthenticated connection, if a listener is full.
 
     progress_wait_seconds: float = 0.5  # The leader holds a `GetProgress` for this long at most.

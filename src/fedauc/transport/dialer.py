@@ -4,6 +4,7 @@ import asyncio
 import base64
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from typing import cast
 from urllib.parse import SplitResult, unquote, urlsplit
@@ -13,6 +14,7 @@ import aiohappyeyeballs
 NEXT_ADDRESS_DELAY_SECONDS = 0.25
 TLS_SHUTDOWN_TIMEOUT_SECONDS = 5.0
 MAX_PROXY_RESPONSE_BYTES = 64 * 1024
+FATAL_TLS_ALERT = bytes.fromhex("15 0303 0002 02 28")
 
 
 def format_address(host: str, port: int) -> str:
@@ -20,28 +22,26 @@ def format_address(host: str, port: int) -> str:
 
 
 async def open_tls_stream(
-    protocol: asyncio.Protocol, host: str, port: int, context: ssl.SSLContext, proxy: str | None
+    protocol: asyncio.Protocol,
+    host: str,
+    port: int,
+    context: ssl.SSLContext,
+    proxy: str | None,
+    on_request: Callable[[socket.socket], None],
 ) -> None:
-    """Connect `protocol`. Raises `OSError`."""
-    loop = asyncio.get_running_loop()
+    """Connect `protocol`. Raises `OSError`.
+
+    `on_request` gets the TCP socket before the request to the proxy, and before that to the server.
+    """
+    stream = await _open_socket(host, port, proxy)
+    on_request(stream)
     if proxy is None:
-        await _complete_handshake(protocol, await _open_socket(host, port), host, context)
+        await _complete_handshake(protocol, stream, host, context)
         return
-    url = urlsplit(proxy)
-    assert url.hostname and url.port
-    is_secure = url.scheme == "https"
-    tunnel, response = await loop.create_connection(
-        _ProxyResponse,
-        sock=await _open_socket(url.hostname, url.port),
-        ssl=is_secure or None,
-        server_hostname=url.hostname if is_secure else None,
-    )
+    tunnel, _ = await _open_tunnel(stream, host, port, proxy)
     try:
-        tunnel.write(_encode_tunnel_request(format_address(host, port), url))
-        status_line = await response.status_line
-        if not status_line.partition(" ")[2].startswith("2"):
-            raise ConnectionError(f"the proxy answered {status_line[:100]!r}")
-        transport = await loop.start_tls(
+        on_request(stream)
+        transport = await asyncio.get_running_loop().start_tls(
             tunnel,
             protocol,
             context,
@@ -52,6 +52,46 @@ async def open_tls_stream(
         tunnel.abort()
         raise
     protocol.connection_made(cast(asyncio.Transport, transport))
+
+
+async def probe_server(host: str, port: int, proxy: str | None) -> None:
+    """Return once the server's process has closed a new connection. Raises `OSError`.
+
+    This costs neither side a signature or a certificate's bytes.
+    """
+    stream = await _open_socket(host, port, proxy)
+    if proxy is None:
+        loop = asyncio.get_running_loop()
+        transport, protocol = await loop.create_connection(_ClosureWaiter, sock=stream)
+    else:
+        transport, protocol = await _open_tunnel(stream, host, port, proxy)
+    try:
+        transport.write(FATAL_TLS_ALERT)
+        await protocol.closed.wait()
+    finally:
+        transport.abort()
+
+
+async def _open_tunnel(
+    stream: socket.socket, host: str, port: int, proxy: str
+) -> tuple[asyncio.Transport, "_ClosureWaiter"]:
+    url = urlsplit(proxy)
+    is_secure = url.scheme == "https"
+    tunnel, response = await asyncio.get_running_loop().create_connection(
+        _ProxyResponse,
+        sock=stream,
+        ssl=is_secure or None,
+        server_hostname=url.hostname if is_secure else None,
+    )
+    try:
+        tunnel.write(_encode_tunnel_request(format_address(host, port), url))
+        status_line = await response.status_line
+        if not status_line.partition(" ")[2].startswith("2"):
+            raise ConnectionError(f"the proxy answered {status_line[:100]!r}")
+    except BaseException:
+        tunnel.abort()
+        raise
+    return tunnel, response
 
 
 async def _complete_handshake(
@@ -77,8 +117,12 @@ async def _complete_handshake(
     handshake.result()
 
 
-async def _open_socket(host: str, port: int) -> socket.socket:
+async def _open_socket(host: str, port: int, proxy: str | None) -> socket.socket:
     """Try the addresses of `host` concurrently, so that one that drops packets hides no other."""
+    if proxy is not None:
+        url = urlsplit(proxy)
+        assert url.hostname and url.port
+        host, port = url.hostname, url.port
     addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     return await aiohappyeyeballs.start_connection(
         addresses, happy_eyeballs_delay=NEXT_ADDRESS_DELAY_SECONDS
@@ -93,10 +137,19 @@ def _encode_tunnel_request(address: str, proxy_url: SplitResult) -> bytes:
     return "\r\n".join([*lines, "", ""]).encode()
 
 
-class _ProxyResponse(asyncio.Protocol):
+class _ClosureWaiter(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.closed = asyncio.Event()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.closed.set()
+
+
+class _ProxyResponse(_ClosureWaiter):
     """Resolves `status_line` at the end of the headers, or to "" if they never end."""
 
     def __init__(self) -> None:
+        super().__init__()
         self.status_line: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._data = b""
 
@@ -108,6 +161,7 @@ class _ProxyResponse(asyncio.Protocol):
             self._resolve_status("")
 
     def connection_lost(self, error: Exception | None) -> None:
+        super().connection_lost(error)
         self._resolve_status("")
 
     def _resolve_status(self, status_line: str) -> None:

@@ -10,6 +10,7 @@
 - A member's connection rate is bounded, so reconnecting does not reset its message rate limit.
 - A maintained connection that stalls is replaced only once a new one works. That distinguishes a
   connection that drops bytes from a server that is busy, which completes no handshake either.
+  The same fault can drop the new handshake, so only those dials have a `HandshakeWatchdog`.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from fedauc.pki.revocation_list import RevocationList
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
+from fedauc.transport.handshake_watchdog import HandshakeWatchdog
 from fedauc.transport.link import Link
 from fedauc.transport.listener import Listener, bind_socket
 
@@ -65,6 +67,10 @@ logger = logging.getLogger(__name__)
 
 class TransportError(FedaucError):
     """A connection could not be established."""
+
+
+class HandshakeLostError(TransportError):
+    """A handshake stayed silent, although the server answered on a newer connection."""
 
 
 class CredentialsRejectedError(TransportError):
@@ -188,10 +194,12 @@ async def connect(
     host_serial: int | None = None,
     link: Link | None = None,
     path: str = "/",
+    may_probe: bool = False,
 ) -> Connection:
     """Connect to replica `replica_id`, through the HTTP proxy at the URL `proxy` if given.
 
     With `host_serial`, the server is instead that replica's worker host with that certificate.
+    With `may_probe`, a `HandshakeWatchdog` can end the attempt early with `HandshakeLostError`.
     """
     address = format_address(host, port)
     prefix = f"replica {replica_id} at {address}"
@@ -207,15 +215,24 @@ async def connect(
     )
     own_identity = credentials.identity
     connection.own_serial = own_identity.serial
+    watchdog, watchdog_task = HandshakeWatchdog(host, port, proxy), None
     try:
-        async with asyncio.timeout(TIMEOUTS.handshake_seconds):
-            await open_tls_stream(connection, host, port, credentials.get_client_context(), proxy)
+        async with asyncio.timeout(TIMEOUTS.handshake_seconds) as timeout:
+            if may_probe:
+                watchdog_task = asyncio.create_task(watchdog.expire_when_lost(timeout))
+            context = credentials.get_client_context()
+            await open_tls_stream(connection, host, port, context, proxy, watchdog.record_request)
             failure = await connection.established
     except BaseException as error:
         connection.abort("the client abandoned the connection attempt")
+        if isinstance(error, TimeoutError) and watchdog.is_lost:
+            raise HandshakeLostError(f"{prefix}: the handshake's packets were lost") from error
         if isinstance(error, OSError):
             raise TransportError(f"{prefix} {_describe_failure(error)}") from error
         raise
+    finally:
+        if watchdog_task:
+            watchdog_task.cancel()
     if failure == _REFUSAL_PREFIX + _describe_revocation(own_identity):
         raise CertificateRevokedError(f"{prefix} {failure}", own_identity.serial)
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
@@ -263,7 +280,7 @@ async def maintain_connection(
             raise RefusedError("the previous connection has resumed")
         accept_replacement(connection)
 
-    backoff_seconds = MIN_BACKOFF_SECONDS
+    backoff_seconds, may_probe = MIN_BACKOFF_SECONDS, False
     try:
         while True:
             try:
@@ -278,8 +295,14 @@ async def maintain_connection(
                     host_serial,
                     link,
                     path,
+                    may_probe and current is not None and current.is_stalled,
                 )
+                may_probe = True
             except TransportError as error:
+                # Any other failure shows that the path works, and may precede a handshake storm.
+                may_probe &= isinstance(error.__cause__, TimeoutError)
+                # A proxy may answer probes for a busy server.
+                may_probe &= not isinstance(error, HandshakeLostError)
                 if isinstance(error, CertificateRevokedError):
                     on_revocation(error.serial)
                 if on_error is not None and not is_connected():
