@@ -29,4 +29,8 @@ def test_job_finishes_whatever_one_member_sends(mutations_by_round):
             sender.send(decode_member_message(data))
         system.send_updates(range(1, 6))
         system.run_until_idle(60)
+    assert len(system.list_records()) == 3
+    for _ in range(3 - system.count_steps()):  # The sender's absence can defer a round.
+        system.send_updates(range(1, 6))
+        system.run_until_idle(60)
     assert system.get_status().job.state == "finished"

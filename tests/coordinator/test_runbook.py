@@ -123,7 +123,7 @@ def test_member_joins_a_running_job_once_its_file_exists(runbook, tmp_path, monk
 
 def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
     kept_digests = runbook.run_job()
-    runbook.wait_for_version(range(3), 5)
+    runbook.wait_for_version(range(3), len(kept_digests))
     shutil.copytree(runbook.directories[0], tmp_path / "backup")
     runbook.run_command("verify", tmp_path / "backup")
     runbook.client.revoke([1])  # An entry that the backup lacks.
@@ -137,7 +137,7 @@ def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
         runbook.run_command("recover", runbook.directories[replica_id], "--yes")
     for replica_id in (0, 1):
         runbook.start_replica(replica_id)
-    runbook.wait_for_version([0, 1], 5)
+    runbook.wait_for_version([0, 1], len(kept_digests))
     runbook.start_replica(2)
     runbook.run_job()
     runbook.wait_for_version(range(3), 10)

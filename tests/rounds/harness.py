@@ -279,13 +279,13 @@ class System:
             ):
                 return
 
-    def start_job(self, **settings):
+    def start_job(self, hidden_sizes=(4,), **settings):
         features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
         chunks = encode_holdout_chunks(features, np.arange(250) < 50)
         for chunk in chunks:
             self.coordinator.propose_record(ChunkStored(chunk))
         self.run_until_idle()
-        spec = JobSpec(model=ModelSettings(hidden_sizes=(4,)), **settings)
+        spec = JobSpec(model=ModelSettings(hidden_sizes=hidden_sizes), **settings)
         digests = [compute_digest(chunk) for chunk in chunks]
         request = SubmitJob(
             "request",
@@ -305,6 +305,12 @@ class System:
             if member_indexes is None or member.index in member_indexes:
                 member.send_update()
         self.run_until_idle()
+
+    def count_steps(self):
+        """Return the count of versions that opened both classes' sums."""
+        snapshots = [record.snapshot for record in self.list_records()]
+        coefficients = [np.frombuffer(item.coefficients, np.float32) for item in snapshots]
+        return sum(values.reshape(-1, 2).any(axis=0).all() for values in coefficients)
 
     def list_records(self, record_type=VersionCommitted):
         records = map(decode_record, self.log.entries[: self.log.commit_index])

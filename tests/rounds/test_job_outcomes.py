@@ -78,9 +78,9 @@ def test_job_fails_if_the_holders_of_most_rows_send_few_of_them(row_counts, has_
 def test_equal_generous_ceilings_do_not_make_small_members_look_depleted(row_counts):
     system = System(row_counts)
     set_ceilings(system, (100_000, 1_000_000))
-    system.start_job(rounds=2)  # The first has no noise for so few rows, so it takes no step.
-    system.send_updates()
-    system.send_updates()
+    system.start_job(rounds=2)  # The first has no noise for so few rows, so it is repeated.
+    for _ in range(3):
+        system.send_updates()
     assert system.get_status().job.state == "finished"
     system.start_job(rounds=1)  # Its noise follows the first job's row counts.
     system.send_updates()

@@ -62,7 +62,8 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
         ingest.handle_coordinator_message(SetRoster([hostile_member.name], set()))
     system.start_job(rounds=ROUND_COUNT)
     length = honest_member.compute_update().gradients.shape[1]
-    for _ in range(ROUND_COUNT):
+    while system.count_steps() < ROUND_COUNT:
+        version_count = len(system.list_records()) + 1
         for _ in range(3):
             leader_messages, upload = draw_messages(random, honest_member, length)
             for ingests, sequence in (
@@ -78,5 +79,6 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
                             system.run_until_idle()
         system.send_updates(range(1, 6))
         system.run_until_idle(60)
+        assert len(system.list_records()) == version_count
     assert system.get_status().job.state == "finished"
-    assert {outcome.update_count for outcome in get_outcomes(system)[1:]} == {ROUND_COUNT}
+    assert {outcome.update_count for outcome in get_outcomes(system)[1:]} == {version_count}

@@ -78,7 +78,8 @@ def test_regularization_leaves_a_relu_network_able_to_learn_from_40_fraud_rows()
 def test_member_does_not_report_during_its_outage():
     settings = TrainingSettings(rounds=7, model=MODEL)
     results = run_rounds(create_consortium(), settings, outages={3: range(2, 5)})
-    assert [result.version for result in results if 3 in result.member_indexes] == [1, 2, 6, 7]
+    versions = [result.version for result in results if 3 in result.member_indexes]
+    assert versions == [1, 2, 6, 7, 8]  # The outage defers one round, which is repeated.
 
 
 def test_scores_stay_on_the_grid_after_a_start_near_its_edge():
