@@ -74,10 +74,13 @@ def test_sum_that_is_one_members_gradient_is_not_opened():
 @expect_failure(reason="masks of 20 bits hide a gradient statistically, not perfectly")
 def test_masked_gradients_are_uniformly_distributed():
     system = System()
-    system.start_job()
+    system.start_job(hidden_sizes=(1024,))
     for _ in range(10):
         system.send_updates()
     length = len(system.list_records()[0].snapshot.aggregate) // 8
-    views = [admit_leader_payload(item.payload, 0, length) for item in system.members[1].updates]
+    views = [
+        admit_leader_payload(item.payload, 0, length, item.helper_key)
+        for item in system.members[1].updates
+    ]
     values = np.concatenate([view.share.get_gradient(0) for view in views])
     assert kstest(values / 2**32, "uniform").pvalue > 1e-6

@@ -7,7 +7,13 @@ from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.masking.plan import Route, create_plan
 from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_vectors
 from fedauc.masking.shares import ShareReducer, TermKind
-from fedauc.masking.streams import MAX_NOISE, KeyPair, MaskStream, expand_product_noise
+from fedauc.masking.streams import (
+    MAX_NOISE,
+    MIN_PACKED_LENGTH,
+    KeyPair,
+    MaskStream,
+    expand_product_noise,
+)
 from fedauc.masking.summaries import HEADER_DTYPE
 
 RANDOM_COUNT = 14
@@ -46,7 +52,7 @@ def check_range(values, generator):
     )
     holder.open_round(5, vectors)
     leader = LeaderAggregator(EpochMembers(1), 5, UpdateCodec(len(values), (1, 1)), vectors)
-    key_fields = Route.LEADER, stream.compute_key_tag(), member.public_key
+    key_fields = Route.LEADER, stream.compute_key_tag(holder.key_pair.public_key), member.public_key
     headers = np.array([(0, (64, 0), (64, 0), (1, 0), *key_fields)], HEADER_DTYPE)
     keys = leader.add_updates(np.arange(1), headers, None, compute_products(masked, vectors))
     assert not any(map(len, leader.check_updates()))
@@ -109,3 +115,10 @@ def test_values_that_wrap_around_fail_the_range_check(values):
     generator = np.random.default_rng(0)
     padded = np.pad(values, (0, 500 - len(values)))
     assert not any(check_range(padded, generator) for _ in range(50))
+
+
+@pytest.mark.parametrize("length", [2, 17, 81, 289, MIN_PACKED_LENGTH - 1, MIN_PACKED_LENGTH])
+def test_wrong_mask_of_any_length_fails_the_range_check(length):
+    generator, stream = np.random.default_rng(0), MaskStream(bytes(32))
+    masks = np.array([stream.expand_gradient_mask(version, 0, length) for version in range(51)])
+    assert not any(check_range(values, generator) for values in np.diff(masks, axis=0))

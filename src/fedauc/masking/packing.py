@@ -4,6 +4,8 @@ uint16[length]         the low 16 bits
 uint8[ceil(length/2)]  the next 4 bits: those of the first half in the low nibbles
 uint32                 overflow_count
 uint32[overflow_count] the indexes of the values that need more bits, and then those values
+
+A gradient below `MIN_PACKED_LENGTH` is a plain uint32[length].
 """
 
 from typing import NamedTuple
@@ -11,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.masking.streams import MASK_BITS, Ring
+from fedauc.masking.streams import MASK_BITS, MIN_PACKED_LENGTH, Ring
 
 
 class PackedValues(NamedTuple):
@@ -31,7 +33,19 @@ class PackedValues(NamedTuple):
         return values
 
 
+class PlainValues(NamedTuple):
+    values: Ring  # A view into a payload, which may be unaligned.
+
+    def unpack_values(self) -> Ring:
+        return self.values.copy()
+
+
+EncodedValues = PackedValues | PlainValues
+
+
 def pack_values(values: Ring) -> list[bytes | memoryview]:
+    if len(values) < MIN_PACKED_LENGTH:
+        return [values.tobytes()]
     high_bits, half_length = (values >> 16).astype(np.uint8), (len(values) + 1) // 2
     overflows = bytes(4)
     if values.max() >> MASK_BITS:
@@ -42,8 +56,10 @@ def pack_values(values: Ring) -> list[bytes | memoryview]:
     return [values.astype(np.uint16).data, high_bits[:half_length].data, overflows]
 
 
-def read_packed_values(data: bytes, offset: int, length: int) -> tuple[PackedValues, int]:
+def read_packed_values(data: bytes, offset: int, length: int) -> tuple[EncodedValues, int]:
     """Also return the offset of the next field. Raises `ValueError` if `data` is malformed."""
+    if length < MIN_PACKED_LENGTH:
+        return PlainValues(np.frombuffer(data, np.uint32, length, offset)), offset + 4 * length
     low_bits = np.frombuffer(data, np.uint16, length, offset)
     nibbles = np.frombuffer(data, np.uint8, (length + 1) // 2, offset + low_bits.nbytes)
     offset += low_bits.nbytes + nibbles.nbytes + 4

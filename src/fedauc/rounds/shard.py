@@ -101,12 +101,12 @@ class Shard:
         for reducer in self._reducers:
             reducer.end_round()
 
-    def offer_update(self, member_index: int, update: HeldUpdate) -> None:
+    def offer_update(self, member_index: int, update: HeldUpdate, helper_key: bytes) -> None:
         """Add `update` to the open round, unless the member already has one on the same route."""
         if update.payload is None:
             return
         length = self._reducers[0].encoded_length
-        payload = admit_leader_payload(update.payload, update.base_version, length)
+        payload = admit_leader_payload(update.payload, update.base_version, length, helper_key)
         if member_index not in self._reducers[payload.route].shares:
             self._unreported[payload.route].setdefault(member_index, (update.digest, payload))
 

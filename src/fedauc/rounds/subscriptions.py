@@ -157,7 +157,7 @@ class Subscriptions:
             ):
                 continue
             try:
-                shard.offer_update(member_index, update)
+                shard.offer_update(member_index, update, key.public_key)
             except MalformedUpdateError as error:
                 shard.report_refusal(link.name, str(error))
                 self._send_reply(link, _create_receipt(update, "malformed", str(error)))

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.codec import UpdateCodec
-from fedauc.masking.packing import PackedValues, pack_values, read_packed_values
+from fedauc.masking.packing import EncodedValues, pack_values, read_packed_values
 from fedauc.masking.plan import Route
 from fedauc.masking.shares import MaskShare, TermKind, UpdateShare, get_term_kinds
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStream, Ring
@@ -69,8 +69,8 @@ class Masker:
         )
 
     def _encode_header(self, update: LocalUpdate, route: Route, key: bytes) -> bytes:
-        key_fields = KEY_FIELDS.pack(route, self._streams[route].compute_key_tag(), key)
-        return update.encode_header(FORMAT_VERSION) + key_fields
+        key_tag = self._streams[route].compute_key_tag(self._helper_key)
+        return update.encode_header(FORMAT_VERSION) + KEY_FIELDS.pack(route, key_tag, key)
 
     def _mask_values(
         self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float], route: Route
@@ -99,7 +99,7 @@ class MaskedValues:
     """An `UpdateShare` of views into an admitted payload. The dictionaries are by class index."""
 
     term_kinds: list[int]
-    gradients: dict[int, PackedValues]
+    gradients: dict[int, EncodedValues]
     histograms: dict[int, NDArray[np.uint8]]
 
     def get_gradient(self, class_index: int) -> Ring:
@@ -117,7 +117,9 @@ class LeaderPayload:
     share: UpdateShare
 
 
-def admit_leader_payload(payload: bytes, version: int, encoded_length: int) -> LeaderPayload:
+def admit_leader_payload(
+    payload: bytes, version: int, encoded_length: int, helper_key: bytes
+) -> LeaderPayload:
     """Check everything that is not masked, or raise `MalformedUpdateError`."""
     kinds, score_counts, route, key_tag, key = _admit_masked_header(payload)
     code_counts = [
@@ -130,8 +132,8 @@ def admit_leader_payload(payload: bytes, version: int, encoded_length: int) -> L
         share = _admit_values(payload, end, kinds, encoded_length)
     else:
         _require_size(payload, end)
-        if (stream := MaskStream(key)).compute_key_tag() != key_tag:
-            raise MalformedUpdateError("the payload's key does not match its key_tag")
+        if (stream := MaskStream(key)).compute_key_tag(helper_key) != key_tag:
+            raise MalformedUpdateError("the payload's key_tag is of another key or epoch")
         share = MaskShare(kinds, stream, version, encoded_length)
     for count in code_counts:
         admit_score_codes(np.frombuffer(payload, np.int16, count, offset))
