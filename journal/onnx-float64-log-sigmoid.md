@@ -1,0 +1,7 @@
+# The export refuses LogSigmoid in float64
+
+- **Found by:** an independent model tester.
+- **Symptom:** `export` fails with `Could not find an implementation for Softplus`. The graph of release 0.3.0 was within 1e-6 of `predict`.
+- **Cause:** `_ExactOperatorMode` replaces `log_sigmoid` by `softplus`, which ONNX Runtime 1.32 does not implement for float64.
+- **Fix:** None yet.
+- **Test:** `tests/known_issues/test_onnx_export_gaps.py`.

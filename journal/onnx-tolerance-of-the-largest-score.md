@@ -1,0 +1,8 @@
+# A few large scores disable the verification of a module's graph
+
+- **Found by:** an independent model tester.
+- **Symptom:** A module had an in-place ReLU on a view, and the input `x / (abs(y) + 1e-8)`. With 1% of `y` missing, the export
+  succeeded, and 12,763 of 12,800 scores differed, by 0.57 in the median. The earlier check of modified views refused it.
+- **Cause:** `verify_module_graph` allows every row four times the largest rounding error of any row.
+- **Fix:** None yet.
+- **Test:** `tests/known_issues/test_onnx_export_gaps.py`.
