@@ -23,6 +23,20 @@ def create_two_output_network(input_width):
     return torch.nn.Linear(input_width, 2)
 
 
+class FloorNetwork(torch.nn.Linear):
+    def __init__(self, input_width):
+        super().__init__(input_width, 1)
+
+    def forward(self, rows):
+        return super().forward(rows) // 0.05
+
+
+def test_operation_without_a_derivative_raises_a_model_error():
+    model = create_model(ModelSettings(module=f"{__name__}:FloorNetwork"), 3)
+    with pytest.raises(ModelError, match=r"gradient of model\.module.*rounding_mode"):
+        model.compute_gradient(model.initialize_weights(0), np.ones((2, 3), np.float32), np.tanh)
+
+
 def test_numpy_network_and_equal_torch_module_give_equal_scores_and_gradients():
     numpy_model = create_model(ModelSettings(hidden_sizes=(5,)), 3)
     torch_model = create_model(ModelSettings(module=f"{__name__}:create_relu_network"), 3)

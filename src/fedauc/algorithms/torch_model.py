@@ -37,7 +37,7 @@ _PROBE_ROW_COUNT = 16
 _PROBE_TOLERANCE = 1e-4  # A buffer's last digits depend on the processor.
 _WIDE_DTYPES = {torch.float32: torch.float64, torch.complex64: torch.complex128}
 _ROUNDING_TOLERANCE = 1e-3  # Between the float32 and the float64 score of a row.
-_MODULE_ERRORS = RuntimeError, TypeError, AttributeError, LookupError, ValueError, AssertionError
+MODULE_ERRORS = RuntimeError, TypeError, AttributeError, LookupError, ValueError, AssertionError
 _lock = threading.RLock()  # A pass replaces a module's parameters and hooks, and the thread count.
 
 
@@ -118,7 +118,7 @@ class TorchModel(Model):
             scores = self._compute_probe_scores(*probe)
             self.module = self._create_module(seed=0)
             repeated_scores = self._compute_probe_scores(*probe)
-        except _MODULE_ERRORS as error:
+        except MODULE_ERRORS as error:
             raise ModelError(
                 f"the module from {factory_name} must map float32 [row_count, {input_width}] "
                 f"to one score per row: {error}"
@@ -184,7 +184,7 @@ class TorchModel(Model):
         # A scale or a probability needs values from 0 to 1.
         choices: list[Any] = [(values, np.tanh(np.abs(values))) for values in (weights, rows)]
         for probe in product(*choices):
-            with suppress(*_MODULE_ERRORS):
+            with suppress(*MODULE_ERRORS):
                 if np.isfinite(compute_precise_scores(self, *probe)).all():
                     return probe[0], probe[1]
         return None
@@ -258,9 +258,15 @@ class _ModuleJacobian(Jacobian):
 
     @_use_one_thread()
     def sum_gradients(self, coefficients: FloatArray) -> FloatArray:
-        (gradient,) = torch.autograd.grad(
-            self._output, self._vector, torch.tensor(coefficients), retain_graph=True
-        )
+        try:
+            (gradient,) = torch.autograd.grad(
+                self._output, self._vector, torch.tensor(coefficients), retain_graph=True
+            )
+        except RuntimeError as error:
+            message = f"PyTorch cannot compute the gradient of model.module: {error}"
+            if "floor_divide" in message:
+                message += '; replace `a // b` by torch.div(a, b, rounding_mode="floor")'
+            raise ModelError(message) from error
         return gradient.numpy()
 
     def iterate_factor_roots(
