@@ -18,5 +18,8 @@
   | 2,000 rows | 32 ms | 40 ms | 8 ms | 21 ms |
   | 2,000 rows in swapped case | 32 ms | 29 ms | 22 ms | 153 ms |
 
+  An independent model tester measured higher costs. With one column of upper-case Cyrillic merchants, 31,000 rows take 3.2 to 5.2 s of CPU
+  time, against 0.20 to 0.38 s before. Loading takes 0.5 to 0.6 s, against 0.1 s. Four public multi-script columns loaded in 6.3 s, against 0.2 s (one run).
+
 - **Still open** (`tests/known_issues/test_reading_and_export.py`): compatibility forms that no listed value has, because each of the
   thousands would need a loop, and text that is neither NFC nor NFD.

@@ -61,6 +61,24 @@ def test_onnx_equals_predict_for_codes_of_a_decimal_column(tmp_path):
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({"mcc": codes}))
 
 
+@pytest.mark.parametrize("is_public", [False, True])
+@pytest.mark.parametrize(
+    "codes",
+    [
+        [f"{37 * index:018d}" for index in range(-5, 145)],
+        [f"{100 * index:040d}" for index in range(150)],
+        [f"{(6 * 10**15 + 37) * index:,}".replace(",", " ") for index in range(150)],
+        [f"{(10**22 + 37) * index:,}" for index in range(150)],
+        [f"{index // 10:02d},{index % 10}" for index in range(150)] + [f"T{i}" for i in range(200)],
+        [f"{1000 * index:,}.5" for index in range(150)] + [f"T{i}" for i in range(200)],
+    ],
+)
+def test_onnx_matches_any_count_of_leading_zeros_and_groups(tmp_path, codes, is_public):
+    model = fit_model(tmp_path, "merchant_id", codes * 10, public=("merchant_id",) * is_public)
+    table = pa.table({"merchant_id": [zeros + c for c in codes for zeros in ("", "0", "0" * 21)]})
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, table)
+
+
 def test_decimal_zero_has_the_hash_of_zero():
     assert hash_value("0E-10") == hash_value("0")
 

@@ -7,7 +7,6 @@ A node costs microseconds whatever its size, so each step takes all columns at o
 one column per table row.
 """
 
-import re
 from itertools import accumulate
 from unicodedata import normalize
 
@@ -21,6 +20,7 @@ from fedauc.client.onnx_spellings import (
     fold_characters,
     fold_sharp_s,
     strip_decimal_zeros,
+    strip_leading_zeros,
     strip_padding,
 )
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
@@ -34,6 +34,7 @@ from fedauc.data.spellings import (
 )
 
 _CASE_CHANGES = str, str.lower, str.upper, str.title
+_MAX_LISTED_WIDTH = 16  # A code that is padded to more digits needs `strip_leading_zeros`.
 
 Blocks = dict[str, list[int]]  # Float32 matrices, each with the input index of every row.
 
@@ -173,16 +174,12 @@ def _add_listed_indexes(builder: GraphBuilder, feature: CategoricalFeature, text
     expand_code = feature.get_matcher().expand_code
     exact_indexes = {s: matcher.find_index(expand_code(s)) for s in sorted(spellings)}
     indexes = _map_texts(builder, feature.column, exact_indexes)
-    lookup_indexes = {
-        spelling: index
-        for key, index in matcher.indexes_by_key.items()
-        if index >= category_count
-        for spelling in _list_zero_paddings(key)
-    }
+    lookup_indexes = {key: i for key, i in matcher.indexes_by_key.items() if i >= category_count}
 
     def match_keys() -> str:
         folded = fold_characters(builder, text, lookup_indexes, spellings)
-        return _map_texts(builder, strip_decimal_zeros(builder, folded), lookup_indexes)
+        stripped = strip_leading_zeros(builder, strip_decimal_zeros(builder, folded))
+        return _map_texts(builder, stripped, lookup_indexes)
 
     if lookup_indexes:
         indexes = builder.replace_negative_lazily(indexes, match_keys)
@@ -233,12 +230,7 @@ def _add_categorical_feature(
 def _list_spellings(value: str) -> list[str]:
     if value == MISSING_CATEGORY:
         return [change(text) for text in MISSING_SPELLINGS for change in _CASE_CHANGES]
-    if (digits := compute_key(value)).isdecimal():
-        return [value, digits + ".0", *_list_zero_paddings(digits)]
+    if (digits := compute_key(value)).isdecimal() and digits.isascii():
+        return [value, digits + ".0", *map(digits.zfill, range(_MAX_LISTED_WIDTH + 1))]
     texts = value, value.strip(), normalize("NFC", value.strip()), normalize("NFD", value.strip())
     return [change(text) for text in texts for change in _CASE_CHANGES]
-
-
-def _list_zero_paddings(key: str) -> list[str]:
-    is_code = re.fullmatch(CODE_NUMBER, key, re.ASCII)
-    return list(map(key.zfill, range(1, 17))) if is_code else [key]

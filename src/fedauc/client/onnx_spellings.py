@@ -17,16 +17,13 @@ from fedauc.data.spellings import (
 )
 from fedauc.data.value_digests import MAX_SHARP_S_COUNT
 
-_MAX_GROUP_COUNT = 5  # A float64 holds every integer of 15 digits.
 _MAX_LOOP_WIDTH = 12
 _GROUP_SEPARATORS = ",' "
 # Unicode reserves these noncharacters for internal use. They anchor a replacement in a text.
 _START, _END = "\ufdd0", "\ufdd1"
 _ZERO_CODE = r"0[eE][+-]0*\d\d?"  # The text of a decimal zero, such as `0E-10`.
 _SPACES = r"[ \t\r\n]*"
-_GROUPED_CODE = (
-    rf"-?[1-9]\d{{0,2}}(?:[{_GROUP_SEPARATORS}]\d{{3}}){{1,{_MAX_GROUP_COUNT - 1}}}(?:\.0+)?"
-)
+_GROUPED_NUMBER = rf"-?[1-9]\d{{0,2}}(?:[{_GROUP_SEPARATORS}]\d{{3}})+(?:\.\d+)?"
 # Only integers: the exponent is at least the count of significant decimals.
 _EXPONENT_CODE = "|".join(
     rf"-?[1-9](?:\.{decimals})?[eE]\+0*{exponent}"
@@ -60,20 +57,21 @@ def strip_padding(builder: GraphBuilder, columns: list[str]) -> dict[str, str]:
 
 
 def add_plain_codes(builder: GraphBuilder, column: str, text: str, expands_java_codes: bool) -> str:
-    """Rewrite the integers that have digit groups or an exponent. `text` is `column`, stripped."""
+    """Remove digit groups, and expand the exponents of integers. `text` is `column`, stripped."""
     add_node = builder.add_node
-    pattern = "|".join([_GROUPED_CODE, _EXPONENT_CODE, _ZERO_CODE])
+    pattern = "|".join([_EXPONENT_CODE, _ZERO_CODE])
     is_code = add_node("RegexFullMatch", text, pattern=pattern)
     if expands_java_codes:
         pattern = f"{_SPACES}(?:{JAVA_CODE}){_SPACES}"
         is_code = add_node("Or", is_code, add_node("RegexFullMatch", column, pattern=pattern))
 
     def rewrite_codes(codes: str) -> str:
-        digits = _replace_all(builder, codes, dict.fromkeys(_GROUP_SEPARATORS, ""))
-        numbers = builder.add_cast(builder.add_cast(digits, TensorProto.DOUBLE), TensorProto.INT64)
+        numbers = builder.add_cast(builder.add_cast(codes, TensorProto.DOUBLE), TensorProto.INT64)
         return builder.add_cast(numbers, TensorProto.STRING)
 
-    return _rewrite_rows(builder, text, is_code, rewrite_codes)
+    text = _rewrite_rows(builder, text, is_code, rewrite_codes)
+    join_groups = partial(_replace_all, builder, replacements=dict.fromkeys(_GROUP_SEPARATORS, ""))
+    return _rewrite_matches(builder, text, _GROUPED_NUMBER, join_groups)
 
 
 def strip_decimal_zeros(builder: GraphBuilder, text: str) -> str:
@@ -84,6 +82,17 @@ def strip_decimal_zeros(builder: GraphBuilder, text: str) -> str:
         return _replace_all(builder, _append_end(builder, numbers), replacements)
 
     return _rewrite_matches(builder, text, r"-?\d+(?:\.\d*0|,\d+)", strip_rows)
+
+
+def strip_leading_zeros(builder: GraphBuilder, text: str) -> str:
+    """Keep the last digit of the integer part. `text` is a result of `strip_decimal_zeros`."""
+
+    def strip_rows(numbers: str) -> str:
+        for zeros in ("0000", "0"):
+            numbers = _replace_substring(builder, numbers, zeros, "", pattern=rf"-?{zeros}\d.*")
+        return numbers
+
+    return _rewrite_matches(builder, text, r"-?0\d+(?:\.\d+)?", strip_rows)
 
 
 def fold_sharp_s(builder: GraphBuilder, text: str) -> str:
@@ -164,10 +173,18 @@ def _replace_all(builder: GraphBuilder, text: str, replacements: dict[str, str])
 
 
 def _replace_substring(
-    builder: GraphBuilder, text: str, old: str, new: str, max_count: int | None = None
+    builder: GraphBuilder,
+    text: str,
+    old: str,
+    new: str,
+    max_count: int | None = None,
+    pattern: str = "",
 ) -> str:
-    """Replace the first `old` by `new` until none is left, or `max_count` times."""
-    add_node, pattern = builder.add_node, _build_search_pattern([old])
+    """Replace the first `old` by `new` while a text matches `pattern`, at most `max_count` times.
+
+    The default `pattern` matches every text that contains `old`.
+    """
+    add_node, pattern = builder.add_node, pattern or _build_search_pattern([old])
 
     def replace_first(value: str) -> str:
         prefix, suffix = _split_once(builder, value, old)
