@@ -8,13 +8,13 @@ import onnx
 import torch
 from onnx import helper
 from torch.jit import TracerWarning  # type: ignore[attr-defined]
-from torch.overrides import TorchFunctionMode
 
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.torch_inspection import ForwardPass
 from fedauc.algorithms.torch_model import TorchModel
 from fedauc.client.model_file import ModelFileError
 from fedauc.client.onnx_graph import OPSET_VERSION, GraphBuilder
+from fedauc.client.onnx_operators import ExactOperatorMode
 from fedauc.client.onnx_verification import verify_module_graph
 from fedauc.data.spec import FeatureSpec
 
@@ -46,23 +46,11 @@ def add_torch_module(
     return builder.add_cast(str(graph.output[0].name))
 
 
-class _ExactOperatorMode(TorchFunctionMode):
-    """Replaces the functions that PyTorch's exporter translates inexactly."""
-
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        name, kwargs = getattr(func, "__name__", ""), kwargs or {}
-        if name in ("floor_divide", "__floordiv__"):  # Its graph would round towards 0.
-            return torch.div(*args, **kwargs, rounding_mode="floor")
-        if name == "log_sigmoid":  # Log would amplify the absolute error of ONNX Runtime's Sigmoid.
-            return -torch.nn.functional.softplus(torch.neg(*args, **kwargs))
-        return func(*args, **kwargs)
-
-
 def _trace_module(module: Any, input_shape: tuple[int, int]) -> onnx.ModelProto:
     """A trace keeps only the branches that its example rows take, so its warnings are errors."""
     buffer: Any = io.BytesIO()
     try:
-        with warnings.catch_warnings(record=True, action="always") as records, _ExactOperatorMode():
+        with warnings.catch_warnings(record=True, action="always") as records, ExactOperatorMode():
             TracerWarning.ignore_lib_warnings()  # type: ignore[no-untyped-call]
             # The tracing exporter is deprecated, but its successor needs another package.
             torch.onnx.export(

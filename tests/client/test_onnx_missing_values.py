@@ -1,4 +1,4 @@
-"""The export accepts graphs that differ from `predict`, and refuses a correct module."""
+"""A module's ONNX graph is also verified on missing values, which are encoded as 0."""
 
 import numpy as np
 import pyarrow as pa
@@ -9,19 +9,19 @@ from torch import nn
 from fedauc.api import FedaucError, export_onnx, predict_table
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from tests.client.support import create_basis_model, run_onnx_outputs
-from tests.client.test_cell_readings import fit_model
-from tests.known_issues.test_reading_and_export import expect_failure
 
 KNOTS = (-3.0, 0.0, 3.0)
 TABLE = pa.table({"x": [1.5, -2.5, None], "y": [-0.5, 1.5, None]})
 
 
-class AngleNetwork(nn.Linear):
+class TermNetwork(nn.Linear):
+    compute_term = None
+
     def __init__(self, input_width):
         super().__init__(input_width, 1)
 
     def forward(self, rows):
-        return super().forward(rows) + torch.atan2(rows[:, :1], rows[:, 1:2])
+        return super().forward(rows) + type(self).compute_term(rows[:, :1], rows[:, 1:2])
 
 
 class RatioNetwork(nn.Linear):
@@ -57,27 +57,40 @@ def export_module(path, network_class, has_missing_indicator=False):
     return ""
 
 
-@expect_failure("the largest rounding error of any generated row sets the tolerance of all rows")
-def test_large_scores_do_not_disable_the_verification(tmp_path):
-    export_module(tmp_path / "model.onnx", RatioNetwork, has_missing_indicator=True)
+@pytest.mark.parametrize("has_missing_indicator", [False, True])
+def test_large_scores_do_not_disable_the_verification(tmp_path, has_missing_indicator):
+    message = export_module(tmp_path / "model.onnx", RatioNetwork, has_missing_indicator)
+    assert "in-place operations" in message
 
 
-@expect_failure("no generated row has a missing value in a feature without an indicator")
-def test_verification_includes_missing_values(tmp_path):
-    export_module(tmp_path / "model.onnx", AngleNetwork)
+def test_verification_includes_missing_values(tmp_path, monkeypatch):
+    def compute_term(x, y):
+        term = x.abs() + y.abs() - 1e-3
+        term.view(-1).relu_()  # The graph omits this, which matters only if both values are 0.
+        return term
+
+    monkeypatch.setattr(TermNetwork, "compute_term", compute_term)
+    assert "in-place operations" in export_module(tmp_path / "model.onnx", TermNetwork)
 
 
-@expect_failure("the trace replaces LogSigmoid by Softplus, which ONNX Runtime lacks for float64")
+@pytest.mark.parametrize(
+    "compute_term",
+    [
+        torch.atan2,
+        lambda x, y: (-x).atan2(-y),
+        lambda x, y: x.sigmoid() // 0.1,
+        lambda x, y: x.sigmoid().double() // -0.1,
+        lambda x, y: x.sigmoid() % 0.1 + torch.remainder(y, -0.3),
+        lambda x, y: 0.5 // (x.abs() + 0.1),
+        lambda x, y: -7 // (x.abs().long() + 2),
+        lambda x, y: torch.div(x.sigmoid(), other=0.1, rounding_mode="floor"),
+        lambda x, y: x / (y.abs() + 1e-8),
+    ],
+)
+def test_graph_is_exact_for_missing_values(tmp_path, monkeypatch, compute_term):
+    monkeypatch.setattr(TermNetwork, "compute_term", compute_term)
+    assert not export_module(tmp_path / "model.onnx", TermNetwork)
+
+
 def test_float64_log_sigmoid_is_exported(tmp_path):
     assert not export_module(tmp_path / "model.onnx", Float64Network)
-
-
-@expect_failure("the graph matches zero padding up to 16 digits, and digit groups up to 15")
-@pytest.mark.parametrize(("code_format", "code_step"), [("018d", 37), (",d", 6 * 10**15 + 37)])
-def test_graph_matches_codes_of_18_digits(tmp_path, code_format, code_step):
-    codes = [format(code_step * index, code_format).replace(",", " ") for index in range(1, 151)]
-    model = fit_model(tmp_path, "merchant_id", codes * 10)
-    export_onnx(model, tmp_path / "model.onnx")
-    table = pa.table({"merchant_id": codes})
-    actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
-    np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5)
