@@ -1,0 +1,15 @@
+# A slow member that reconnects can miss every waiting round
+
+**Found by** an independent model tester. Open; 0.3.0 has it too.
+
+**Symptom.** One of four members had a round trip of 2 s, so it took part only in the four waiting rounds. The leader's
+worker host was renewed in the first of them. In three runs, the member was in 0, 1 and 0 versions. Each model was
+promoted, and two reports called the member too slow. After a restart of the leader, it was in 2, 3 and 2 waiting rounds.
+Without either, it was in all four in three runs. A renewal cost one round at a round trip of 1 s, and none at 0.6 s.
+
+**Cause.** `compute_round_deadline` gives a member without a subscription the `connect_deadline`, which is 5 s after the
+job's start. From then on, waiting rounds close without it while it moves to another worker or leader.
+
+**Fix to try.** Count `connect_timeout_seconds` from the epoch's start or the member's disconnection, within the waiting round's bound.
+
+**Test.** `test_waiting_round_waits_for_a_member_that_moves_to_another_worker` in tests/known_issues/test_worker_host_operations.py.
