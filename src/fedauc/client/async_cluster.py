@@ -19,7 +19,7 @@ from fedauc.client.connection import (
     RequestError,
     Result,
     RevokedReplicaConnection,
-    UnavailableError,
+    is_outcome_unknown,
 )
 from fedauc.client.model_file import TrainedModel
 from fedauc.deployment.config import load_operator_config
@@ -107,9 +107,11 @@ class AsyncCluster:
             else:
                 await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
                 await self._call_leader(api.Revoke(serials), NoneType)
-        except UnavailableError as error:
-            message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
-            raise UnavailableError(message) from error
+        except FedaucError as error:
+            if is_outcome_unknown(error):
+                message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
+                error.args = (message,)
+            raise
         config.credentials.revocations.add_serials(serials)
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
@@ -217,7 +219,9 @@ class AsyncCluster:
             try:
                 upload = JobUpload(self._call_leader, spec, parent, promoted, enrollment)
                 return await upload.submit_job(request_id)
-            except RequestError:
+            except RequestError as error:
+                if is_outcome_unknown(error):
+                    raise
                 if await self.get_promoted_version() == (promoted.version if promoted else None):
                     raise
 

@@ -44,6 +44,7 @@ CONTROL_LIMITS = Limits(
 )
 RETRY_SECONDS = 0.05
 PROBES_PER_TIMEOUT = 6
+REVOKED_OPERATOR_MESSAGE = "this operator certificate is revoked"
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +64,16 @@ class UnavailableError(FedaucError):
 
 
 _ERROR_TYPES = {"error": RequestError, "stale": StaleRequestError, "unavailable": UnavailableError}
+
+
+def is_outcome_unknown(error: FedaucError) -> bool:
+    """Return whether a request that was sent may have taken effect despite `error`.
+
+    A refusal of the client itself says nothing about an earlier copy of the request.
+    """
+    if isinstance(error, RequestError):
+        return str(error).startswith(REVOKED_OPERATOR_MESSAGE)
+    return isinstance(error, UnavailableError | TransportError | ProtocolVersionError)
 
 
 class ClusterConnection:
@@ -112,13 +123,13 @@ class ClusterConnection:
                 request, is_sent = msgspec.structs.replace(request, read_index=read_index), True
                 with suppress(StaleRequestError):
                     return await self._send_to_leader(request, result_type)
-        except UnavailableError as error:
-            if not is_sent:
-                raise
-            raise UnavailableError(
-                f"{error}; the request's outcome is unknown: it can take effect until the next "
-                "promotion, or start or end of a job"
-            ) from error
+        except FedaucError as error:
+            if is_sent and is_outcome_unknown(error):
+                error.args = (
+                    f"{error}; the request's outcome is unknown: it may have taken effect, or can "
+                    "until the next promotion, or start or end of a job",
+                )
+            raise
 
     async def _send_to_leader(
         self, request: api.OperatorRequest, result_type: type[Result]

@@ -94,7 +94,7 @@ class HostPool:
                 self._connections[index].send(data)
 
     def list_statuses(self, revoked_serials: Container[int]) -> list[WorkerHostStatus]:
-        """Describe each host that has joined this process, unless it is revoked."""
+        """Describe each host that has sent this process a `HostHello`, unless it is revoked."""
         return [
             WorkerHostStatus(
                 name,
@@ -129,14 +129,14 @@ class HostPool:
 
     def _handle_hello(self, record: _HostRecord, connection: Connection, data: bytes) -> None:
         hello, name = decode_host_hello(data), connection.identity.name
+        record.description = WorkerHost(
+            name, record.identity.serial, hello.host, hello.member_port, hello.worker_count
+        )
         if hello.software_version != __version__:
             raise RefusedError(
                 f"the replica runs fedauc {__version__} and the worker host runs "
                 f"{hello.software_version}; install the same release"
             )
-        record.description = WorkerHost(
-            name, record.identity.serial, hello.host, hello.member_port, hello.worker_count
-        )
         record.worker_index = worker_index = next(self._worker_indexes)
         record.failure = ""
         self._connections[worker_index] = connection

@@ -117,6 +117,10 @@ class WorkerPool:
                 return f"its worker {index} does not respond"
         return ""
 
+    def is_listening(self) -> bool:
+        """Return whether every current worker has sent a heartbeat, which follows its `listen`."""
+        return all(slot.absence_time is None for slot in self._slots)
+
     def count_members(self) -> int:
         return sum(slot.heartbeat.member_count for slot in self._slots)
 

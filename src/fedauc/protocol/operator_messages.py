@@ -144,6 +144,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     worker_hosts: list[WorkerHostStatus] = []
     replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
     revoked_serials: list[int] = []
+    has_listening_workers: bool = True  # Whether every local worker accepts members.
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -43,7 +43,7 @@ from fedauc.rounds.role_messages import (
     RoleResult,
 )
 from fedauc.rounds.roles import ReplicaRoles
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ReplicatedState, is_change_record
 from fedauc.rounds.submission import create_announcement
 from fedauc.rounds.worker_directory import WorkerDirectory
 from fedauc.rounds.worker_messages import (
@@ -117,6 +117,13 @@ class Coordinator:
         """Return whether `propose_record`, `request_read` and `abort_job` may be called."""
         status = self._log.get_status()
         return status.role == "leader" and status.term == self.serving_term
+
+    def has_pending_change(self) -> bool:
+        """Return whether a record that will set `state.change_index` is decided but not applied."""
+        job = self.state.get_running_job()
+        if job and self._abort and self._abort.job_id == job.job_id:
+            return True
+        return any(is_change_record(record) for record, _ in self._proposals.values())
 
     def propose_record(self, record: Record) -> int:
         """Return the record's log index. It is committed once applied in the same serving term."""

@@ -69,6 +69,7 @@ class ParticipationTracker:
     def remove_subscriber(self, name: str) -> None:
         if name in self._job.members:
             self._is_connected[self._job.members[name]] = False
+            self._timer.record_disconnection(self._job.members[name], self._get_time())
 
     def record_rows_loaded(self, name: str, job_id: int) -> None:
         if job_id == self._job.job_id and name in self._job.members:

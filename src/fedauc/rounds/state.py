@@ -34,6 +34,16 @@ from fedauc.rounds.records import (
 )
 
 
+def is_change_record(record: DecodedRecord | None) -> bool:
+    """Return whether applying `record` sets `ReplicatedState.change_index`."""
+    if isinstance(record, VersionCommitted | ArchivedVersion):
+        return record.snapshot.is_final
+    return isinstance(
+        record,
+        MembersEnrolled | CertificatesRevoked | VersionPromoted | JobDescription | JobAborted,
+    )
+
+
 class ReplicatedState(msgspec.Struct):
     applied_index: int = 0
     # The log index of the newest enrollment, revocation, promotion, or start or end of a job.
@@ -79,9 +89,7 @@ class ReplicatedState(msgspec.Struct):
     def apply_record(self, record: DecodedRecord | None, entry: bytes) -> None:
         """Apply the next committed `entry`, which decodes to `record`."""
         self.applied_index += 1
-        if isinstance(
-            record, MembersEnrolled | CertificatesRevoked | VersionPromoted | JobDescription
-        ):
+        if is_change_record(record):
             self.change_index = self.applied_index
         match record:
             case MembersEnrolled():
@@ -228,7 +236,6 @@ class ReplicatedState(msgspec.Struct):
             if (share := round(shares[update.member_index], 4)) >= LARGE_HOLDER_SHARE
             and update.row_counts[0] >= LARGE_HOLDER_ROW_COUNT
         }
-        self.change_index = self.applied_index
         self._update_job(large_holders=large_holders, **changes)
 
     def _update_job(self, **changes: object) -> None:

@@ -7,7 +7,9 @@ An update counts only in the round of its base version, and the trainer selects 
   hundreds of members some packet is lost in every round, so once the missing members are a
   negligible tail, the round lasts only a little longer.
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
-  job it also waits for members to connect and to read their files.
+  job it also waits for members to connect and to read their files. A member has
+  `connect_timeout_seconds` to return after its disconnection or an epoch's start, but never more
+  time than it would have while connected.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
 answer twice as long. It receives only the models of waiting rounds, so that it is idle when one
@@ -38,6 +40,7 @@ TAIL_TIME_FACTOR = 1.25
 class RoundTimeouts:
     straggler_seconds: float
     slow_member_seconds: float
+    connect_seconds: float
     connect_deadline: float
     load_deadline: float
 
@@ -50,6 +53,7 @@ def create_timeouts(spec: JobSpec, job_start_time: float) -> RoundTimeouts:
     return RoundTimeouts(
         spec.straggler_timeout_seconds,
         max(spec.slow_member_timeout_seconds, spec.straggler_timeout_seconds),
+        spec.connect_timeout_seconds,
         job_start_time + spec.connect_timeout_seconds,
         job_start_time + spec.load_timeout_seconds,
     )
@@ -66,6 +70,7 @@ class MemberTimes:
     def __init__(self, member_count: int) -> None:
         self.states = np.full(member_count, MemberState.NEW, np.int8)
         self.model_times = np.zeros(member_count)
+        self.disconnect_times = np.zeros(member_count)  # At least the start of the epoch.
         self.delay_counts = np.zeros(member_count, np.int64)  # Of the answers that were timed.
         self.usual_delays = np.zeros(member_count)
         self._last_delays = np.zeros(member_count)
@@ -146,7 +151,9 @@ def compute_round_deadline(
     if not progress.is_waiting_round:
         return deadline
     deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)
-    deadlines[~is_connected] = timeouts.connect_deadline
+    reconnect_deadlines = np.minimum(deadlines, times.disconnect_times + timeouts.connect_seconds)
+    reconnect_deadlines = np.maximum(reconnect_deadlines, timeouts.connect_deadline)
+    deadlines = np.where(is_connected, deadlines, reconnect_deadlines)
     return float(deadlines[is_awaited].max(initial=deadline))
 
 
@@ -156,6 +163,7 @@ class RoundTimer:
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
         self._times = MemberTimes(member_count)
+        self._times.disconnect_times[:] = now
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress = RoundProgress(now, False)
         self._previous_quorum_seconds = math.inf
@@ -194,6 +202,9 @@ class RoundTimer:
         indexes = np.array(member_indexes, np.int64)
         self._has_connected[indexes] = True
         self._times.record_models(indexes[~self.is_deferred[indexes]], now)
+
+    def record_disconnection(self, member_index: int, now: float) -> None:
+        self._times.disconnect_times[member_index] = now
 
     def record_rows_loaded(self, member_index: int, now: float) -> None:
         """Time spent on reading files does not make a member slow."""

@@ -79,7 +79,7 @@ class WorkerDirectory:
         self._announce_hosts()
 
     def count_subscribers(self) -> int:
-        return sum(len(worker.subscribers) for worker in self._workers.values())
+        return len(set[str]().union(*(worker.subscribers for worker in self._workers.values())))
 
     def list_subscribers(self) -> Iterator[tuple[str, Decline | None]]:
         for worker in self._workers.values():

@@ -91,11 +91,12 @@ class Collector:
         if not leader.is_serving or not await self._confirm_term(leader, status):
             return False
         deadline = time.monotonic() + TIMEOUTS.peer_status_seconds
-        while (log := self._source.get_status().log).commit_index < leader.log.commit_index:
+        while (status := self._source.get_status()).log.commit_index < leader.log.commit_index:
             if time.monotonic() >= deadline:
                 return False
             await asyncio.sleep(READINESS_POLL_SECONDS)
-        return log.role in ("leader", "follower") and not log.impairment
+        can_lead = status.log.role in ("leader", "follower") and not status.log.impairment
+        return can_lead and status.has_listening_workers
 
     async def _confirm_term(self, leader: ReplicaStatus, local: ReplicaStatus) -> bool:
         """Return whether a majority is in the term of `leader`, so that no newer leader exists."""
