@@ -1,6 +1,6 @@
 # A slow member that reconnects can miss every waiting round
 
-**Found by** an independent model tester. Open; 0.3.0 has it too.
+**Found by** an independent model tester. 0.3.0 has it too.
 
 **Symptom.** One of four members had a round trip of 2 s, so it took part only in the four waiting rounds. The leader's
 worker host was renewed in the first of them. In three runs, the member was in 0, 1 and 0 versions. Each model was
@@ -10,6 +10,9 @@ Without either, it was in all four in three runs. A renewal cost one round at a 
 **Cause.** `compute_round_deadline` gives a member without a subscription the `connect_deadline`, which is 5 s after the
 job's start. From then on, waiting rounds close without it while it moves to another worker or leader.
 
-**Fix to try.** Count `connect_timeout_seconds` from the epoch's start or the member's disconnection, within the waiting round's bound.
+**Fix.** A waiting round also counts `connect_timeout_seconds` from the epoch's start and from the member's disconnection, but
+never beyond the deadline that the member would have while connected. So a hostile member gains no time.
 
-**Test.** `test_waiting_round_waits_for_a_member_that_moves_to_another_worker` in tests/known_issues/test_worker_host_operations.py.
+**Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after each start of an epoch.
+
+**Test.** `tests/rounds/test_reconnection.py`.

@@ -67,6 +67,9 @@ def test_copy_of_a_connected_host_is_refused(pool):
 
 
 def test_host_of_another_release_is_refused(pool):
-    with pytest.raises(RefusedError, match="install the same release"):
+    with pytest.raises(RefusedError, match="install the same release") as refusal:
         connect_host(pool, "0.0.1")
-    assert pool.list_statuses(()) == []
+    (record,) = pool._records.values()
+    record.connection.on_close(str(refusal.value))
+    assert record.worker_index is None and not pool._connections
+    assert [status.failure for status in pool.list_statuses(())] == [str(refusal.value)]
