@@ -11,7 +11,7 @@ Without either, it was in all four in three runs. A renewal cost one round at a 
 job's start. From then on, waiting rounds close without it while it moves to another worker or leader.
 
 **Fix.** A waiting round also counts `connect_timeout_seconds` from the epoch's start and from the member's disconnection, but
-never beyond the deadline that the member would have while connected. So a hostile member gains no time.
+never beyond two `slow_member_timeout_seconds` from its start. A hostile member could already take that long by reconnecting.
 
 **Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after each start of an epoch.
 

@@ -9,7 +9,7 @@ An update counts only in the round of its base version, and the trainer selects 
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
   job it also waits for members to connect and to read their files. A member has
   `connect_timeout_seconds` to return after its disconnection or an epoch's start, but never more
-  time than it would have while connected.
+  time than it could gain by reconnecting.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
 answer twice as long. It receives only the models of waiting rounds, so that it is idle when one
@@ -151,7 +151,9 @@ def compute_round_deadline(
     if not progress.is_waiting_round:
         return deadline
     deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)
-    reconnect_deadlines = np.minimum(deadlines, times.disconnect_times + timeouts.connect_seconds)
+    max_deadline = progress.open_time + 2 * timeouts.slow_member_seconds
+    reconnect_deadlines = (times.disconnect_times + timeouts.connect_seconds).clip(max=max_deadline)
+    reconnect_deadlines[deadlines == -math.inf] = -math.inf  # Too slow even if connected.
     reconnect_deadlines = np.maximum(reconnect_deadlines, timeouts.connect_deadline)
     deadlines = np.where(is_connected, deadlines, reconnect_deadlines)
     return float(deadlines[is_awaited].max(initial=deadline))
