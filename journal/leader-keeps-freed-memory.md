@@ -10,6 +10,8 @@ Neither `gc.collect()` nor `MALLOC_ARENA_MAX=1` helped.
 **Fix.** Each replica calls `malloc_trim(0)` in the trainer's thread after a job's last version. The remaining growth
 [is open](open-resource-limits.md).
 
+**Result.** In one run, the leader had 152, 155 and 152 MiB at jobs 26, 51 and 76.
+
 **Cost.** The next job faults those pages in again, and an allocation waits while its arena is trimmed. Neither was measured.
 
 **Test.** `tests/coordinator/test_heap.py`.

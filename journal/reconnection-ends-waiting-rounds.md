@@ -13,6 +13,9 @@ job's start. From then on, waiting rounds close without it while it moves to ano
 **Fix.** A waiting round also counts `connect_timeout_seconds` from the epoch's start and from the member's disconnection, but
 never beyond two `slow_member_timeout_seconds` from its start. A hostile member could already take that long by reconnecting.
 
+**Result.** The member was in 3, 3 and 4 waiting rounds after a renewal. Still open: a reconnection that takes longer than
+`connect_timeout_seconds` loses rounds (`tests/known_issues/test_slow_reconnection.py`).
+
 **Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after each start of an epoch.
 
 **Test.** `tests/rounds/test_reconnection.py`.
