@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.rounds.test_reconnection import open_last_round
+from tests.rounds.test_reconnection import open_second_round
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handshake counts as an absence")
 def test_waiting_round_waits_for_a_reconnection_of_four_round_trips_of_two_seconds():
-    system = open_last_round()
+    system = open_second_round()
     system.run_until_idle(8)
-    assert system.get_status().job.state == "running"
+    assert system.get_status().job.last_version == 1
