@@ -1,0 +1,12 @@
+# After a read error, each repair batch waits for timeouts
+
+**Found by** an independent model tester, as a regression of the [whole-block repair](log-io-errors.md).
+
+**Symptom.** With real processes on loopback, 137 entries of 7 MB took 30 s to repair, and under 5 s before that change.
+
+**Cause.** A batch's last entry shares a block with the next damaged one, so its write is deferred. It stays in
+`damaged_parts`, so `Repair` requests it from every peer, each after a timeout, before it starts the next batch.
+
+**Open.** Not tried: exclude deferred entries in `Repair._is_open` and `Repair._start_batch`.
+
+**Test.** `tests/known_issues/test_deferred_repair_batches.py`.
