@@ -8,7 +8,16 @@ copy and are committed everywhere, yet no replica can lead. No `recover` is need
 **Cause.** K - 1 is a candidate without a proof on that replica. A peer's header of K names no previous term, so
 `LogStore._fill_gap` links nothing and drops it. `Repair._read_candidate` serves K - 1 only through a stored header of K.
 
-**Open.** Not tried: accept the candidate if a peer's record of K starts at its end offset and no term can lie between
-theirs, or if both are in one segment file whose later records start at the expected offset.
+**Fix.** Once every peer has answered without the header of K - 1, the replica accepts its committed candidate if the same
+segment file holds the proven K + 1 exactly one empty record later. K + 1 must be appended, not repaired from a peer.
+With the header of K intact, that file would be accepted too.
 
-**Test.** `tests/known_issues/test_adjacent_format_2_headers.py`.
+**Rejected.** Consecutive terms alone prove nothing: the next leader may have held an older term's entry at K - 1.
+
+**Cost.** The offset is evidence, not a proof. A stale entry of equal size is accepted if a copied backup has put it into
+that segment file, the header of K is lost as well, and no peer can serve the right one.
+
+**Open.** The repair still waits if K is the last entry of its segment (`tests/known_issues/test_log_format_2.py`),
+or if that replica has lost the header of K + 1 too.
+
+**Test.** `tests/replication/test_adjacent_format_2_headers.py`.

@@ -7,6 +7,7 @@
 **Cause.** A batch's last entry shares a block with the next damaged one, so its write is deferred. It stays in
 `damaged_parts`, so `Repair` requests it from every peer, each after a timeout, before it starts the next batch.
 
-**Open.** Not tried: exclude deferred entries in `Repair._is_open` and `Repair._start_batch`.
+**Fix.** `Repair` requests only the parts for which `LogStore.needs_copy` holds, which excludes deferred entries.
+No second copy triggers a deferred write any more, so the repair of a header now retries it too.
 
-**Test.** `tests/known_issues/test_deferred_repair_batches.py`.
+**Test.** `tests/replication/test_deferred_repair_batches.py`.

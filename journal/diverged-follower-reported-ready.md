@@ -8,7 +8,10 @@ gave 200 until it stopped, after 46 s. Before [stopping needed a new confirmatio
 **Cause.** The status omits `Follower._has_diverged`, and readiness compares the commit indexes of two histories.
 The leader sends its window of entries again after the rejection, and `is_divergence_confirmed` is queued behind them.
 
-**Open.** Not tried: report a follower as `recovering` until `matched_index` reaches `_required_match_index`, and send
-no entries between `has_diverged` and the confirmation.
+**Fix.** A follower is shown as `recovering` until its log matches the leader's up to the entries that it has committed
+since a `recover`. The leader sends no entries between `has_diverged` and the confirmation.
 
-**Test.** `tests/known_issues/test_diverged_follower_status.py`.
+**Cost.** In a cluster that has used `recover`, a follower is not ready until a new leader's first append request matches.
+In the case above, `/readyz` now gives 503, but the replica still stops only after 46 s and 28 MB.
+
+**Test.** `tests/replication/test_diverged_follower_status.py`.

@@ -7,6 +7,7 @@
 
 **Cause.** `describe_required_override` reads `peer_positions`, which only election messages update.
 
-**Open.** Not tried: remove a peer's position when an append request or response arrives from it.
+**Fix.** A replica clears `peer_positions` while it knows a leader. One with a pending `recover` keeps them, because its
+votes depend on them, and it does not report this text.
 
-**Test.** `tests/known_issues/test_outdated_empty_position.py`.
+**Test.** `tests/replication/test_outdated_empty_position.py`.

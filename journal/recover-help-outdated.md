@@ -7,6 +7,9 @@ asks for `recover` only on the replacement. No leader is elected, and `fedauc st
 
 **Cause.** An empty replica [now waits](restore-elected-stale-machine.md) for a log on which `recover` was used.
 
-**Open.** The help must name every `recovering` replica of the majority, and the upgrade notes the changed procedure.
+**Fix.** The help names every `recovering` replica of the majority, as the manual and the upgrade notes do.
 
-**Test.** `tests/known_issues/test_recover_help.py`.
+**Cost.** The procedure of 0.3.0 still elects no leader. The replacement cannot distinguish the survivor from a stale machine,
+so allowing that procedure would bring back the loss of a backup's versions.
+
+**Test.** `tests/replication/test_recover_help.py`.

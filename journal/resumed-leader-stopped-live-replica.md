@@ -19,3 +19,6 @@ replica had [started as often](replacement-repeated-start-count.md) in the disca
 **Test.** `test_resumed_leader_does_not_stop_a_replica_that_never_restarted` (17 of 80 cases fail with the second attempt).
 
 **Cost.** One flag in each append request and rejection. A replica of a discarded history stops a few heartbeats later.
+
+`test_resumed_leader_does_not_stop_a_replica_before_it_hears_the_replacement` delays the replacement's links by 0.12 s.
+Only that case detects a leader that accepts a round from before the divergence as its confirmation.

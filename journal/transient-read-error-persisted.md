@@ -7,6 +7,10 @@ while `fedauc verify` found every entry intact.
 
 **Cause.** Only `repair_part` removes data from `damaged_parts`. Reads skip such an entry, and `scrub_log` ignores one that verifies.
 
-**Open.** Not tried: scrub damaged entries again at an interval, and pass verified content to `repair_part`.
+**Fix.** `reread_damaged_entries` reads damaged entries again in a thread, with 2 s between passes. `scrub_entry` rewrites
+one that verifies, because the intact bytes may be in the page cache only.
 
-**Test.** `tests/known_issues/test_transient_read_error.py`.
+**Open.** If the error hides a header in both the segment and its index, the gap stays until a peer supplies it or the
+replica restarts (`tests/known_issues/test_transient_header_error.py`). Not tried: read such a segment's records again, and link them.
+
+**Test.** `tests/replication/test_transient_read_error.py`.

@@ -133,11 +133,14 @@ def test_discarded_history_shares_no_term_and_gets_no_quorum(seed):
     check_returning_replicas(seed)
 
 
-def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_message=True):
+def check_resumed_leader(
+    seed, old_start_count, live_start_count, has_delayed_message=True, link_delay_seconds=0
+):
     """The counts are the starts of the replaced replica in each history, except its last live one.
 
     The delayed message causes an election, so only without it does the old leader resume with the
     highest term. The replacement has a backup, so that replica 0 needs no `recover` and no restart.
+    `link_delay_seconds` applies to the replacement's links once the partition has ended.
     """
     cluster = ScriptedCluster(3, seed)
     scheduler, checker = cluster.scheduler, cluster.checker
@@ -178,7 +181,7 @@ def check_resumed_leader(seed, old_start_count, live_start_count, has_delayed_me
     assert old_leader.store.metadata.term > cluster.get_status(0).term
     for replica_id in cluster.processes:
         stop_on_storage_error(cluster, replica_id)
-    cluster.intercept = None
+    cluster.intercept = lambda *link: link_delay_seconds if replaced_id in link[:2] else 0
     if has_delayed_message:
         survivor = cluster.processes[0]
         survivor.execute_action(
@@ -202,6 +205,12 @@ def test_resumed_leader_does_not_stop_a_replica_that_never_restarted(
     seed, start_counts, has_delayed_message
 ):
     check_resumed_leader(seed, *start_counts, has_delayed_message)
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("start_counts", [(1, 3), (1, 1), (1, 0), (4, 1)])
+def test_resumed_leader_does_not_stop_a_replica_before_it_hears_the_replacement(seed, start_counts):
+    check_resumed_leader(seed, *start_counts, has_delayed_message=False, link_delay_seconds=0.12)
 
 
 @pytest.mark.parametrize("workload_name", ["log", "files"])

@@ -41,8 +41,8 @@ def recover_replica(
     """Declare a replica's disk intact when too few peers are left to confirm it. Can lose data.
 
     Use it only if every surviving replica runs, and `fedauc status` says that recovery is waiting.
-    Stop, recover and start enough replicas, in any order, to form a majority with those that never
-    restarted. That majority must include the newest surviving log.
+    Choose a majority that includes the newest surviving log. In any order, stop, recover and start
+    each of its replicas that `fedauc status` shows as recovering, even one that never restarted.
     """
     from fedauc.coordinator.verification import reject_nested_copy
     from fedauc.deployment.config import load_replica_config

@@ -11,7 +11,13 @@ An entry without a proof becomes a gap. It stays on disk as the gap's `candidate
 header confirms or replaces it, or the repair of a later header supplies the proof.
 """
 
-from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, Header, Record, create_gap
+from fedauc.replication.records import (
+    MIN_OVERRIDE_TERM_STEP,
+    RECORD_PREFIX_BYTES,
+    Header,
+    Record,
+    create_gap,
+)
 
 
 def link_records(segment_records: list[Record], successor: Record | None) -> list[Record]:
@@ -39,6 +45,19 @@ def link_record(record: Record, successor: Record | None) -> Record:
     if header.term < term < MIN_OVERRIDE_TERM_STEP:
         commit_index = max(commit_index, header.commit_index)
     return create_gap(index, term, commit_index, stored)
+
+
+def is_linked_by_offset(candidate: Record, later: Record) -> bool:
+    """Return whether `later` is proven, of format 1 or 2, and one empty entry after `candidate`.
+
+    A header from a peer has `durable_index=0`, and may have been written into another history.
+    """
+    return (
+        not (later.is_gap or later.header.linked_term)
+        and later.header.durable_index > 0
+        and later.header.term > candidate.header.term
+        and later.offset == candidate.end_offset + RECORD_PREFIX_BYTES
+    )
 
 
 def is_predecessor(header: Header, next_header: Header) -> bool:

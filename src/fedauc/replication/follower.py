@@ -34,6 +34,11 @@ class Follower:
         self._has_diverged = False
 
     @property
+    def is_same_history(self) -> bool:
+        """Whether the leader's log is known to hold the entries committed here since `recover`."""
+        return self.matched_index >= self._required_match_index
+
+    @property
     def is_leader_stalled(self) -> bool:
         """Whether the leader has long neither committed what is stored here nor sent the rest."""
         is_overdue = self._state.now - self._progress_time >= TIMEOUTS.stall_seconds
@@ -97,12 +102,11 @@ class Follower:
     def advance_state(self) -> None:
         state = self._state
         durable_index = self._get_durable_index()
-        is_same_history = self.matched_index >= self._required_match_index
-        if self._store.is_metadata_durable and is_same_history:
+        if self._store.is_metadata_durable and self.is_same_history:
             self._durable_round_number = self._round_number
             if self.recovery_index is not None and durable_index >= self.recovery_index:
                 state.finish_recovery()
-        trust = state.trust if is_same_history else Trust.LOST
+        trust = state.trust if self.is_same_history else Trust.LOST
         report = (durable_index, self._durable_round_number, trust)
         if report != self._reported:
             self._reported, self._report_time = report, state.now

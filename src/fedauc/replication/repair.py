@@ -84,6 +84,9 @@ class Repair:
             self.send_requests()
         elif request in self._answers:
             self._answers[request][peer_id] = message, response.state
+            have_all_answered = len(self._answers[request]) == len(self._source_ids)
+            if request.part == "header" and have_all_answered:
+                self._accept_last_candidate(request.index)
             if self._unasked_ids and all(map(self._has_answered, self._asked_ids)):
                 self._retry_time = self._state.now
 
@@ -99,10 +102,32 @@ class Repair:
                 return index
         return None
 
+    def _accept_last_candidate(self, index: int) -> None:
+        """Accept a candidate of format 1 or 2 by its offset, after no peer has served its header.
+
+        In those formats, a peer's copy of the lost header at `index + 1` cannot prove it.
+        """
+        store = self._store
+        if index > store.commit_index or index + 2 > store.last_index:
+            return
+        first_index, gap = store.locate_record(index)
+        later_first_index, later = store.locate_record(index + 2)
+        if (
+            (candidate := gap.stored_record)
+            and later_first_index == first_index
+            and store.get_stored_header(index + 1) is None
+            and chain.is_linked_by_offset(candidate, later)
+            # The index file may be of another history than the segment.
+            and records.is_prefix_intact(store.filesystem, first_index, candidate)
+            and records.is_prefix_intact(store.filesystem, first_index, later)
+        ):
+            store.repair_part(index, "header", records.encode_header(candidate.header))
+
     def _start_batch(self) -> None:
         store, byte_count = self._store, 0
         self._answers = {}
-        for index, part in list(islice(store.damaged_parts, _MAX_CONCURRENT_REPAIRS)):
+        required_parts = (key for key in store.damaged_parts if store.needs_copy(*key))
+        for index, part in list(islice(required_parts, _MAX_CONCURRENT_REPAIRS)):
             # Moved to the end, so that a part with no copy does not block the others.
             store.damaged_parts[index, part] = store.damaged_parts.pop((index, part))
             header = store.locate_record(index)[1].header
@@ -188,5 +213,5 @@ class Repair:
 
     def _is_open(self, request: RepairRequest) -> bool:
         store = self._store
-        is_damaged = (request.index, request.part) in store.damaged_parts
-        return is_damaged and store.get_term(request.index) == request.term
+        needs_copy = store.needs_copy(request.index, request.part)
+        return needs_copy and store.get_term(request.index) == request.term

@@ -10,6 +10,7 @@ from fedauc.replication.store import LogStore
 _BYTES_PER_SECOND = 16 << 20
 _MIN_ENTRY_SECONDS = 0.005
 _PASS_INTERVAL_SECONDS = 600.0
+_RETRY_INTERVAL_SECONDS = 2.0
 
 
 async def scrub_log(store: LogStore) -> None:
@@ -25,8 +26,27 @@ async def scrub_log(store: LogStore) -> None:
             # The entry may have been truncated meanwhile, so the store decides.
             if size is None and index <= store.durable_index:
                 store.scrub_entry(index)
-            await asyncio.sleep(max((size or 0) / _BYTES_PER_SECOND, _MIN_ENTRY_SECONDS))
+            await _limit_read_rate(size or 0)
         await asyncio.sleep(_PASS_INTERVAL_SECONDS)
+
+
+async def reread_damaged_entries(store: LogStore) -> None:
+    """Repair entries from this disk after a transient read error, which needs no peer."""
+    while True:
+        await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        for index, part in list(store.damaged_parts):
+            if part != "data" or not store.needs_copy(index, part):
+                continue
+            first_index, record = store.locate_record(index)
+            # The read of a bad sector can block for seconds.
+            data = await asyncio.to_thread(records.read_data, store.filesystem, first_index, record)
+            if data is not None and store.needs_copy(index, part):
+                store.scrub_entry(index)
+            await _limit_read_rate(record.header.data_bytes)
+
+
+async def _limit_read_rate(byte_count: int) -> None:
+    await asyncio.sleep(max(byte_count / _BYTES_PER_SECOND, _MIN_ENTRY_SECONDS))
 
 
 def verify_record(filesystem: FileSystem, first_index: int, record: Record) -> int | None:

@@ -44,6 +44,8 @@ def describe_unavailability(
         return detail
     if state.store.unverified_index:
         return f"verifying entries 1 to {state.store.unverified_index}"
+    if follower and not follower.is_same_history:
+        return f"comparing this replica's committed entries with those of leader {state.leader_id}"
     if leader:
         peer_ids = [key for key, item in leader.progress.items() if item.trust is not Trust.ACTIVE]
         if len(peer_ids) >= count_majority(state.replica_count):

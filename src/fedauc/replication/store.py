@@ -194,7 +194,7 @@ class LogStore:
         content = records.read_data(self.filesystem, first_index, record)
         if content is None:
             is_damaged, content = True, self._contents.get_value(index)
-        if is_damaged:
+        if is_damaged or (index, "data") in self.damaged_parts:  # A read error may have ended.
             self._mark_damaged(index, "data")
             if content is not None:
                 self.repair_part(index, "data", content)
@@ -238,6 +238,11 @@ class LogStore:
             name = records.get_segment_name(self._first_indexes[-1])
             require_file(self.filesystem, name, records.get_end_offset(self._active_records))
 
+    def needs_copy(self, index: int, part: Part) -> bool:
+        """Return whether the part is damaged, and no verified copy of it awaits its write."""
+        is_deferred = part == "data" and index in self._deferred_repairs
+        return (index, part) in self.damaged_parts and not is_deferred
+
     def repair_part(self, index: int, part: Part, content: bytes) -> None:
         """Overwrite a damaged part in place. Data must have the digest in its header."""
         first_index, record = self.locate_record(index)
@@ -246,9 +251,9 @@ class LogStore:
             self._fill_gap(first_index, records.decode_header(content))
         elif records.compute_digest(content) == record.header.data_digest:
             self._deferred_repairs[index] = content
-            for repaired_index in filter(self._write_repair, list(self._deferred_repairs)):
-                self._cache_content(repaired_index, self._deferred_repairs.pop(repaired_index))
-                del self.damaged_parts[repaired_index, "data"]
+        for repaired_index in filter(self._write_repair, list(self._deferred_repairs)):
+            self._cache_content(repaired_index, self._deferred_repairs.pop(repaired_index))
+            del self.damaged_parts[repaired_index, "data"]
 
     def append_entry(self, term: int, data: bytes, previous_term: int = 0) -> None:
         """`previous_term` is the last entry's term in the leader's log. A gap has only a bound."""

@@ -1,7 +1,5 @@
 """See journal/deferred-repair-kept-batch-open.md. The clock is simulated."""
 
-import pytest
-
 from tests.replication.support import ScriptedCluster
 
 
@@ -27,6 +25,5 @@ def test_repair_without_a_read_error_waits_for_no_timeout(monkeypatch):
     check_repair_duration(monkeypatch, has_read_error=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred entry stays requested")
 def test_repair_after_a_read_error_waits_for_no_timeout(monkeypatch):
     check_repair_duration(monkeypatch, has_read_error=True)

@@ -1,11 +1,8 @@
 """See journal/full-log-reported-empty.md."""
 
-import pytest
-
 from tests.replication.support import ScriptedCluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`peer_positions` is outdated")
 def test_status_does_not_report_the_log_of_a_stopped_leader_as_empty():
     cluster = ScriptedCluster(3)
     leader_id, stopped_id, survivor_id = cluster.list_leader_first()
