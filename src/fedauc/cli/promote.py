@@ -13,8 +13,7 @@ def promote_version(
 ) -> None:
     """Select the version that `export` writes and members receive, for example to roll back."""
     with open_cluster(operator) as cluster:
-        previous_version = cluster.get_promoted_version()
-        cluster.promote_version(version)
+        previous_version = cluster.promote_version(version)
     suffix = (
         f" in place of version {previous_version}"
         if previous_version not in (None, version)

@@ -181,8 +181,9 @@ class AsyncCluster:
     async def get_promoted_version(self) -> int | None:
         return await self._call_leader(api.GetPromotedVersion(), int) or None
 
-    async def promote_version(self, version: int) -> None:
-        await self._call_leader(api.PromoteVersion(version, uuid.uuid4().hex), NoneType)
+    async def promote_version(self, version: int) -> int | None:
+        request = api.PromoteVersion(version, uuid.uuid4().hex)
+        return await self._call_leader(request, int) or None
 
     async def get_model(self, version: int | None = None) -> TrainedModel:
         """`version=None` selects the newest version; `Cluster` resolves the promoted one."""

@@ -145,9 +145,9 @@ class Cluster:
     def get_promoted_version(self) -> int | None:
         return self._run_coroutine(self._cluster.get_promoted_version())
 
-    def promote_version(self, version: int) -> None:
-        """Override a job's promotion decision, or roll back."""
-        self._run_coroutine(self._cluster.promote_version(version))
+    def promote_version(self, version: int) -> int | None:
+        """Override a job's decision, or roll back. Return the replaced version, if it is known."""
+        return self._run_coroutine(self._cluster.promote_version(version))
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)

@@ -148,6 +148,9 @@ def compute_round_deadline(
     if is_straggler.any():
         tail_deadline = progress.open_time + TAIL_TIME_FACTOR * progress.tail_seconds
         deadline = min(compute_straggler_deadline(timeouts, progress), tail_deadline)
+        if not (is_straggler & is_connected).any():  # No upload is in progress.
+            last_time = max(progress.answer_time, progress.open_time + progress.quorum_seconds)
+            deadline = min(deadline, last_time + timeouts.slow_member_seconds)
     if not progress.is_waiting_round:
         return deadline
     deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)

@@ -1,0 +1,14 @@
+# An outage doubles in the first round of an epoch
+
+**Found by** an independent model tester. 0.3.0 has it too.
+
+**Symptom.** One member of six was down. The others paused for 20 s, and the helper restarted meanwhile. The next version
+came 19.2 s after they resumed, against 0.5 s without the restart.
+
+**Cause.** `RoundTimer._record_quorum` limits the wait for stragglers by the quorum time of the previous round, which is
+infinite in a new epoch. A member that has not connected in that epoch counts as a straggler.
+
+**Fix.** If no straggler is connected, the round waits at most `slow_member_timeout_seconds` after its last answer. A member that connects later misses that round.
+A connected, silent member can still double the outage: without a previous round, it looks like an upload on a slow link (`tests/known_issues/test_first_round_outage.py`).
+
+**Test.** `tests/rounds/test_first_round_outage.py`.
