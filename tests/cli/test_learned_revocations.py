@@ -10,11 +10,18 @@ from fedauc.api import Cluster
 from fedauc.deployment.config import load_operator_config, save_config
 from fedauc.deployment.provisioning import Applicant, enroll_applicants
 from fedauc.deployment.roster import mark_revoked
+from fedauc.errors import FedaucError
 from fedauc.pki.certificates import read_certificate
-from fedauc.pki.cutoffs import read_clock_ms
+from fedauc.pki.cutoffs import list_cutoff_serials, read_clock_ms
 from fedauc.pki.revocation_list import RevocationList
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, reserve_port, run_cluster
-from tests.deployment.test_outdated_roster import MINUTE_MS, renew_replica, set_clock
+from tests.deployment.test_outdated_roster import (
+    MINUTE_MS,
+    enroll_replica,
+    renew_replica,
+    set_clock,
+)
+from tests.pki.test_revocation_list import store_serials
 from tests.support import wait_until
 
 
@@ -99,3 +106,36 @@ def test_revocation_of_the_only_replica_can_be_repeated(tmp_path):
             wait_until(lambda: serials <= RevocationList(cluster.directory / "replicas/0").serials)
         result = cluster.run_command("status", "--operator", operator_directory)
     assert result.returncode == 1 and "is revoked" in result.stdout
+
+
+@pytest.mark.parametrize("evidence", ["roster", "cutoff"])
+def test_replaced_machine_does_not_confirm_the_revocation_of_the_only_replica(tmp_path, evidence):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        directory = cluster.directory / "operator"
+        replacement = enroll_replica(cluster.directory, "0", tmp_path / "replacement")
+        store_serials(directory, replacement.revocations.serials)
+        if evidence == "roster":
+            serials = [replacement.identity.serial, *replacement.revocations.serials]
+        else:
+            (directory / "roster.json").unlink()
+            serials = list_cutoff_serials("replica", "0", 2 * replacement.identity.issue_time_ms)
+        error_message = ""
+        with Cluster(directory, TIMEOUT_SECONDS) as client:
+            try:
+                client.revoke(serials)
+            except FedaucError as error:
+                error_message = str(error)
+    assert "revoked and replaced" in error_message
+
+
+@pytest.mark.parametrize("enrolled_role", ["operator", "replica"])
+def test_enrollment_does_not_block_the_revocation_of_the_only_replica(tmp_path, enrolled_role):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        if enrolled_role == "replica":
+            enroll_replica(cluster.directory, "0", tmp_path / "unused")
+        mark_revoked(cluster.directory / "operator", "replica", "0")
+        if enrolled_role == "operator":  # This stores the unconfirmed serials.
+            enroll_applicants(cluster.directory, [Applicant("operator", "admin")])
+        for _ in range(2):
+            result = cluster.run_command("revoke", cluster.directory, "0", "--role=replica")
+            assert (result.returncode, result.stderr) == (0, "")

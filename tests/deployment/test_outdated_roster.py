@@ -178,3 +178,32 @@ def test_revoked_key_that_only_its_directory_has_is_replaced(deployment):
     store_serials(deployment / "operator", [Credentials(directory).identity.serial])
     enroll_applicants(deployment, [Applicant("member", "a")])
     assert (directory / "key.pem").read_bytes() != revoked_key
+
+
+@pytest.mark.parametrize("unwritten_files", [["replica.toml"], ["certificate.pem", "replica.toml"]])
+def test_replacement_drops_the_revocations_of_an_interrupted_enrollment_of_another_id(
+    deployment, tmp_path, unwritten_files
+):
+    directory, public_key = tmp_path / "replacement", generate_key().public_key()
+    enroll_applicants(deployment, [Applicant("replica", "1", None, public_key, directory)])
+    for name in unwritten_files:  # The state after a kill.
+        (directory / name).unlink()
+    enroll_applicants(deployment, [Applicant("replica", "2", None, public_key, directory)])
+    serials = RevocationList(directory).serials
+    identities = [Credentials(deployment / "replicas" / name).identity for name in "012"]
+    assert [item.name for item in identities if item.is_revoked(serials)] == ["2"]
+
+
+def test_reused_output_directory_revokes_the_certificate_that_it_replaces(
+    deployment, tmp_path, monkeypatch
+):
+    backup_directory, time_ms = shutil.copytree(deployment, tmp_path / "backup"), read_clock_ms()
+    set_clock(monkeypatch, time_ms + 10 * MINUTE_MS)
+    old_identity = enroll_replica(deployment, "1", tmp_path / "output").identity
+    set_clock(monkeypatch, time_ms)
+    replacement = enroll_replica(backup_directory, "1", tmp_path / "output")
+    assert old_identity.is_revoked(replacement.revocations.serials)
+    assert not replacement.is_revoked()
+    replacement = enroll_replica(backup_directory, "1", tmp_path / "output")
+    assert old_identity.is_revoked(replacement.revocations.serials)
+    assert not replacement.is_revoked()

@@ -95,22 +95,6 @@ def test_revocation_with_a_wrong_clock_and_a_stale_roster_keeps_the_order(
     assert (earlier.is_revoked(serials), later.is_revoked(serials)) == (True, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused admin learns no cutoff")
-def test_authority_enrolls_admin_after_a_revocation_with_a_fast_clock(tmp_path):
-    with run_cluster(tmp_path) as cluster:
-        enroll_applicants(cluster.directory, [Applicant("operator", "alice")])
-        future_ns = time.time_ns() + 9 * 3600 * 10**9
-        with (
-            pytest.MonkeyPatch.context() as monkeypatch,
-            Cluster(cluster.directory / "operators" / "alice", TIMEOUT_SECONDS) as client,
-        ):
-            monkeypatch.setattr(time, "time_ns", lambda: future_ns)
-            client.revoke(client.list_serials("operator", "admin"))
-        cluster.run_command("status")
-        enroll_applicants(cluster.directory, [Applicant("operator", "admin")])
-        assert cluster.run_command("job", "list").returncode == 0
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cutoff outlasts its fast clock")
 def test_enrollment_follows_a_revocation_after_a_fast_clock_is_corrected(tmp_path, monkeypatch):
     def enroll_operator():

@@ -1,6 +1,9 @@
 import asyncio
 import errno
+import os
 import random
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -87,3 +90,36 @@ def test_concurrent_writers_keep_each_others_serials(tmp_path, monkeypatch):
         list(executor.map(store_range, range(0, 100, 25)))
     assert RevocationList(tmp_path).serials == set(range(100))
     assert [path.name for path in tmp_path.iterdir()] == [REVOCATION_FILE]
+
+
+def test_stale_lock_file_without_write_permission_does_not_block_a_write(tmp_path):
+    """The file's mode has the effect of another owner. Root drops the right to ignore it."""
+    script = """
+import os, pathlib
+from fedauc.pki.revocation_list import RevocationList
+if os.geteuid() == 0:
+    try:
+        os.setuid(65534)
+    except OSError:
+        raise SystemExit(os.EX_NOPERM)
+revocations = RevocationList(pathlib.Path())
+revocations.add_serials([1000])
+revocations.merge_into_file()
+"""
+    tmp_path.chmod(0o777)
+    (tmp_path / revocation_list.LOCK_FILE).touch()
+    (tmp_path / revocation_list.LOCK_FILE).chmod(0o444)
+    result = subprocess.run([sys.executable, "-c", script], cwd=tmp_path)
+    if result.returncode == os.EX_NOPERM:
+        pytest.skip("root cannot change its user ID to 65534")
+    result.check_returncode()
+    assert RevocationList(tmp_path).serials == {1000}
+
+
+def test_lock_file_is_readable_by_other_users_whatever_the_umask(tmp_path):
+    previous_umask = os.umask(0o077)
+    try:
+        with revocation_list.lock_revocation_file(tmp_path):
+            assert (tmp_path / revocation_list.LOCK_FILE).stat().st_mode & 0o777 == 0o644
+    finally:
+        os.umask(previous_umask)

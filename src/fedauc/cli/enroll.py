@@ -2,12 +2,15 @@
 
 from datetime import timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
+
+if TYPE_CHECKING:
+    from fedauc.pki.revocation_list import FetchedRevocations
 
 
 def enroll_identity(
@@ -67,9 +70,17 @@ def enroll_identity(
         raise FedaucError("--address requires --role worker")
 
     def enroll_applicants(applicants: list[provisioning.Applicant]) -> None:
+        fetched = None
         if provisioning.has_earlier_enrollment(directory, applicants):
-            fetch_revocations(directory / "operator")
-        provisioning.enroll_applicants(directory, applicants, timedelta(days=days))
+            fetched = fetch_revocations(directory / "operator")
+        rekeyed_applicants = provisioning.enroll_applicants(
+            directory, applicants, timedelta(days=days), fetched=fetched
+        )
+        for item in rekeyed_applicants:
+            print(
+                f"{provisioning.get_output_directory(directory, item)}: the key of {item.role} "
+                f"{item.name} was revoked, so it has a new key; install key.pem too"
+            )
 
     if name is not None:
         endpoint = None if address is None else parse_worker_host_address(address)
@@ -86,9 +97,8 @@ def enroll_identity(
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
 
 
-def fetch_revocations(operator_directory: Path) -> None:
-    """Store the cluster's revocations if a majority of the replicas is reachable."""
-    from fedauc.client.cluster import Cluster
+def fetch_revocations(operator_directory: Path) -> "FetchedRevocations":
+    from fedauc.client.revocations import fetch_cluster_revocations
+    from fedauc.deployment.provisioning import load_authority_config
 
-    with Cluster(operator_directory) as cluster:
-        cluster.get_replica_statuses()
+    return fetch_cluster_revocations(load_authority_config(operator_directory))

@@ -18,10 +18,10 @@ from fedauc.client.connection import (
     ClusterConnection,
     RequestError,
     Result,
-    RevokedReplicaConnection,
     is_outcome_unknown,
 )
 from fedauc.client.model_file import TrainedModel
+from fedauc.client.revocations import RevokedReplicaConnection
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
@@ -102,7 +102,8 @@ class AsyncCluster:
         try:
             if len(config.replicas) == 1 and select_range_serials("replica", "0", serials):
                 # No peer can deliver `serials`, and an earlier attempt may have stored them here.
-                with closing(RevokedReplicaConnection(config, self._timeout_seconds)) as connection:
+                connection = RevokedReplicaConnection(config, self._timeout_seconds, serials)
+                with closing(connection):
                     await connection.call_leader(_validate_request(api.Revoke(serials)), NoneType)
             else:
                 await asyncio.gather(*map(notify_replica, range(len(config.replicas))))

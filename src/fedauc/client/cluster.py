@@ -13,9 +13,8 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
-import uvloop
-
 from fedauc.client.async_cluster import DEFAULT_TIMEOUT_SECONDS, AsyncCluster
+from fedauc.client.event_loop import DaemonResolverLoop
 from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
@@ -41,7 +40,7 @@ class Cluster:
     ) -> None:
         self._cluster = AsyncCluster(directory, timeout_seconds)
         # A thread of its own keeps the connections alive between calls, also in a notebook.
-        self._loop = uvloop.new_event_loop()
+        self._loop = DaemonResolverLoop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
 

@@ -17,7 +17,6 @@ import msgspec
 
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
-from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol import operator_messages as api
@@ -324,19 +323,3 @@ class ClusterConnection:
         for connection, future in self._calls.values():
             if connection is closed_connection and not future.done():
                 future.set_exception(UnavailableError(reason))
-
-
-class RevokedReplicaConnection(ClusterConnection):
-    """Accepts a revoked replica. Only for sending a cluster's only replica its own revocation."""
-
-    def __init__(self, config: OperatorConfig, timeout_seconds: float) -> None:
-        config = msgspec.structs.replace(config)
-        config.credentials = Credentials(config.directory)
-        config.credentials.revocations.serials = frozenset()
-        super().__init__(config, timeout_seconds)
-
-    async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
-        return await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
-
-    async def _verify_leader(self, leader_id: int, leader_serials: frozenset[int]) -> None:
-        """The only replica has no peer to ask."""

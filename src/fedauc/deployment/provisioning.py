@@ -15,7 +15,7 @@
 
 import secrets
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -64,12 +64,13 @@ from fedauc.pki.certificates import (
     AUTHORITY_FILE,
     CERTIFICATE_FILE,
     KEY_FILE,
+    EphemeralCredentials,
     check_private,
     read_certificate,
 )
 from fedauc.pki.cutoffs import find_unrevoked_time, read_clock_ms
 from fedauc.pki.identity import Enrollment, Role, parse_replica_id, validate_name
-from fedauc.pki.revocation_list import REVOCATION_FILE
+from fedauc.pki.revocation_list import REVOCATION_FILE, FetchedRevocations
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
@@ -123,11 +124,16 @@ def enroll_applicants(
     applicants: Sequence[Applicant],
     lifetime: timedelta = DEFAULT_LIFETIME,
     is_new_cluster: bool = False,
-) -> None:
-    """Issue a certificate to each applicant, or to none if one is invalid."""
+    fetched: FetchedRevocations | None = None,
+) -> list[Applicant]:
+    """Issue a certificate to each applicant, or to none if one is invalid.
+
+    Return the applicants whose renewal replaced a revoked key with a generated one.
+    """
+    fetched = fetched or FetchedRevocations()
     operator = load_operator_config(directory / "operator")
     authority = _load_authority(operator.directory)
-    outputs, key_changes = [], {}
+    outputs, key_changes, rekeyed_applicants = [], {}, []
     with edit_roster(operator.directory) as roster:
         names = {*roster.members, *(item.name for item in applicants if item.role == "member")}
         if len(names) > MAX_MEMBER_COUNT:
@@ -136,11 +142,9 @@ def enroll_applicants(
             )
         newest = {(item.identity.role, item.identity.name): item for item in roster.certificates}
         revoked_serials = {*read_stored_serials(operator.directory), *roster.list_revoked_serials()}
-        revoked_keys = {
-            item.public_key
-            for item in roster.certificates
-            if item.identity.is_revoked(revoked_serials)
-        }
+        revoked_serials |= fetched.confirmed_serials
+        revoked_keys = _select_revoked_keys(roster.certificates, revoked_serials)
+        reported_keys = _select_revoked_keys(roster.certificates, fetched.reported_serials)
         key_owners = defaultdict(set)
         for item in roster.certificates:
             key_owners[item.public_key].add((item.identity.role, item.identity.name))
@@ -153,17 +157,37 @@ def enroll_applicants(
             key_path = config.directory / KEY_FILE
             # A roster from a backup lacks a later key, whose serial may be revoked.
             stored = _read_stored_certificate(config.directory)
-            if stored and stored.identity.is_revoked(revoked_serials):
-                revoked_keys.add(stored.public_key)
+            if stored:
+                revoked_keys |= _select_revoked_keys([stored], revoked_serials)
+                reported_keys |= _select_revoked_keys([stored], fetched.reported_serials)
             public_key, changes = _select_key(
                 applicant, key_path, previous, revoked_keys, key_owners, operator.directory
             )
             key_changes.update(changes)
+            time_ms, encoded_key = read_clock_ms(), encode_public_key(public_key)
+            if encoded_key in reported_keys:
+                raise ProvisioningError(
+                    f"a replica reports that the key of {applicant.role} {applicant.name!r} is "
+                    "revoked, but no majority confirms it; repeat the command when more replicas "
+                    "are reachable, or create a new key with --output"
+                )
+            has_key_file = bool(changes.get(key_path, key_path.exists()))
+            if applicant.output_directory is None and has_key_file:
+                old_keys = {item.public_key for item in (previous, stored) if item}
+                if old_keys & revoked_keys:
+                    rekeyed_applicants.append(applicant)
             # The directory may be in use, and know more revocations than the authority.
             stored_serials = read_stored_serials(config.directory)
-            time_ms, encoded_key = read_clock_ms(), encode_public_key(public_key)
+            discarded_serials: frozenset[int] = frozenset()
+            if applicant.output_directory and applicant.public_key and not key_path.exists():
+                # No process has used these files, which may be from another name's enrollment.
+                stored, stored_serials, discarded_serials = None, frozenset(), stored_serials
             if applicant.role == "replica":
                 time_ms = max(time_ms, get_min_issue_time(roster, applicant.name, encoded_key))
+                is_new_key = encoded_key not in key_owners
+                if stored and is_new_key and _is_unlisted_certificate(stored, applicant, roster):
+                    roster.certificates.append(stored)  # Later enrollments must revoke it too.
+                    time_ms = max(time_ms, stored.identity.issue_time_ms + 1)
             issue_time_ms = find_unrevoked_time(
                 applicant.role, applicant.name, time_ms, revoked_serials | stored_serials
             )
@@ -184,6 +208,7 @@ def enroll_applicants(
                 change = plan_replica_change(
                     config, roster, issued, stored, stored_serials, is_replacement
                 )
+            change.removed_serials |= discarded_serials
             outputs.append((config, files, change, encode_certificate(certificate)))
             _record_certificate(roster, issued, applicant.row_ceilings)
         for key_path, key_data in key_changes.items():
@@ -200,6 +225,14 @@ def enroll_applicants(
         (config.directory / CERTIFICATE_FILE).chmod(0o644)
         if not (config.directory / f"{config.role}.toml").exists():
             save_config(config)
+    return rekeyed_applicants
+
+
+def load_authority_config(operator_directory: Path) -> OperatorConfig:
+    """Return a client configuration that works while `admin` is expired, revoked or missing."""
+    config = load_operator_config(operator_directory)
+    config.credentials = EphemeralCredentials(config.directory, _load_authority(config.directory))
+    return config
 
 
 def has_earlier_enrollment(directory: Path, applicants: Sequence[Applicant]) -> bool:
@@ -237,6 +270,22 @@ def _read_stored_certificate(directory: Path) -> IssuedCertificate | None:
         public_key = encode_public_key(cast(PublicKey, certificate.public_key()))
         return IssuedCertificate(read_identity(certificate), public_key)
     return None
+
+
+def _select_revoked_keys(
+    certificates: Sequence[IssuedCertificate], serials: Container[int]
+) -> set[bytes]:
+    return {item.public_key for item in certificates if item.identity.is_revoked(serials)}
+
+
+def _is_unlisted_certificate(
+    certificate: IssuedCertificate, applicant: Applicant, roster: Roster
+) -> bool:
+    """Return whether `certificate` is the applicant's, and missing from an outdated `roster`."""
+    role, name = certificate.identity.role, certificate.identity.name
+    serials = {item.identity.serial for item in roster.list_certificates(role, name)}
+    is_own = (role, name) == (applicant.role, applicant.name)
+    return is_own and certificate.identity.serial not in serials
 
 
 def _select_key(

@@ -71,6 +71,7 @@ class Authority:
         lifetime: timedelta = DEFAULT_LIFETIME,
         host: str | None = None,
         issue_time_ms: int = 0,
+        not_before: datetime | None = None,
     ) -> x509.Certificate:
         """`host` lets browsers and Prometheus verify a replica. The transport ignores it."""
         validate_name(name)
@@ -85,7 +86,7 @@ class Authority:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         builder = (
-            _create_builder(subject, self.certificate.subject, public_key, lifetime)
+            _create_builder(subject, self.certificate.subject, public_key, lifetime, not_before)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(key_identifier, critical=False)
@@ -176,7 +177,11 @@ def _read_issue_time(certificate: x509.Certificate) -> int:
 
 
 def _create_builder(
-    subject: x509.Name, issuer: x509.Name, public_key: PublicKey, lifetime: timedelta
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: PublicKey,
+    lifetime: timedelta,
+    not_before: datetime | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return (
@@ -185,7 +190,7 @@ def _create_builder(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(1 + secrets.randbelow(2**63 - 1))
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(not_before or now - CLOCK_SKEW_ALLOWANCE)
         .not_valid_after(now + lifetime)
     )
 

@@ -9,6 +9,7 @@
 
 import logging
 import os
+import secrets
 import ssl
 import time
 from collections.abc import Iterator
@@ -20,11 +21,13 @@ from cryptography import x509
 
 from fedauc.pki import signatures
 from fedauc.pki.authority import (
+    Authority,
     CertificateError,
     PrivateKey,
     decode_key,
     encode_certificate,
     encode_key,
+    generate_key,
     is_issued_by,
     read_identity,
 )
@@ -151,6 +154,26 @@ class Credentials:
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
         return _load_files(authority, certificate, key)
+
+
+class EphemeralCredentials(Credentials):
+    """An operator's credentials that exist only in the memory of the authority's process.
+
+    No revocation covers the random name. The validity starts with the authority's, so the replicas
+    accept them also if this machine's clock is ahead.
+    """
+
+    def __init__(self, directory: Path, authority: Authority) -> None:
+        super().__init__(directory)
+        key, name = generate_key(), f"enroll-{secrets.token_hex(8)}"
+        not_before = authority.certificate.not_valid_before_utc
+        certificate = authority.issue_certificate(
+            "operator", name, key.public_key(), not_before=not_before
+        )
+        self._files = _load_files(authority.certificate, certificate, key)
+
+    def _get_files(self) -> _LoadedFiles:
+        return self._files
 
 
 def _load_files(

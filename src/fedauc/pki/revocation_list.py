@@ -34,6 +34,11 @@ class RevocationFileError(FedaucError):
     """A stored revocation list is unreadable or damaged."""
 
 
+class FetchedRevocations(msgspec.Struct, frozen=True):
+    confirmed_serials: frozenset[int] = frozenset()  # Known before, or reported by a majority.
+    reported_serials: frozenset[int] = frozenset()  # By any replica that is not revoked.
+
+
 def encode_serials(serials: Iterable[int]) -> bytes:
     return msgspec.json.encode(sorted(serials))
 
@@ -59,7 +64,7 @@ def lock_revocation_file(directory: Path) -> Iterator[None]:
     path, deadline = directory / LOCK_FILE, time.monotonic() + LOCK_TIMEOUT_SECONDS
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     while True:
-        with path.open("ab") as lock_file:
+        with open(_open_lock_file(path), "rb") as lock_file:
             is_locked = False
             with suppress(BlockingIOError, FileNotFoundError):
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -74,6 +79,18 @@ def lock_revocation_file(directory: Path) -> Iterator[None]:
         if time.monotonic() >= deadline:
             raise TimeoutError(f"another process has locked {path} for {LOCK_TIMEOUT_SECONDS:g} s")
         time.sleep(LOCK_RETRY_SECONDS)
+
+
+def _open_lock_file(path: Path) -> int:
+    """Return a descriptor, also of a file that another user's killed process has left."""
+    flags = os.O_CREAT | os.O_NOFOLLOW
+    try:
+        descriptor = os.open(path, flags | os.O_RDWR, 0o644)  # `flock` on NFS needs write access.
+    except PermissionError:
+        descriptor = os.open(path, flags | os.O_RDONLY, 0o644)
+    with suppress(OSError):  # Only the owner can override its umask.
+        os.fchmod(descriptor, 0o644)
+    return descriptor
 
 
 class RevocationList:
