@@ -10,10 +10,11 @@
   `_has_new_timestamps` is false if 4 of the 256 sampled timestamps occur in any row, whatever its ID.
   `has_row_numbers` recognizes only the integers 1 to 16.
 - **Fix.** A shared row keeps its pair of ID and timestamp, so the log stores one hash bit of each sampled pair (`minute_bits`).
-  The bit depends only on the minute within the quarter hour, which another format, time zone or date preserves.
-  Sorted columns are discarded if over 1/32 of the bits differ. If IDs have several rows each, one row agrees by chance, so the two earlier conditions apply.
+  The bit depends only on the minute within the quarter hour, which another format or time zone preserves.
+  Sorted columns are discarded if the IDs [look like a counter](permanent-ids-taken-for-restarting.md), and over 1/32 of the bits or [dates](nightly-exports-refused.md) differ.
+  If IDs have several rows each, one row agrees by chance, so no timestamp may recur.
 - **Test.** `tests/data/test_restarting_ids.py`.
-- **Cost.** 32 bytes per table. Changed rows are missed if every unsorted column with many values and the timestamps' minutes change at once.
-  That now holds for any ID, not only for those from 1.
+- **Cost.** 32 bytes per table. Changed rows are missed if every unsorted column with many values and the times change at once.
+  That now also holds for IDs from another round number than 1.
 - **Still open,** in `tests/known_issues/test_ids_from_one.py`: that cost, and new rows without timestamps. Neither has a fix: a table with the same IDs and sorted columns,
   and other values in all the rest, can be either a new sample or a recomputed one.

@@ -8,5 +8,5 @@
   [the fix for daily samples](time-sorted-sample-refused.md), `_match_cell_bits` then discards the agreement of `hour` and `local_hour`.
 - **Fix.** The sorted columns are discarded only if the table also has a timestamp whose sampled values do not recur.
 - **Test.** `test_version_refuses_changed_rows_with_serial_ids_in_time_order`.
-- **Second fix.** Such rows were still measured if their timestamps had another format, zone or date. Timestamps are now
+- **Second fix.** Such rows were still measured if their timestamps had another format or zone. Timestamps are now
   [compared per ID, by their minute](restarting-ids-refused.md): `test_version_refuses_changed_rows_with_converted_timestamps`.

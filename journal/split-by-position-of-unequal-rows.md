@@ -6,8 +6,9 @@
   On the reversed table, an equally good cold start measured 0.013 to 0.014 below the promoted model. The tables had IDs and timestamps.
 - **Cause:** `separate_equal_rows` divides over 32 rows with one hash by position, although they differ in features that are not hashed.
   `select_rule` keeps the promoted model's columns, also in every later cold start.
-- **Fix:** `refine_rule` also hashes the required features, and then the optional ones, if they distinguish over a tenth of the fraud rows from those with the same hash.
-- **Cost:** the first job with the new rule reports on about a quarter of a table that it shares with the earlier model. If the order of those rows then changes,
-  the next job cannot be compared, and needs a cold start and one manual promotion.
-- **Still open:** up to a tenth of the fraud rows, and any legitimate rows, can trade parts (`tests/known_issues/test_positional_split.py`).
+- **Failed attempt:** hashing more columns when a tenth of the fraud rows differed in them. One burst then [changed the rule](hashed-optional-column.md) for all rows.
+- **Fix:** if a lineage's first job has optional features or mostly equal rows, its rule names the transaction ID, which replaces the position.
+  Doing so for every rule moved equal rows in tables whose IDs were rewritten.
+- **Cost:** those rows are divided at random instead of evenly.
+- **Still open:** tables without a stable ID, lineages of 0.3.0, and patterns that cross 32 rows (`tests/known_issues/test_positional_split.py`).
 - **Test:** `test_reordering_moves_no_row_if_the_hashed_columns_have_few_values`.

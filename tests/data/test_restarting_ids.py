@@ -16,7 +16,6 @@ from tests.data.test_unchanged_tables import create_card_table
 
 ID_FORMATS = {"integer": int, "prefix": "TX{:08d}".format, "offset": lambda number: 10**6 + number}
 TIME_CONVERSIONS = {
-    "date": lambda times: times + np.timedelta64(100, "D"),
     "zone": lambda times: times + np.timedelta64(345, "m"),
     "unix": lambda times: times.astype("M8[ms]").astype(np.int64),
     "minutes": lambda times: np.array([f"{t:%d.%m.%Y %H:%M}" for t in times.astype(object)]),

@@ -1,6 +1,7 @@
 """Sorted tables whose IDs start at 1. `has_small_ids=False` is the control."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from tests.data.support import replace_column
@@ -14,12 +15,14 @@ def parametrize_small_ids(reason):
     return pytest.mark.parametrize("has_small_ids", [False, pytest.param(True, marks=mark)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like restarting IDs")
-def test_version_refuses_changed_rows_with_other_timestamps(tmp_path):
-    """Each row keeps its ID, but has another `x0`, and a time that is up to an hour later."""
-    spec = read_table(tmp_path, table := create_day(0, 0, 1, 10_000)).spec
-    delays = np.random.default_rng(0).integers(0, 3600, len(table)).astype("m8[s]")
-    table = replace_column(table, "created_at", table["created_at"].to_numpy() + delays)
+@parametrize_small_ids("serial IDs with new timestamps look like row numbers")
+def test_version_refuses_changed_rows_with_serial_ids_and_shifted_times(tmp_path, has_small_ids):
+    """The table gains a day, and `x0` and the timestamps change. Each row keeps its ID."""
+    table = pa.concat_tables(create_day(0, day, 1, 5000) for day in range(3))
+    table = replace_column(table, "id", (1 if has_small_ids else 4_718_305) + np.arange(len(table)))
+    spec = read_table(tmp_path, table[:10_000]).spec
+    times = table["created_at"].to_numpy() + np.timedelta64(100, "D")
+    table = replace_column(table, "created_at", times)
     assert try_count_excluded_rows(spec, change_rows(table)) is None
 
 

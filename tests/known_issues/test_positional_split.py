@@ -3,18 +3,18 @@
 import numpy as np
 import pytest
 
-from tests.data.support import replace_column
-from tests.data.test_lineage import TABLE, list_report_rows, read_table
+from fedauc.data.holdout import read_holdout
+from fedauc.data.spec import FeatureSettings
+from tests.data.support import write_parquet
+from tests.data.test_lineage import NUMBER_COLUMNS, TABLE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only fraud rows refine the rule")
-def test_legitimate_rows_that_differ_only_in_a_new_column_do_not_trade_parts(tmp_path):
-    table = TABLE.take(np.r_[np.arange(len(TABLE)), [TABLE["label"].to_numpy().argmin()] * 100])
-    table = replace_column(table, "transaction_id", np.arange(len(table)))
-    table = replace_column(table, "x11", np.random.default_rng(0).normal(size=len(table)))
-    first = read_table(tmp_path, table, ("x11",))
-    second = read_table(tmp_path, table, promoted_spec=first.spec)
-    reversed_table = table.take(np.arange(len(table))[::-1])
-    third = read_table(tmp_path, reversed_table, promoted_spec=second.spec)
-    moved_rows = list_report_rows(reversed_table, third) - list_report_rows(table, second)
-    assert third.baseline_error or not moved_rows
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are split by position")
+def test_rows_that_differ_only_in_optional_columns_keep_their_part_without_an_id(tmp_path):
+    def read_hashes(table):
+        path = write_parquet(tmp_path / "holdout.parquet", table.drop_columns("transaction_id"))
+        settings = FeatureSettings(optional=tuple(NUMBER_COLUMNS))
+        return read_holdout(path, "label", settings).row_hashes
+
+    reversed_table = TABLE.take(np.arange(len(TABLE))[::-1])
+    assert np.array_equal(read_hashes(TABLE), read_hashes(reversed_table)[::-1])

@@ -1,8 +1,7 @@
 """Splits a held-out table so that no earlier model has trained on its report rows."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection
 from dataclasses import replace
-from functools import partial
 
 import msgspec
 import numpy as np
@@ -10,13 +9,12 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.identifiers import find_id_column
 from fedauc.data.lineage import LineageError, RowTracer
 from fedauc.data.row_hashes import (
-    Hashes,
     hash_constants,
     hash_rows,
     hash_whole_rows,
-    separate_equal_rows,
 )
 from fedauc.data.rows import Holdout
 from fedauc.data.sketches import count_distinct, create_table_sketch
@@ -33,9 +31,7 @@ from fedauc.data.split import (
 from fedauc.data.threads import create_array_executor
 
 MAX_LISTED_GROUP_COUNT = 64
-MAX_POSITIONAL_FRAUD_SHARE = (
-    0.1  # Another rule halves the next report, so a few rows are no reason.
-)
+MAX_UNTRACED_SHARE = 0.005  # A sketch samples too few of these rows to report them as hidden.
 
 LabelledBatches = tuple[list[Batch], NDArray[np.bool_]]
 
@@ -54,6 +50,20 @@ def freeze_constants(split: Split, batches: list[Batch], column_names: Collectio
     return msgspec.structs.replace(split, rules=tuple(rules))
 
 
+def create_rule(
+    spec: FeatureSpec, sample: Batch, split_column: str | None, fraction: float
+) -> SplitRule:
+    optional = set(map(normalize_column_name, spec.optional_columns))
+    required = [name for name in spec.column_names if normalize_column_name(name) not in optional]
+    rule = SplitRule(tuple(dict.fromkeys(required) or spec.column_names), split_column, fraction)
+    if split_column:
+        return rule
+    # Rows with one hash differ in the optional features, and in those that later jobs add.
+    if optional or 2 * count_distinct(hash_rows(sample, rule)) < len(sample):
+        return msgspec.structs.replace(rule, id_column=find_id_column(sample, spec.column_names))
+    return rule
+
+
 def select_rule(fresh: SplitRule, splits: list[Split], column_names: Collection[str]) -> SplitRule:
     """Keep hashing an earlier model's columns, so that a change of features moves no row."""
     keys = set(map(normalize_column_name, column_names))
@@ -63,34 +73,6 @@ def select_rule(fresh: SplitRule, splits: list[Split], column_names: Collection[
                 rule, split_column=fresh.split_column, reference_fraction=fresh.reference_fraction
             )
     return fresh
-
-
-def refine_rule(
-    rule: SplitRule, column_lists: Iterable[Sequence[str]], rows: LabelledBatches
-) -> SplitRule:
-    """Add each of `column_lists` if it distinguishes many fraud rows that are split by position.
-
-    Such rows trade parts when the table's order changes, which is harmless only for equal rows.
-    """
-    batches, labels = rows
-    for columns in () if rule.split_column else column_lists:
-        keys = set(map(normalize_column_name, rule.columns))
-        if not (added := [name for name in columns if normalize_column_name(name) not in keys]):
-            continue
-        hashes = _hash_batches(batches, rule)
-        is_moved = labels & (separate_equal_rows(hashes, labels) != hashes)
-        if is_moved.sum() <= (max_count := MAX_POSITIONAL_FRAUD_SHARE * labels.sum()):
-            break
-        refined = msgspec.structs.replace(rule, columns=(*rule.columns, *added))
-        distinct_count = count_distinct(_hash_batches(batches, refined)[is_moved])
-        if distinct_count - count_distinct(hashes[is_moved]) > max_count:
-            rule = refined
-    return rule
-
-
-def _hash_batches(batches: list[Batch], rule: SplitRule) -> Hashes:
-    with create_array_executor() as executor:
-        return np.concatenate(list(executor.map(partial(hash_rows, rule=rule), batches)))
 
 
 def trace_rows(
@@ -141,8 +123,13 @@ def split_table(
 
     tables = parent.list_tables()
     # With a fraction of 0, the rows outside the report train only through copies in `reference`.
+    # Equal legitimate rows alone may be recurring payments.
     has_copies = (
-        reference and np.isin(tracer.row_hashes[rule][~is_report], reference.row_hashes).any()
+        reference
+        and np.mean(
+            np.isin(reference.row_hashes[reference.labels], tracer.row_hashes[rule][~is_report])
+        )
+        > MAX_UNTRACED_SHARE
     )
     if (rule.reference_fraction or has_copies) and not is_report.all():
         tables.insert(0, _describe_table(holdout, tracer, rule, rules, ~is_report))

@@ -16,6 +16,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.row_hashes import (
     KEY_IGNORED_BIT_COUNT,
+    MIN_IDENTIFIED_SHARE,
     Hashes,
     compute_tags,
     hash_cells,
@@ -27,9 +28,6 @@ from fedauc.data.rows import Holdout
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.split import ROW_DIGEST_COUNT, IdentifierSketch, SplitRule, encode_digests
 
-MIN_IDENTIFIED_SHARE = (
-    0.9  # A column identifies rows if more than this share has a value of its own.
-)
 MIN_DISTINCT_SHARE = 0.999  # Columns identify a row if this share of the rows is distinct in them.
 # A bit of a column with fewer values, or with a more frequent one, could reveal a row's value.
 MIN_BIT_VALUE_COUNT, MAX_BIT_VALUE_SHARE, MAX_BIT_COLUMN_COUNT = 16, 0.5, 32
@@ -43,6 +41,7 @@ _EXPORT_TIME_NAME = re.compile(r"updat|modif|export|extract|load|ingest|insert|e
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # From 2001 to 2039, in seconds down to nanoseconds. No `YYYYMMDDhhmmss` matches.
 _UNIX_TIME = re.compile(r"((?:1\d|2[01])\d{8})(?:\d{3}){0,3}(?:\.\d+)?")
+_COUNTER_SUFFIX, _COUNTER_ROW_COUNT = re.compile(r"\d{1,3}$"), 16
 _TIME_OF_DAY = re.compile(r"\d:(\d\d)")
 _TIME_ZONE_MINUTES = 15  # Every UTC offset is a multiple of this.
 _ROW_NUMBER_HASHES = np.array([hash_text(str(number)) for number in range(1, 17)], np.uint64)
@@ -51,6 +50,16 @@ _ROW_NUMBER_HASHES = np.array([hash_text(str(number)) for number in range(1, 17)
 def list_identifier_candidates(column_names: Iterable[str]) -> list[str]:
     """Return the columns that are named as a transaction's ID or time."""
     return [name for name in column_names if _is_transaction_id(name) or _is_event_time(name)]
+
+
+def find_id_column(batch: Batch, feature_columns: Iterable[str]) -> str | None:
+    names = map_column_names(batch)
+    for key in sorted(names.keys() - set(map(normalize_column_name, feature_columns))):
+        if _is_transaction_id(column := names[key]):
+            id_count = len(np.unique_counts(hash_identifiers(batch, column)).counts)
+            if id_count > MIN_IDENTIFIED_SHARE * len(batch):
+                return column
+    return None
 
 
 def hash_identifiers(batch: Batch, column: str) -> Hashes:
@@ -71,7 +80,7 @@ def read_hours(batch: Batch, column: str) -> NDArray[np.float64]:
 
 
 def hash_minutes(batch: Batch, column: str) -> Hashes:
-    """Hash each timestamp so that another format, time zone or date gives the same result."""
+    """Hash each timestamp so that another format or time zone gives the same result."""
     try:
         texts, indexes = _read_texts(batch, column)
     except DataError:
@@ -87,6 +96,17 @@ def compute_cell_bits(cell_hashes: Hashes, identifier_hashes: Hashes) -> NDArray
 def has_row_numbers(identifier_hashes: Hashes) -> bool:
     """Return whether an ID is a small integer, as in an export that numbers its rows."""
     return bool(np.isin(identifier_hashes, _ROW_NUMBER_HASHES).any())
+
+
+def starts_with_counter(batch: Batch, column: str) -> bool:
+    """Return whether the first IDs count up from a round number, as `TX00001` and 1001 do."""
+    try:
+        texts, indexes = _read_texts(batch.take_rows(slice(_COUNTER_ROW_COUNT)), column)
+    except DataError:
+        return False
+    counters = [_COUNTER_SUFFIX.search(texts[index]) for index in indexes]
+    numbers = [int(match[0]) - index if match else -1 for index, match in enumerate(counters)]
+    return len(numbers) == _COUNTER_ROW_COUNT and set(numbers) in ({0}, {1})
 
 
 def hash_row_identifiers(table: Holdout, rows: NDArray[np.intp], column: str) -> Hashes:

@@ -27,15 +27,16 @@ from fedauc.data.id_matches import (
 )
 from fedauc.data.identifiers import (
     MIN_DISTINCT_SHARE,
-    MIN_IDENTIFIED_SHARE,
     compute_cell_bits,
     has_row_numbers,
     hash_identifiers,
     hash_key_cells,
     hash_minutes,
     read_hours,
+    starts_with_counter,
 )
 from fedauc.data.row_hashes import (
+    MIN_IDENTIFIED_SHARE,
     Hashes,
     compute_tags,
     hash_keys,
@@ -84,6 +85,7 @@ MAX_CHANGED_MINUTE_SHARE = (
     1 / 32
 )  # Of `minute_bits`. Up to this, timestamps may have been corrected.
 MIN_SORTED_SHARE = 1 / 3  # For `is_sorted_column`, given new timestamps. Pairs of rows give 1 / 2.
+MAX_TIME_ZONE_HOURS = 14
 _FILTER_SIZE = 1 << 22
 
 
@@ -112,6 +114,7 @@ class BatchHashes(NamedTuple):
     identifiers: dict[str, Hashes]
     sampled_ids: dict[str, _SampledIds]
     hours: dict[str, NDArray[np.float64]]  # By column. NaN for rows that need none.
+    counter_columns: set[str]  # See `starts_with_counter`.
 
 
 class _Evidence(NamedTuple):
@@ -174,7 +177,9 @@ class RowTracer:
                 present = {c for c, _ in item.cell_bits if not self._list_missing([c])}
                 self._bit_columns[item.column] |= present
         self._sampled_ids: dict[str, _SampledIds] = {}
+        self._counter_columns: set[str] = set()
         columns = {item.column for item in identifiers}
+        columns |= {rule.id_column for rule in self._rules if rule.id_column}
         self._identifier_columns = columns.difference(self._list_missing(columns))
         timestamps = [
             i for i in identifiers if i.is_timestamp and i.column in self._identifier_columns
@@ -192,7 +197,8 @@ class RowTracer:
 
     def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        result = BatchHashes(len(batch), {}, {}, {}, {}, {})
+        result = BatchHashes(len(batch), {}, {}, {}, {}, {}, set())
+        is_sketched = np.zeros(len(batch), np.bool_)
         for column in self._identifier_columns:
             result.identifiers[column] = hash_identifiers(batch, column)
         for column, columns in self._bit_columns.items():
@@ -205,7 +211,9 @@ class RowTracer:
             cells = [{name: hash_key_cells(item, name) for name in columns} for item in samples]
             cells.append({name: hash_minutes(samples[0], name) for name in self._minute_columns})
             result.sampled_ids[column] = _SampledIds(rows, *cells)
-        is_sketched = np.zeros(len(batch), np.bool_)
+            is_sketched |= is_sampled
+            if starts_with_counter(batch, column):
+                result.counter_columns.add(column)
         for rule in self._rules:
             hashes = hash_rows(batch, rule)
             result.rule_hashes[rule] = hashes, hash_whole_rows(batch, rule, hashes)
@@ -227,20 +235,22 @@ class RowTracer:
         self._labels = labels
         if not (batches := list(batch_hashes)):
             return
-        for rule in self._rules:
-            parts = zip(*(batch.rule_hashes[rule] for batch in batches), strict=True)
-            hashes, self.whole_row_hashes[rule] = map(np.concatenate, parts)
-            self._row_digests[rule] = self.whole_row_hashes[rule] % DIGEST_MODULUS
-            self.row_hashes[rule] = (
-                hashes if rule.split_column else separate_equal_rows(hashes, labels)
-            )
-            if rule.split_column and count_distinct(hashes) >= MIN_DISTINCT_SHARE * len(hashes):
-                self._id_columns.add(rule.split_column)
+        self._counter_columns = batches[0].counter_columns
         for column in self._identifier_columns:
             hashes = np.concatenate([batch.identifiers[column] for batch in batches])
             if np.count_nonzero(hashes) > MIN_IDENTIFIED_SHARE * len(hashes):
                 self._identifiers[column] = hashes
                 self._identifier_digests[column] = np.sort(hashes % DIGEST_MODULUS)
+        for rule in self._rules:
+            parts = zip(*(batch.rule_hashes[rule] for batch in batches), strict=True)
+            hashes, self.whole_row_hashes[rule] = map(np.concatenate, parts)
+            self._row_digests[rule] = self.whole_row_hashes[rule] % DIGEST_MODULUS
+            ids = self._identifiers.get(rule.id_column or "")
+            self.row_hashes[rule] = (
+                hashes if rule.split_column else separate_equal_rows(hashes, labels, ids)
+            )
+            if rule.split_column and count_distinct(hashes) >= MIN_DISTINCT_SHARE * len(hashes):
+                self._id_columns.add(rule.split_column)
         for column in self._time_columns:
             self._hours[column] = np.concatenate([batch.hours[column] for batch in batches])
         starts = list(accumulate((batch.row_count for batch in batches[:-1]), initial=0))
@@ -275,16 +285,9 @@ class RowTracer:
                     is_trained |= self._apply_rules(table)
                     rules += [rule for rule in table.rules if rule in self.row_hashes]
         is_found = is_trained.copy()
-        # An inherited rule selects a share of equal rows, not particular ones. They are
-        # interchangeable only if they are also equal in the columns of their table's own rule.
-        positional_rules = {
-            table.rules[0] if set(rule.columns) < set(table.rules[0].columns) else rule
-            for table in overlapping
-            for rule in table.rules[1:]
-            if not rule.split_column
-        }
-        for rule in positional_rules & self._row_digests.keys():
-            is_found |= count_occurrences(self._row_digests[rule]) > 1
+        for rule in {r for table in overlapping for r in table.rules[1:] if not r.split_column}:
+            if rule in self._row_digests:  # It selects a share of equal rows, not particular ones.
+                is_found |= count_occurrences(self._row_digests[rule]) > 1
         if any(self._match_table(table, is_found).has_hidden_rows for table in overlapping):
             raise LineageError(
                 "rows that trained the model cannot be told from the others, because their values "
@@ -433,9 +436,16 @@ class RowTracer:
         if len(indexes) < MIN_CELL_MATCH_COUNT or len(agreeing_columns) < MIN_AGREEING_COLUMN_COUNT:
             return _Evidence(None)
         # IDs that restart with each export agree in the sorted columns, but not in timestamps.
-        if self._has_new_timestamps(table, identifier) and all(
-            is_sorted_column(cells[column], previous_cells[column], MIN_SORTED_SHARE)
-            for column in agreeing_columns
+        may_restart = identifier.column in self._counter_columns or has_row_numbers(
+            self._identifiers[identifier.column]
+        )
+        if (
+            may_restart
+            and self._has_new_timestamps(table, identifier)
+            and all(
+                is_sorted_column(cells[column], previous_cells[column], MIN_SORTED_SHARE)
+                for column in agreeing_columns
+            )
         ):
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
@@ -454,9 +464,12 @@ class RowTracer:
         id_count = len(np.unique(stored_indexes))
         if len(indexes) > 1.5 * id_count:  # One of an ID's several rows would agree by chance.
             is_recurring = _mark_members(decode_digests(timestamp.digests), times)
-            return has_row_numbers(self._identifiers[identifier.column]) and bool(
-                is_recurring.sum() < MIN_MATCH_COUNT
-            )
+            return bool(is_recurring.sum() < MIN_MATCH_COUNT)
+        if timestamp.hours:  # A scheduled export may give each ID the same minute on every day.
+            hours = self._hours[timestamp.column][sample.rows[indexes]]
+            is_distant = np.abs(hours - hours.clip(*timestamp.hours)) > MAX_TIME_ZONE_HOURS
+            if is_distant.mean() > MAX_CHANGED_MINUTE_SHARE:
+                return True
         stored_bits = np.unpackbits(np.frombuffer(identifier.minute_bits, np.uint8))[stored_indexes]
         is_equal = (
             stored_bits == compute_cell_bits(sample.minutes[timestamp.column], hashes)[indexes]

@@ -19,6 +19,8 @@ from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
 from fedauc.data.split import RowKey, SplitRule
 
+# A column identifies rows if more than this share has a value of its own.
+MIN_IDENTIFIED_SHARE = 0.9
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
 # A key keeps three digits of a number, so that it survives an export with fewer decimals.
 KEY_IGNORED_BIT_COUNT = 14
@@ -83,8 +85,8 @@ def compute_key_salt(key: RowKey) -> np.uint64:
     return np.uint64(xxh3_64_intdigest("\0".join([*names, "1" * bool(key.split_column)]).encode()))
 
 
-def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:
-    """Give each row of a frequent pattern its own hash, from its class and its rank in that class.
+def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_], ids: Hashes | None) -> Hashes:
+    """Give each row of a frequent pattern its own hash, from its ID or else its rank in its class.
 
     Such rows are different transactions, and both parts of the table need their share of them.
     But if frequent fraud rows equal no legitimate row, they may be copies, and stay together.
@@ -98,6 +100,11 @@ def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_]) -> Hashes:
         if 2 * len(np.unique(fraud_hashes)) > len(np.unique(hashes[labels])):
             return hashes
         rows = rows[np.isin(hashes[rows], legitimate_hashes)]
+    if ids is not None:
+        identified = hashes.copy()
+        identified[rows] = _mix_bits(hashes[rows] + ids[rows])
+        if len(np.unique_counts(identified[rows]).counts) > MIN_IDENTIFIED_SHARE * len(rows):
+            return identified
     patterns = _mix_bits(hashes[rows] + labels[rows])
     order = np.argsort(patterns, kind="stable")
     patterns, hashes = patterns[order], hashes.copy()

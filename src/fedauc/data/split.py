@@ -27,6 +27,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_fraction: float
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # Replaces `constant_columns`, whose values a later table may change.
+    id_column: str | None = None  # See `separate_equal_rows`. A later table need not have it.
 
     def list_columns(self) -> list[str]:
         return [*self.columns, *self.constant_columns, *filter(None, [self.split_column])]
@@ -149,6 +150,7 @@ class Split(msgspec.Struct, frozen=True):
     def list_identifier_columns(self) -> list[str]:
         """Return the identifiers that no rule hashes. A later table need not have them."""
         columns = {item.column for table in self.tables or () for item in table.identifiers}
+        columns |= {rule.id_column for rule in self.rules if rule.id_column}
         return sorted(columns.difference(*(rule.list_columns() for rule in self.rules)))
 
 

@@ -17,11 +17,6 @@ from tests.data.test_model_file_lineage import change_rows, create_day, try_coun
 from tests.data.test_restarting_ids import create_daily_table
 
 
-def mark_known_issue(journal_name):
-    reason = f"journal/{journal_name}.md"
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def create_burst_table(seed, burst_row_count=200):
     """One legitimate row and many fraud rows differ only in `x11` and their IDs."""
     table = create_table(seed)
@@ -47,7 +42,6 @@ def clear_column(table, column):
     return replace_column(table, column, np.full(len(table), np.nan))
 
 
-@mark_known_issue("hashed-optional-column")
 def test_filling_an_optional_column_after_a_burst_moves_no_row(tmp_path):
     old = concatenate_tables([create_burst_table(0), clear_column(create_table(1), "x11")])
     new = concatenate_tables([create_burst_table(0), create_table(1)])
@@ -58,7 +52,6 @@ def test_filling_an_optional_column_after_a_burst_moves_no_row(tmp_path):
     assert report_rows == list_report_rows(old, parent)
 
 
-@mark_known_issue("inherited-split-rules-never-expire")
 def test_report_has_half_of_a_window_after_a_burst_has_left_it(tmp_path):
     days = [create_burst_table(day) if day == 2 else create_table(day) for day in range(7)]
     spec = None
@@ -69,7 +62,6 @@ def test_report_has_half_of_a_window_after_a_burst_has_left_it(tmp_path):
     assert compute_report_mask(holdout, None, False).mean() > 0.45
 
 
-@mark_known_issue("inherited-split-rules-never-expire")
 def test_recurring_payments_in_reference_do_not_halve_later_reports(tmp_path):
     payments = replace_column(create_table(99)[:10], "label", np.zeros(10, bool))
     days = []
@@ -85,7 +77,6 @@ def test_recurring_payments_in_reference_do_not_halve_later_reports(tmp_path):
     assert compute_report_mask(holdout, None, True).mean() > 0.95
 
 
-@mark_known_issue("reference-file-without-hashed-values")
 @pytest.mark.parametrize("remove_values", [clear_column, pa.Table.drop_columns])
 def test_reference_file_without_ignored_values_trains_on_no_report_row(tmp_path, remove_values):
     table, directory, shared_rows = create_table(0), tmp_path / "reference", set()
@@ -113,7 +104,6 @@ def delay_every_tenth_timestamp(times):
     return times + np.timedelta64(4000, "s") * (np.arange(len(times)) % 10 == 0)
 
 
-@mark_known_issue("permanent-ids-taken-for-restarting")
 @pytest.mark.parametrize("convert_times", [format_db2_timestamps, delay_every_tenth_timestamp])
 def test_changed_rows_with_random_permanent_ids_are_refused(tmp_path, convert_times):
     table = create_day(0, 0, 1, 10_000)
@@ -131,7 +121,6 @@ def create_nightly_table(day):
     return replace_column(table, "created_at", start_time + offsets)
 
 
-@mark_known_issue("nightly-exports-refused")
 def test_new_rows_with_restarting_ids_from_a_nightly_run_are_accepted(tmp_path):
     old, new = map(create_nightly_table, (0, 1))
     assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0
