@@ -1,25 +1,42 @@
-# Two restores in which no enrollment can revoke the old machine (open)
+# Old machines that no enrollment revoked lost confirmed versions (partly open)
 
-**Found by** independent model testers. If the old machines boot during a partition, confirmed versions can be lost.
+**Found by** independent model testers. After a restore, two old machines booted while a partition hid the new ones.
+With a replica that had missed a commit, they elected a leader without it.
 
-## A directory is installed again without `enroll`
+**Cause.** No enrollment revokes an old machine if its directory is installed again without `enroll`, or in the case of the last section.
+Each old machine then looked like a restarted replica, and the quorum rule allows for only one rolled-back disk among those.
 
-The two machines have the same key and certificate, so every revocation covers both or neither. Marking a directory as used does not
-change its copies. A machine cannot certify a key of its own, because it lacks the authority's key.
+**Fix.** [Installation IDs](../docs/replication.md#recovery), from an independent model tester's prototype: each old machine counts as a lost disk.
+Beyond the prototype, a directory from `fedauc init` and a backup without its own `recover` also draw an ID. The IDs are an optional field of
+the metadata and of messages, so earlier logs open unchanged.
 
-A random installation ID, which the first start stores and the peers pin, would tell them apart. But compare:
+**Cost.** 11 bytes per ID in each message. The set grows with each lost disk and `recover`, and not in a crash loop. Removing an ID
+would admit the machines that it excludes. New machines also count as lost if they hear an unknown ID of their predecessors, so
+a cluster that unrevoked old machines have reached may need `recover` again.
 
-1. The old machine of replica 1 boots while a partition hides the new one.
-2. Replica 1 has one machine. Its disk is wiped and installed again, and later returns to an earlier snapshot.
+**Tests.** `tests/replication/test_installations.py`, and the cases `no_enroll` and `slow_clock` of
+`tests/replication/test_restore_with_old_machines.py`. With real processes, the old machines elected a leader without a confirmed
+revocation before the fix, and stay `recovering` with it.
 
-Its peers receive the same messages in both. The fault budget requires them to admit it in the second, so they admit it in the first.
-They could count its disk as lost, but only if they have heard of the later installation. A partition can hide that too: with five replicas,
-the new 0, 1 and 2 restore, the new 3 and 4 join only 2, and the old 3 and 4 reach only 0 and 1, to which they look like survivors that restarted.
-So a fix must give up the automatic return of a restarted or rolled-back replica, or use an identity that is not on the disk.
+`test_removal_of_crash_vectors_is_detected` now uses seed 64917, which detects the mutation with and without the fix. In 40857,
+the candidate hears the wiped voter's ID first, and so ignores the forgotten vote. Of the 5,044 five-replica schedules that focus on
+elections in seeds 0 to 99,999, two detected the mutation before the fix, and three do with it.
 
-**Test.** The case `no_enroll` in `tests/known_issues/test_restore_with_old_machines.py`.
+## Failed attempts
 
-## The roster lacks the old key, and the clock is behind its issue time
+- **An argument that no fix exists.** Peers cannot distinguish an old machine from a rollback, which they must admit, and a partition could hide the new
+  installation: of five replicas, the new 3 and 4 join only 2, and the old 3 and 4 reach only 0 and 1. The second part is wrong. A replica
+  acknowledges nothing until a quorum has stored its crash vector, so the new 3 and 4 never recover there. And a lost disk is admitted too.
+- **Counting a replica as lost although `recover` started it.** A returning replica of a discarded history then stopped the live one, in 161 tests.
+
+## Still open
+
+- Unrevoked old machines that form a quorum among themselves commit a second history. No message distinguishes that from a restart
+  of the cluster. Test: `tests/known_issues/test_quorum_of_old_machines.py`.
+- By the rule, a disk adopts the other's ID without a later check while it is already lost, or while the process that `recover` started still runs.
+  So an old machine that runs at the same time as its replacement can still count as intact. This was not reproduced.
+
+## No revocation if the roster lacks the old key, and the clock is behind its issue time (open)
 
 Let both backups predate two enrollments of one ID, A and B. Each starts from the same copy of `consortium/operator`, and their clocks show a > b.
 

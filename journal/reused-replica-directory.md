@@ -15,7 +15,7 @@ The same tester noted that the restore omitted settings such as `allowed_modules
 Nothing then revokes that key. The log cannot tell a second machine of one ID from a restart with a rolled-back disk.
 
 **Tests.** `test_reused_replica_output_gets_a_new_key_and_keeps_its_settings`,
-`test_output_keeps_the_key_of_a_started_or_other_replica`; `tests/known_issues/test_restore_with_old_machines.py`.
+`test_output_keeps_the_key_of_a_started_or_other_replica`; `tests/replication/test_restore_with_old_machines.py`.
 See also [the outdated roster](outdated-roster-left-old-machine-valid.md).
 
 **Cost.** Repeating the command for a replica issues another key, where it failed before.

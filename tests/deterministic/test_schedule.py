@@ -23,9 +23,9 @@ def test_seed_reproduces_the_schedule(workload_name):
 def test_removal_of_crash_vectors_is_detected():
     # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
     # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
-    run_schedule(40857, "log")
+    run_schedule(64917, "log")
     with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_schedule(40857, "log")
+        run_schedule(64917, "log")
 
 
 @pytest.mark.parametrize(
@@ -34,7 +34,7 @@ def test_removal_of_crash_vectors_is_detected():
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 2),
-        ("truncate-at-damage", "lacks committed entry", 875),
+        ("truncate-at-damage", "lacks committed entry", 1987),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
         ("recover-elects-any-log", "lacks committed entry", 0),

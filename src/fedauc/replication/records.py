@@ -32,6 +32,7 @@ _TERMS_PER_SECOND = 10**6
 
 # (start count, random number). The random number separates two starts from the same disk state.
 Incarnation = tuple[int, int]
+InstallationId = tuple[int, int]  # (replica ID, random number). See installations.py.
 Position = tuple[int, int]  # (term, index)
 
 
@@ -50,6 +51,8 @@ class Metadata(msgspec.Struct, kw_only=True):
     needs_verification: bool = False
     # The end of the newest log that this replica has heard of, until it has caught up.
     required_position: Position = (0, 0)
+    installation_ids: frozenset[InstallationId] = frozenset()  # Of all replicas.
+    is_installation_pending: bool = False  # Set from adding an ID until recovery completes.
 
     def advance_term(self, random: Random) -> None:
         """Select the term of an election.

@@ -47,6 +47,7 @@ class ReplicaState:
         self._start_log_term = store.get_last_position()[0]
         # For a pending override of an empty log: until it votes, or hears a peer's overridden log.
         self.awaits_selected_log = not self._start_log_term
+        self.is_syncing_installation_id = False  # No message is sent meanwhile.
         self.host_impairment = ""
         self._complete_time = 0.0  # When the log was last complete.
         self.current_write_seconds = 0.0
@@ -93,6 +94,9 @@ class ReplicaState:
         self._held_messages.append((peer_id, self.create_message(body)))
 
     def take_messages(self) -> list[tuple[int, Message]]:
+        if self.is_syncing_installation_id and not self.store.is_metadata_durable:
+            return []
+        self.is_syncing_installation_id = False
         if self._held_messages and self.store.is_metadata_durable:
             self.outbox += self._held_messages
             self._held_messages = []
@@ -120,6 +124,7 @@ class ReplicaState:
         if self.metadata.required_position > self.store.get_last_position():
             self.store.save_metadata_in_background()
         self.metadata.required_position = (0, 0)
+        self.metadata.is_installation_pending = False  # Stored with the next metadata write.
         if self.metadata.has_lost_data:
             self.metadata.has_lost_data = False
             self.store.save_metadata()
@@ -133,4 +138,5 @@ class ReplicaState:
             bool(self.impairment) or not self.store.is_complete,
             self.write_seconds,
             self._start_log_term if self.is_override_pending else 0,
+            self.metadata.installation_ids,
         )

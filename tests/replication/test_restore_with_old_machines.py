@@ -2,16 +2,11 @@
 
 import pytest
 
+from fedauc.deployment import provisioning
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import Applicant, create_deployment, enroll_applicants
 from fedauc.pki.certificates import Credentials
 from tests.replication.support import ScriptedCluster
-
-
-def mark_expected_failure(value, reason):
-    return pytest.param(
-        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    )
 
 
 def disable_invariant_checks(cluster):
@@ -34,22 +29,19 @@ def list_unrevoked_old_machines(root_directory, procedure):
         enroll_applicants(directory, applicants)
         return [Credentials(path) for path in paths]
 
-    old_credentials = enroll_replicas("old")
-    if procedure == "outdated_roster":
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if procedure == "slow_clock":
+            time_ms = provisioning.read_clock_ms()
+            monkeypatch.setattr(provisioning, "read_clock_ms", lambda: time_ms + 60_000)
+        old_credentials = enroll_replicas("old")
+    if procedure in ("outdated_roster", "slow_clock"):
         roster_path.write_bytes(outdated_roster)
     new_credentials = old_credentials if procedure == "no_enroll" else enroll_replicas("new")
     serials = {serial for item in new_credentials for serial in item.revocations.serials}
     return [i for i, item in enumerate(old_credentials) if not item.identity.is_revoked(serials)]
 
 
-@pytest.mark.parametrize(
-    "procedure",
-    [
-        "manual",
-        mark_expected_failure("no_enroll", "the old and the new machine have the same key"),
-        "outdated_roster",
-    ],
-)
+@pytest.mark.parametrize("procedure", ["manual", "no_enroll", "outdated_roster", "slow_clock"])
 def test_old_machines_that_boot_during_a_partition_lose_no_confirmed_entry(tmp_path, procedure):
     """The partition separates the new replicas 1 and 2 from replica 0 and their old machines.
 
