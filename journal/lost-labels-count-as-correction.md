@@ -1,0 +1,9 @@
+# A day of a lasting attack lost its labels and trained
+
+- **Found by:** an independent model tester, in the [rule for corrections](excess-of-fraud-labels.md).
+- **Symptom:** A file with the same path and row count went from 1,000 fraud rows of 3,000 to none, and trained without a finding.
+  Release 0.3.0 leaves it out.
+- **Cause:** Newer days without labels have the attack among their legitimate rows. The faulty file becomes like them,
+  so `list_corrected_paths` discards its earlier count.
+- **Fix:** None yet.
+- **Test:** `tests/known_issues/test_lost_label_search.py`.
