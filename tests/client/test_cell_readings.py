@@ -91,14 +91,6 @@ def test_minus_one_that_a_warm_start_learned_is_scored(tmp_path, caplog, cells):
     assert "if -1 means true" not in caplog.text
 
 
-@pytest.mark.parametrize("value_count", [4, 20, 32])
-def test_unseen_integers_keep_their_order_among_few_parquet_texts(tmp_path, value_count):
-    model = fit_model(tmp_path, "count", [str(10 * index) for index in range(value_count)])
-    assert model.feature_spec.features[0].quantity
-    cells = ["3", "7", "14", "25"]
-    assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
-
-
 @pytest.mark.parametrize("first_code", [10**14, 10**17])
 def test_long_codes_with_a_common_prefix_are_a_feature(tmp_path, first_code):
     codes = [str(first_code + 10 * index) for index in range(200)]

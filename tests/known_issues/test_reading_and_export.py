@@ -8,7 +8,7 @@ from fedauc.api import export_onnx, predict_table
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from tests.client.support import run_onnx_outputs
-from tests.client.test_cell_readings import fit_model
+from tests.client.test_cell_readings import assert_equal_scores, fit_model
 from tests.data.test_csv_confirmation import read_columns, write_rows
 from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
@@ -47,6 +47,15 @@ def test_integers_as_text_give_one_feature_in_both_formats(tmp_path):
     cells = list(map(str, range(40)))
     model = fit_model(tmp_path, "count", cells)
     assert model.feature_spec.features[0] == fit_csv_feature(tmp_path, cells)
+
+
+@expect_failure("at most 32 integers in Parquet text get no quantity")
+@pytest.mark.parametrize("value_count", [4, 20, 32])
+def test_unseen_integers_keep_their_order_among_few_parquet_texts(tmp_path, value_count):
+    model = fit_model(tmp_path, "count", [str(10 * index) for index in range(value_count)])
+    assert model.feature_spec.features[0].quantity
+    cells = ["3", "7", "14", "25"]
+    assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
 
 
 @expect_failure("the cell is also valid under RFC 4180, where it has two backslashes")

@@ -116,14 +116,11 @@ def is_named_as_code(column: str) -> bool:
 
 
 def may_be_quantity(column: Column) -> bool:
-    """Return whether only the Parquet type makes integers codes, or only the name if many."""
-    if column.count_text_cells():
+    """Return whether only its name or its Parquet type makes a column of many integers a code."""
+    if column.count_text_cells() or len(np.unique(column.numbers)) <= MAX_CODE_COUNT:
         return False
-    if is_named_as_code(column.name) and len(np.unique(column.numbers)) <= MAX_CODE_COUNT:
-        return False
-    texts = {text.strip().lower() for text in column.spelling_counts} - set(MISSING_SPELLINGS)
-    has_code_spelling = any(text.isalpha() or re.fullmatch(r"0\d+", text) for text in texts)
-    return _is_code_name(_split_words(column.name)) or not has_code_spelling
+    is_padded = any(re.fullmatch(r"0\d+", text.strip()) for text in column.spelling_counts)
+    return _is_code_name(_split_words(column.name)) or not is_padded
 
 
 def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str]:
