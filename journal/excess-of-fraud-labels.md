@@ -13,9 +13,10 @@
 - **Fix:** That rule is undone. It left out the rows that a model most needs, against the documented rule of 0.3.0, whereas
   wrong labels train with a `label_rate` finding. The days after an attack are [told from a rewrite](rewrite-of-other-rows.md) by their rows.
 - **Test:** `tests/member/test_label_excess.py`. `test_label_fault_lasts_until_the_labels_are_repaired` again expects an excess to be used.
-- **Corrections:** A file's earlier count no longer applies if its legitimate rows came closer to the baselines' by 5 standard errors
-  (`member/label_excess.py`). Of 30 files each, that uses all corrections of 32% wrong labels, none of 14%, and no attack that lost its labels.
+- **Undone attempt:** A file's earlier count did not apply if its legitimate rows came closer to the baselines' by 5 standard errors.
+  Of 30 files each, that used all corrections of 32% wrong labels and none of 14%. It also used
+  [a day of a lasting attack that lost its labels](lost-labels-count-as-correction.md).
 - **Still open:** An excess of any size below an inversion trains, as in 0.3.0. If it is corrected to no fraud at all,
-  the file is left out, unless it followed a column and covered about a quarter to half of the rows. 0.3.0 does that only for the same path and row count, and uses the correction otherwise, so this is a regression.
+  the file is left out. 0.3.0 does that only for the same path and row count, and uses the correction otherwise, so this is a regression.
   The rows are those of an attack that loses its labels, which 0.3.0 trains on
   (`tests/known_issues/test_label_counts.py`, `test_rewritten_partitions.py`).

@@ -4,6 +4,7 @@
 - **Symptom:** A file with the same path and row count went from 1,000 fraud rows of 3,000 to none, and trained without a finding.
   Release 0.3.0 leaves it out.
 - **Cause:** Newer days without labels have the attack among their legitimate rows. The faulty file becomes like them,
-  so `list_corrected_paths` discards its earlier count.
-- **Fix:** None yet.
-- **Test:** `tests/known_issues/test_lost_label_search.py`.
+  so `list_corrected_paths` discarded its earlier count.
+- **Fix:** That rule is undone.
+- **Test:** `test_day_of_a_lasting_attack_that_loses_its_labels_is_not_used`.
+- **Cost:** A large excess that is corrected to no fraud is left out again.

@@ -28,6 +28,6 @@
 - **Cost:** A file of cases is left out if a tenth or more of them were open, and nearly all of those are confirmed without new open ones.
   Its rows are those of the table's first case.
 - **Still open** (`tests/known_issues/test_rewritten_partitions.py`): that cost, and these.
-  - A small [corrected excess](excess-of-fraud-labels.md) is left out.
+  - A [corrected excess](excess-of-fraud-labels.md) is left out.
   - A first export in cents, repaired in part, trains as in 0.3.0. No fix was tried: without an earlier job, the rest is like a
     [steady block in yen](repaired-file-with-currency-block.md).

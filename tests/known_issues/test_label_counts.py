@@ -21,7 +21,7 @@ def test_file_with_too_many_fraud_labels_is_not_used(tmp_path, min_false_velocit
     assert bank.row_count == 5 * ROW_COUNT
 
 
-@pytest.mark.parametrize("min_false_velocity", [4, 5])
+@pytest.mark.parametrize("min_false_velocity", [3, 4, 5])
 def test_excess_that_is_corrected_to_no_fraud_is_used(tmp_path, min_false_velocity):
     assert correct_file_to_no_fraud(tmp_path, min_false_velocity) == 7 * ROW_COUNT
 

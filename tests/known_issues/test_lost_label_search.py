@@ -1,29 +1,11 @@
 """Wrong results and needless reads of the search for changed labels."""
 
 import numpy as np
-import pyarrow.parquet as pq
 
 from fedauc.member import lost_labels
 from tests.known_issues.test_reading_and_export import expect_failure
 from tests.member.support import ROW_COUNT, WindowBank
 from tests.member.test_rewritten_labels import export_files, set_labels
-
-
-@expect_failure("the file becomes like the unlabelled baselines, so it counts as corrected")
-def test_day_of_a_lasting_attack_that_loses_its_labels_is_not_used(tmp_path):
-    def raise_fraud_velocity(columns):
-        return {"velocity": columns["velocity"] + 10 * columns["label"]}
-
-    def clear_labels(path):
-        pq.write_table(set_labels(pq.ParquetFile(path).read(), False), path)
-
-    bank = WindowBank(tmp_path, day_count=5, change=raise_fraud_velocity, fraud_count=290)
-    for path in bank.paths[2:]:
-        clear_labels(path)
-    bank.run_job()
-    clear_labels(bank.paths[1])
-    bank.run_job()
-    assert bank.row_count == 4 * ROW_COUNT
 
 
 @expect_failure("one expired fraud row starts a search, although a fault needs 13")

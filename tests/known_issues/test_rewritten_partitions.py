@@ -5,7 +5,7 @@ import pytest
 
 from tests.member import test_job_sequences
 from tests.member.support import ROW_COUNT, WindowBank, replace_column
-from tests.member.test_rewritten_labels import export_files, set_labels
+from tests.member.test_rewritten_labels import draw_days, export_files, set_labels
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="valid files have the same names and counts"
@@ -37,3 +37,12 @@ def test_fault_of_excessive_labels_lasts_until_the_repair(tmp_path, seed):
     for _ in range(12):
         expected_days, used_days = sequence.run_day()
         assert used_days == {day for day in expected_days if sequence.states[day] != "excessive"}
+
+
+def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    export_files(bank, tables := draw_days(bank), is_renamed=True)
+    table = bank.draw_table(fraud_count=0)
+    excess = set_labels(table, table["velocity"].to_numpy() >= 3)
+    export_files(bank, tables | {"day-4": excess}, is_renamed=True)
+    assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT

@@ -21,9 +21,8 @@ def correct_file_to_no_fraud(directory, min_false_velocity):
     return bank.row_count
 
 
-@pytest.mark.parametrize("min_false_velocity", [3, math.inf])
-def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path, min_false_velocity):
-    assert correct_file_to_no_fraud(tmp_path, min_false_velocity) == 7 * ROW_COUNT
+def test_file_that_is_corrected_to_no_fraud_is_used(tmp_path):
+    assert correct_file_to_no_fraud(tmp_path, math.inf) == 7 * ROW_COUNT
 
 
 @pytest.mark.parametrize("fraud_count", [150, 220, 290])

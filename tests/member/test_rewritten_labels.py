@@ -109,10 +109,17 @@ def test_parts_of_an_unlabelled_window_stay_out_until_their_repair(tmp_path, par
         assert row_count == 8000 if labelled_count else row_count <= 1000 * (day + 1)
 
 
-def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    export_files(bank, tables := draw_days(bank), is_renamed=True)
-    table = bank.draw_table(fraud_count=0)
-    excess = set_labels(table, table["velocity"].to_numpy() >= 3)
-    export_files(bank, tables | {"day-4": excess}, is_renamed=True)
-    assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT
+def test_day_of_a_lasting_attack_that_loses_its_labels_is_not_used(tmp_path):
+    def raise_fraud_velocity(columns):
+        return {"velocity": columns["velocity"] + 10 * columns["label"]}
+
+    def clear_labels(path):
+        pq.write_table(set_labels(pq.ParquetFile(path).read(), False), path)
+
+    bank = WindowBank(tmp_path, day_count=5, change=raise_fraud_velocity, fraud_count=290)
+    for path in bank.paths[2:]:
+        clear_labels(path)
+    bank.run_job()
+    clear_labels(bank.paths[1])
+    bank.run_job()
+    assert bank.row_count == 4 * ROW_COUNT

@@ -31,7 +31,6 @@ from fedauc.member.data_history import (
     ProfileRecord,
 )
 from fedauc.member.file_end_check import check_file_end, profile_file_end
-from fedauc.member.label_excess import list_corrected_paths
 from fedauc.member.lost_labels import find_previous_labels, hash_legitimate_minority
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_profiles import (
@@ -81,8 +80,6 @@ def check_partitions(
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
     previous_counts, unlabelled_records = find_previous_labels(entries, baselines)
-    for path in list_corrected_paths(window, baselines):
-        previous_counts.pop(path, None)
     results = list(
         _run_checks(entries, window, baselines, spec, comparison, consent, previous_counts)
     )
