@@ -19,15 +19,17 @@
 - **Fix:** Each rule now requires that the same rows changed their label.
   - The history has the hashes of 64 legitimate rows of a file with 50% to 90% fraud. A file that has them as fraud is no sorted part.
   - A file is inverted if its sampled legitimate rows are its predecessor's fraud rows.
-  - The rules for copies and doubled rows are as in the table, but a file that has grown by over a ninth gets no count of moved rows.
-  - A window is searched only if the source has lost four fifths of its fraud, and the matched records must hold most of the last
-    job's rows. Alerts whose rows other files also have cannot.
+  - The rule for doubled rows is as in the table.
   - A file that changes during a job's first read is [read again](consent-withdrawn-during-read.md).
-- **Test:** `tests/member/test_rewritten_labels.py`. In 63 valid histories of seven jobs (seven layouts, three kinds of names), each job left out as many
+- **Undone a second time**, because a member with a large window [missed its jobs](window-search-exceeds-load-timeout.md):
+  - The rule for copies, limited to files that had grown by at most a ninth.
+  - The search of a window, limited to a source that had lost four fifths of its fraud, and to records with most of the last job's rows.
+ `tests/member/test_rewritten_labels.py`. In 63 valid histories of seven jobs (seven layouts, three kinds of names), each job left out as many
   rows as before the fix: none in 58 histories.
 - **Cost:** A file of cases is left out if a tenth or more of them were open, and nearly all of those are confirmed without new open ones.
   Its rows are those of the table's first case.
 - **Still open** (`tests/known_issues/test_rewritten_partitions.py`): that cost, and these.
+  - The table's second and third cases train. 0.3.0 finds the second.
   - A [corrected excess](excess-of-fraud-labels.md) is left out.
   - A first export in cents, repaired in part, trains as in 0.3.0. No fix was tried: without an earlier job, the rest is like a
     [steady block in yen](repaired-file-with-currency-block.md).

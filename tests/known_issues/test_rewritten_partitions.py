@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.member import test_job_sequences
+from tests.member import test_job_sequences, test_rewritten_labels
 from tests.member.support import ROW_COUNT, WindowBank, replace_column
 from tests.member.test_rewritten_labels import draw_days, export_files, set_labels
 
@@ -46,3 +46,25 @@ def test_renamed_excess_that_is_corrected_to_no_fraud_is_used(tmp_path):
     excess = set_labels(table, table["velocity"].to_numpy() >= 3)
     export_files(bank, tables | {"day-4": excess}, is_renamed=True)
     assert export_files(bank, tables | {"day-4": table}, is_renamed=True) == 5 * ROW_COUNT
+
+
+def test_file_that_loses_its_labels_beside_a_copy_of_its_fraud_rows_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    export_files(bank, tables := draw_days(bank))
+    tables |= {"copy": tables["day-1"], "day-1": set_labels(tables["day-1"], False)}
+    assert export_files(bank, tables) == 4 * ROW_COUNT
+
+
+def test_moving_window_that_loses_every_label_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    days = [bank.draw_table(None, ROW_COUNT + day) for day in range(6)]
+    tables = [*days[:4], set_labels(days[4], False)]
+    export_files(bank, {f"part-{index}": table for index, table in enumerate(tables)}, True)
+    tables = {f"part-{index}": set_labels(table, False) for index, table in enumerate(days[1:])}
+    assert export_files(bank, tables, is_renamed=True) < 3 * ROW_COUNT
+
+
+def test_renamed_days_of_an_unlabelled_window_stay_out_until_their_repair(tmp_path):
+    test_rewritten_labels.test_parts_of_an_unlabelled_window_stay_out_until_their_repair(
+        tmp_path, part_size=1000, is_renamed=True
+    )

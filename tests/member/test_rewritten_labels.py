@@ -38,22 +38,6 @@ def test_file_of_mostly_fraud_that_loses_its_legitimate_labels_is_not_used(tmp_p
     assert export_files(bank, tables) == 3 * ROW_COUNT
 
 
-def test_file_that_loses_its_labels_beside_a_copy_of_its_fraud_rows_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    export_files(bank, tables := draw_days(bank))
-    tables |= {"copy": tables["day-1"], "day-1": set_labels(tables["day-1"], False)}
-    assert export_files(bank, tables) == 4 * ROW_COUNT
-
-
-def test_moving_window_that_loses_every_label_is_not_used(tmp_path):
-    bank = WindowBank(tmp_path, day_count=0)
-    days = [bank.draw_table(None, ROW_COUNT + day) for day in range(6)]
-    tables = [*days[:4], set_labels(days[4], False)]
-    export_files(bank, {f"part-{index}": table for index, table in enumerate(tables)}, True)
-    tables = {f"part-{index}": set_labels(table, False) for index, table in enumerate(days[1:])}
-    assert export_files(bank, tables, is_renamed=True) < 3 * ROW_COUNT
-
-
 def test_renamed_file_with_inverted_labels_beside_many_cases_is_not_used(tmp_path):
     bank = WindowBank(tmp_path, day_count=0)
     bank.fit_spec(ignore=("age_days", "velocity", "risk"))  # These would have column faults.
@@ -71,7 +55,7 @@ def test_file_that_loses_its_labels_and_doubles_its_rows_is_not_used(tmp_path):
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])
-@pytest.mark.parametrize("fault", ["all_fraud", "copy", "doubled", "inverted"])
+@pytest.mark.parametrize("fault", ["all_fraud", "doubled", "inverted"])
 def test_wrong_labels_stay_out_until_their_repair(tmp_path, fault, is_renamed):
     bank = WindowBank(tmp_path, day_count=0)
     bank.fit_spec(ignore=("age_days", "velocity", "risk"))  # These would have column faults.
@@ -82,31 +66,14 @@ def test_wrong_labels_stay_out_until_their_repair(tmp_path, fault, is_renamed):
     export_files(bank, others | {"region": table}, is_renamed)
     faulty = {
         "all_fraud": set_labels(table, True),
-        "copy": set_labels(table, False),
         "doubled": set_labels(pa.concat_tables([table] * 2), False),
         "inverted": set_labels(table, ~table["label"].to_numpy()),
     }[fault]
-    others |= {"copy": table} if fault == "copy" else {}
     expected = sum(map(len, others.values()))
     for _ in range(3):
         bank.restart()
         assert export_files(bank, others | {"region": faulty}, is_renamed) == expected
     assert export_files(bank, others | {"region": table}, is_renamed) == expected + ROW_COUNT
-
-
-@pytest.mark.parametrize("is_renamed", [False, True])
-@pytest.mark.parametrize("part_size", [1000, 1700])
-def test_parts_of_an_unlabelled_window_stay_out_until_their_repair(tmp_path, part_size, is_renamed):
-    """The first export has the labels of days 0 to 6. The last one has all labels."""
-    bank = WindowBank(tmp_path, day_count=0)
-    rows = bank.draw_table(None, 12_000, 1200)
-    for day, labelled_count in enumerate([7000, 0, 0, 0, 12_000]):
-        labels = rows["label"].to_numpy() & (np.arange(len(rows)) < labelled_count)
-        window = set_labels(rows, labels).slice(1000 * day, 8000)
-        starts = range(0, len(window), part_size)
-        parts = {f"part-{start:05}": window.slice(start, part_size) for start in starts}
-        row_count = export_files(bank, parts, is_renamed)
-        assert row_count == 8000 if labelled_count else row_count <= 1000 * (day + 1)
 
 
 def test_day_of_a_lasting_attack_that_loses_its_labels_is_not_used(tmp_path):
@@ -123,3 +90,17 @@ def test_day_of_a_lasting_attack_that_loses_its_labels_is_not_used(tmp_path):
     clear_labels(bank.paths[1])
     bank.run_job()
     assert bank.row_count == 4 * ROW_COUNT
+
+
+@pytest.mark.parametrize(("part_size", "is_renamed"), [(1000, False), (1700, False), (1700, True)])
+def test_parts_of_an_unlabelled_window_stay_out_until_their_repair(tmp_path, part_size, is_renamed):
+    """The first export has the labels of days 0 to 6. The last one has all labels."""
+    bank = WindowBank(tmp_path, day_count=0)
+    rows = bank.draw_table(None, 12_000, 1200)
+    for day, labelled_count in enumerate([7000, 0, 0, 0, 12_000]):
+        labels = rows["label"].to_numpy() & (np.arange(len(rows)) < labelled_count)
+        window = set_labels(rows, labels).slice(1000 * day, 8000)
+        starts = range(0, len(window), part_size)
+        parts = {f"part-{start:05}": window.slice(start, part_size) for start in starts}
+        row_count = export_files(bank, parts, is_renamed)
+        assert row_count == 8000 if labelled_count else row_count <= 1000 * (day + 1)

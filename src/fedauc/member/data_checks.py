@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from fedauc.data.column_statistics import MIN_ROW_COUNT
 from fedauc.data.partition_summary import summarize_partitions
-from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
+from fedauc.data.partitions import Partition, sum_row_counts
 from fedauc.data.spec import FeatureSpec
 from fedauc.member import label_checks
 from fedauc.member.baselines import Baselines
@@ -31,7 +31,7 @@ from fedauc.member.data_history import (
     ProfileRecord,
 )
 from fedauc.member.file_end_check import check_file_end, profile_file_end
-from fedauc.member.lost_labels import find_previous_labels, hash_legitimate_minority
+from fedauc.member.lost_labels import hash_legitimate_minority, map_previous_counts
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_profiles import (
     CheckState,
@@ -79,10 +79,7 @@ def check_partitions(
     window = _create_window(entries, baselines, spec)
     faulty: set[Partition] = set()
     faults: list[FaultRecord] = []
-    previous_counts, unlabelled_records = find_previous_labels(entries, baselines)
-    results = list(
-        _run_checks(entries, window, baselines, spec, comparison, consent, previous_counts)
-    )
+    results = list(_run_checks(entries, window, baselines, spec, comparison, consent))
     results, cent_block_sizes, usual_block_sizes = check_cent_blocks(window, baselines, results)
     for message, profiles in results:
         partitions = [partition for profile in profiles for partition in profile.partitions]
@@ -150,7 +147,6 @@ def check_partitions(
         superseded_partitions=[
             record for path, record in baselines.previous_records.items() if path in left_out_paths
         ],
-        unlabelled_partitions=unlabelled_records if left_out_paths else [],
         profile=_encode_profile(checked[-1], baselines) if checked else None,
         other_profiles=_encode_partition_kinds(
             passed, baselines, comparison, is_aging=bool(checked) and not left_out_paths
@@ -256,7 +252,6 @@ def _run_checks(
     spec: FeatureSpec,
     comparison: HoldoutComparison,
     consent: Consent,
-    previous_counts: dict[str, RowCounts],
 ) -> Iterator[PartitionFinding]:
     earlier_jobs = baselines.recent_jobs
     column_findings = list(check_columns(window, comparison))
@@ -267,6 +262,7 @@ def _run_checks(
         for profile in profiles
     }
     yield from label_checks.check_label_spellings(window, spec)
+    previous_counts = map_previous_counts(entries, baselines)
     yield from label_checks.check_label_rates(window, baselines, previous_counts)
     yield from label_checks.check_label_signal(
         window, baselines.used_paths, comparison.columns, column_faults

@@ -122,7 +122,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     partitions: list[PartitionRecord]
     column_sets: list[frozenset[str]] = []  # On which partitions passed, in this or an earlier job.
     superseded_partitions: list[PartitionRecord] = []  # The last used one at each left-out path.
-    unlabelled_partitions: list[PartitionRecord] = []  # Left-out files have their fraud rows.
     profile: ProfileRecord | None  # Of the last changed partition that was used.
     # One of each kind of partition, such as a region or a file of fraud cases. By checksum.
     other_profiles: dict[str, ProfileRecord] = {}

@@ -86,7 +86,7 @@ def check_label_rates(
 ) -> Iterator[PartitionFinding]:
     """A class that nearly vanishes is a fault. A rise of fraud is not: it may be a real attack.
 
-    `previous_counts` comes from `find_previous_labels`.
+    `previous_counts` is the result of `map_previous_counts`.
     """
     faulty, candidates = _split_known_faults(window, "label_rate")
     share = _compute_usual_fraud_share(baselines)

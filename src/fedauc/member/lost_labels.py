@@ -9,13 +9,12 @@ import dataclasses
 from collections import Counter
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from fedauc.data.errors import DataError
 from fedauc.data.partition_summary import count_matching_rows, summarize_partitions
 from fedauc.data.partitions import Partition, RowCounts
 from fedauc.data.tables import report_read_errors
-from fedauc.member.baselines import MIN_REWRITTEN_ROW_SHARE, Baselines
+from fedauc.member.baselines import Baselines
 from fedauc.member.data_history import PartitionRecord
 from fedauc.member.label_checks import LABEL_RATE_FACTOR
 from fedauc.member.partition_cache import CacheEntry, compute_checksum
@@ -26,25 +25,25 @@ MIN_MATCHED_SHARE = 0.75
 MAX_LEGITIMATE_HASH_COUNT = 64
 # A file with a lower share of legitimate rows may hold cases, whose open ones are all confirmed.
 MIN_LEGITIMATE_SHARE = 0.1
+MIN_RELABELLED_ROW_COUNT = 13  # The loss of fewer rows is within `FAULT_STANDARD_ERRORS`.
 
 
-class PreviousLabels(NamedTuple):
-    row_counts: dict[str, RowCounts]  # By path: what the rows of a changed partition had at least.
-    unlabelled_records: list[PartitionRecord]  # See `_find_unlabelled_window`.
+def map_previous_counts(
+    entries: Sequence[CacheEntry], baselines: Baselines
+) -> dict[str, RowCounts]:
+    """Return, by path, the class counts that the rows of a changed partition had at least.
 
-
-def find_previous_labels(entries: Sequence[CacheEntry], baselines: Baselines) -> PreviousLabels:
-    """Reads a changed file again if it has far fewer fraud rows than expected."""
+    Reads a file again if it has far fewer fraud rows than its predecessor, unless they have moved.
+    """
     if len(entries) == 1 or not baselines.recent_jobs:
-        return PreviousLabels({}, [])
+        return {}
     changed = [e for e in entries if not baselines.get_check_state(e.partition).is_accepted]
-    previous, records = _find_unlabelled_window(changed, entries, baselines)
+    previous: dict[str, RowCounts] = {}
     for entry in changed:
         record = baselines.get_previous_record(entry.partition)
         if record and (counts := _compare_with_predecessor(entry, record, entries, baselines)):
             previous[entry.partition.path] = counts
-    previous |= {item.path: item.row_counts for item in _list_fraud_parts(entries, baselines)}
-    return PreviousLabels(previous, records)
+    return previous | {item.path: item.row_counts for item in _list_fraud_parts(entries, baselines)}
 
 
 def hash_legitimate_minority(entry: CacheEntry) -> list[int]:
@@ -63,9 +62,8 @@ def _compare_with_predecessor(
     growth = sum(partition.row_counts) / sum(record.row_counts)
     has_less_fraud = LABEL_RATE_FACTOR * partition.row_counts[0] < record.row_counts[0]
     if has_less_fraud and _has_moved(record, entries, baselines):
-        if MIN_REWRITTEN_ROW_SHARE * growth > 1:
-            return None  # Unlabelled transactions may have the earlier name of their cases.
-    elif partition.path in baselines.used_paths and growth == 1:
+        return None
+    if partition.path in baselines.used_paths and growth == 1:
         # Hashes would not match after a change of the job's columns or of a column's values.
         return record.row_counts
     if has_less_fraud:
@@ -83,42 +81,6 @@ def _is_inverted(entry: CacheEntry, record: PartitionRecord) -> bool:
     return _contains_most(lost_hashes, _hash_legitimate_sample(entry.partition))
 
 
-def _find_unlabelled_window(
-    changed: Sequence[CacheEntry], entries: Sequence[CacheEntry], baselines: Baselines
-) -> PreviousLabels:
-    """Find earlier fraud rows in any changed file, if the whole source has lost most of its fraud.
-
-    The rows of a moving window are in other parts in each export. The matched records must hold
-    most rows of the last job: fewer may be alerts, whose rows other files always had unlabelled.
-    Later jobs search for those records again, until they no longer match.
-    """
-    job = baselines.recent_jobs[-1]
-    fraud_count = sum(entry.partition.row_counts[0] for entry in entries)
-    earlier_count = sum(record.row_counts[0] for record in job.partitions)
-    added = job.partitions if LABEL_RATE_FACTOR * fraud_count < earlier_count else []
-    hashes = {key for item in job.unlabelled_partitions + added for key in item.fraud_hashes}
-    if not hashes:
-        return PreviousLabels({}, [])
-    hashes.difference_update(*(entry.summary.fraud_hashes for entry in entries))
-    matches = {
-        entry.partition.path: _match_rows(entry.partition, hashes)
-        for entry in changed
-        # An export that still has fraud in its parts may correct an excess.
-        if job.unlabelled_partitions or not entry.partition.row_counts[0]
-    }
-    match_counts = Counter(key for counts in matches.values() for key in counts.elements())
-    unique_hashes = {key for key, count in match_counts.items() if count == 1}
-    records, added = (
-        [record for record in group if _contains_most(unique_hashes, record.fraud_hashes)]
-        for group in (job.unlabelled_partitions, added)
-    )
-    if 2 * sum(sum(record.row_counts) for record in added) > job.row_count:
-        records += added
-    lost_hashes = {key for record in records for key in record.fraud_hashes}
-    counts = {path: len(lost_hashes.intersection(keys)) for path, keys in matches.items()}
-    return PreviousLabels({path: (count, 0) for path, count in counts.items() if count}, records)
-
-
 def _list_fraud_parts(entries: Sequence[CacheEntry], baselines: Baselines) -> list[Partition]:
     """Return the parts that hold the fraud rows of replaced files, as in a window sorted by label.
 
@@ -134,7 +96,13 @@ def _list_fraud_parts(entries: Sequence[CacheEntry], baselines: Baselines) -> li
 
     def is_relabelled(entry: CacheEntry) -> bool:
         added_hashes = set(entry.summary.fraud_hashes) - hashes
-        return any(_contains_most(added_hashes, record.legitimate_hashes) for record in replaced)
+        relabelled_count = sum(
+            record.row_counts[1]
+            for record in replaced
+            if _contains_most(added_hashes, record.legitimate_hashes)
+        )
+        row_count = sum(entry.partition.row_counts)
+        return relabelled_count >= max(MIN_RELABELLED_ROW_COUNT, MIN_LEGITIMATE_SHARE * row_count)
 
     return [
         entry.partition
