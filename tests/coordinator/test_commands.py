@@ -16,7 +16,7 @@ from fedauc.data.spec import FeatureSettings
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
-ROUND_COUNT = 16  # A short job would repeat the rounds that late members defer.
+ROUND_COUNT = 16  # A short job would repeat the round that the generous ceilings defer.
 
 
 @pytest.fixture(scope="module")

@@ -22,6 +22,7 @@ class Runbook:
     def __init__(self, cluster, stack):
         self.cluster, self.client, self.stack = cluster, cluster.client, stack
         self.directories = sorted((cluster.directory / "replicas").iterdir())
+        self.version_count = 0  # Of all calls of `run_job`.
 
     def run_command(self, *arguments):
         result = self.cluster.run_command(*arguments)
@@ -57,7 +58,10 @@ class Runbook:
     def run_job(self):
         job = self.cluster.submit_job(rounds=5, **SMALL_JOB)
         self.client.wait_for_job(job.job_id)
-        return [summary.digest for summary in self.client.list_versions(job.job_id)]
+        digests = [summary.digest for summary in self.client.list_versions(job.job_id)]
+        assert len(digests) >= 5  # A deferred round is repeated.
+        self.version_count += len(digests)
+        return digests
 
     def wait_for_version(self, replica_ids, version):
         def have_caught_up():
@@ -140,7 +144,7 @@ def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
     runbook.wait_for_version([0, 1], len(kept_digests))
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), 10)
+    runbook.wait_for_version(range(3), runbook.version_count)
     assert [summary.digest for summary in runbook.client.list_versions(1)] == kept_digests
 
 
@@ -152,7 +156,7 @@ def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runboo
     runbook.enroll_replacement(2)
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), 10)
+    runbook.wait_for_version(range(3), runbook.version_count)
 
     # The old machine returns under another address, while its replacement is down.
     config = load_replica_config(old_directory)
@@ -172,4 +176,4 @@ def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runboo
 
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), 15)
+    runbook.wait_for_version(range(3), runbook.version_count)

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.masking.packing import pack_values, read_packed_values
-from fedauc.masking.streams import MASK_BITS, MIN_PACKED_LENGTH, KeyPair
+from fedauc.masking.streams import HISTOGRAM_BYTES, MASK_BITS, MIN_PACKED_LENGTH, KeyPair
 from fedauc.training.masked_payload import Masker, admit_helper_payload, admit_leader_payload
 from fedauc.training.payload import MalformedUpdateError
 from tests.training.test_payload import UPDATE
@@ -53,6 +53,27 @@ def test_corrupted_payload_is_refused_or_readable(length, payload_index, changes
     assert all(
         len(share.get_gradient(index)) == length for index in np.flatnonzero(share.term_kinds)
     )
+
+
+@pytest.mark.parametrize("class_index", [0, 1])
+@pytest.mark.parametrize("overflow_count", [1, 2, 128, 255, 2**16, 2**31, 2**32 - 1])
+def test_payload_with_a_false_overflow_count_is_refused(class_index, overflow_count):
+    length, helper_key = MIN_PACKED_LENGTH, KeyPair(bytes(32)).public_key
+    masker = Masker(helper_key, 0, np.random.default_rng(0).bytes)
+    arguments = replace(UPDATE, gradients=np.zeros((2, length), np.float32)), 0, (1, 1)
+    # Only the gradients of later classes and one histogram follow the count.
+    end = -HISTOGRAM_BYTES - (1 - class_index) * (length * MASK_BITS // 8 + 4)
+
+    def replace_count(payload):
+        assert payload[end - 4 : end] == bytes(4)
+        return payload[: end - 4] + overflow_count.to_bytes(4, "little") + payload[end:]
+
+    leader_payload = replace_count(masker.mask_for_leader(*arguments))
+    helper_payload = replace_count(masker.mask_for_helper(*arguments)[1])
+    with pytest.raises(MalformedUpdateError):
+        admit_leader_payload(leader_payload, 0, length, helper_key)
+    with pytest.raises(MalformedUpdateError):
+        admit_helper_payload(helper_payload, length)
 
 
 def test_overflow_index_beyond_the_gradient_is_refused():
