@@ -6,6 +6,6 @@
 
 **Cause.** `Job.round_count` is the limit at submission, and repeated rounds do not raise it.
 
-**Still open.**
+**Fix.** A version that reaches the limit without ending its job raises `round_count`. It has no cost.
 
-**Test.** `tests/known_issues/test_repeated_rounds.py`.
+**Test.** `tests/rounds/test_repeated_rounds.py`.

@@ -190,8 +190,13 @@ class ReplicatedState(msgspec.Struct):
             self.pool_indexes = {
                 version: self.pool_indexes[version] for version in record.snapshot.pool_versions
             }
+        job = self.jobs[-1]
         self._update_job(
             last_version=record.version,
+            # A repeated round extends the job.
+            round_count=max(
+                job.round_count, record.version - job.start_version + (not record.snapshot.is_final)
+            ),
             advanced_at=record.created_at,
             holdout_auc=record.metrics.auc,
             is_new_data_expected=2 * len(self.members_with_new_data) > record.member_count,

@@ -10,8 +10,6 @@ from fedauc.training.settings import TrainingSettings
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import set_ceilings
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
-
 
 def list_step_phases(round_count, deferred_round_count):
     """Return the phase of each step of a job whose first rounds are deferred."""
@@ -39,4 +37,4 @@ def test_status_does_not_report_more_rounds_than_its_total():
     for _ in range(3):  # The generous ceilings defer the first round.
         system.send_updates()
     counts = re.findall(r"(\d+) of (\d+) rounds", describe_job(system.get_status())[0])
-    assert all(int(count) <= int(total) for count, total in counts), counts
+    assert counts == [("3", "3")]
