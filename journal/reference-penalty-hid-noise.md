@@ -21,3 +21,4 @@ the lowest AUC of a rare pattern fell from .99 to .95 and .96.
 
 **Still open.** With 250 reference fraud rows, seed 23102 of regional-300 loses .0262 to padded label flips (.0280 before), against a margin of .025.
 Those members' absence costs .0296, so excluding them cannot meet that margin. That seed's honest job names one member, before and after this change.
+`tests/known_issues/test_small_reference.py` has a small consortium whose honest job does so too.
