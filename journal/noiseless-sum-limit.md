@@ -18,8 +18,8 @@ Each is one fit: `row_recovery DATA --jobs 30 --views sums --rounds 8 --sums 180
 The second fit ran on a first version of the rule, which gave that sum 3% less noise. A longer fit may recover more.
 
 - **Test.** `test_sum_of_under_32000_rows_has_three_quarters_of_the_noise`. Two tests of `test_sum_noise.py` need a sum without noise, and now have eight
-  full batches instead of six. The expected failure `test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight` has 30,600 fraud rows, and sets
-  `sum_noise = 0` to keep its sums without noise.
+  full batches instead of six. The expected failure `test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight` has 34,600 fraud rows
+  instead of 30,600, to keep its sums without noise.
 - **Cost.** Sums of 24,000 to 32,000 rows now need clipping, whose time was not measured, and about 50 KB more per broadcast. That includes a class with
   six or seven large holders, and a consortium of 40,000 fraud rows while a fifth of them are late or excluded.
   On the table of 24,500 rows, seeds 301-305 lost a median of .0024 AUC against `sum_noise = 0`, and .0051 at worst. The median recall at 0.1% rose from .189 to .204.
