@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from fedauc.data.rows import MemberRows
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
-from fedauc.training.frequent_rows import FrequentRows
+from fedauc.training.frequent_rows import FrequentRows, quantize_rows
 from fedauc.training.local import create_local_trainer
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.sum_noise import SumNoise
@@ -67,6 +68,21 @@ def test_excess_has_one_direction_for_all_rows_of_a_grid_cell(job, class_index, 
         excess = compute_excess_gradients(job, rows, monkeypatch)[class_index]
         directions.append(excess / np.linalg.norm(excess))
     assert np.ptp(directions, axis=0).max() < 1e-4
+
+
+def test_only_a_value_with_a_set_level_indicator_is_not_rounded():
+    knots, outputs = (0, 10, 20), (-1.3, 0.3, 1.3)
+    spec = FeatureSpec(
+        (
+            NumericFeature("amount", knots, outputs),
+            CategoricalFeature("channel", ("web",)),
+            NumericFeature("count", knots, outputs, levels=(0, 10)),
+            CategoricalFeature("country", ("de",)),
+        )
+    )
+    rows = np.float32([[0.3, 1, -1.3, 1, 0, 1], [1.3, 1, 0.3, 0, 1, 1], [0.6, 1, 0.8, 0, 0, 1]])
+    expected = np.float32([[0, 1, -1.3, 1, 0, 1], [1, 1, 0.3, 0, 1, 1], [1, 1, 1, 0, 0, 1]])
+    assert quantize_rows(rows, (0, 2), spec).tolist() == expected.tolist()
 
 
 def test_repeated_file_has_no_excess(job, monkeypatch):

@@ -15,6 +15,7 @@ import numpy as np
 from fedauc.algorithms.model import FloatArray, Model
 from fedauc.algorithms.noise import LossBatch
 from fedauc.algorithms.scores import interpolate_table
+from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.training.broadcast import Broadcast
 
 QUANTIZATION_STEP = 1.0  # Continuous inputs are normal scores, so this is one standard deviation.
@@ -48,7 +49,18 @@ class FrequentRows(NamedTuple):
         return broadcast.noise.sum_gradients(model, weights, [batch], generator)[0][1]
 
 
-def quantize_rows(rows: FloatArray, continuous_inputs: Sequence[int]) -> FloatArray:
-    quantized, inputs = rows.copy(), list(continuous_inputs)
+def quantize_rows(
+    rows: FloatArray, continuous_inputs: Sequence[int], feature_spec: FeatureSpec | None
+) -> FloatArray:
+    """Round `continuous_inputs`, except where a level indicator of `feature_spec` is set.
+
+    That indicator reveals the exact value, and a rounded value would contradict it.
+    """
+    quantized, inputs, start = rows.copy(), list(continuous_inputs), 0
     quantized[:, inputs] = QUANTIZATION_STEP * np.rint(rows[:, inputs] / QUANTIZATION_STEP)
+    for feature in feature_spec.features if feature_spec else ():
+        if isinstance(feature, NumericFeature) and feature.levels:
+            has_level = rows[:, start + 1 : start + 1 + len(feature.levels)].any(axis=1)
+            quantized[has_level, start] = rows[has_level, start]
+        start += feature.width
     return quantized
