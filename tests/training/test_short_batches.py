@@ -1,10 +1,13 @@
 """The limit on the weight of a batch with fewer distinct rows than a noisy sum requests."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from fedauc.simulation.checker import sum_noise as checker
 from fedauc.training.batches import limit_short_batches
+from tests.training.table_jobs import COLUMN_COUNT, MAX_AUC_LOSS, MEMBER_COUNT, draw_rows, run_job
 
 
 @pytest.mark.parametrize(
@@ -15,6 +18,7 @@ from fedauc.training.batches import limit_short_batches
         ([100, 100, 4000], [100, 100, 40], [100, 100, 40]),
         ([100, 100, 4000], [100, 50, 40], [100, 100, 80]),
         ([500, 200, 200], [500, 40, 40], [500, 40, 40]),
+        ([300, 300, 900, 900], [300, 300, 90, 90], [300, 300, 90, 90]),
     ],
 )
 def test_neither_one_member_nor_a_minority_raises_the_limit(class_weights, batch_sizes, expected):
@@ -31,3 +35,20 @@ def test_checker_computes_the_same_weights(monkeypatch):
         expected = checker.limit_short_batches(weights, sizes, broadcast, (1, 1), count)
         actual = list(map(limit_short_batches, weights.T, sizes.T, weights.T))
         assert np.transpose(actual) == pytest.approx(expected)
+
+
+def test_repeated_fraud_rows_of_two_members_cost_little_auc(tmp_path):
+    offsets = 0.7 * np.random.default_rng(0).standard_normal((MEMBER_COUNT, COLUMN_COUNT))
+
+    def draw_repeated_rows(copy_count, generator, row_count, is_fraud, member_index):
+        rows = draw_rows(generator, row_count, is_fraud)
+        if member_index is None:
+            return rows + generator.choice(offsets, row_count)
+        rows += offsets[member_index]
+        return rows.repeat(copy_count if is_fraud and member_index < 2 else 1, axis=0)
+
+    expected, actual = (
+        run_job(tmp_path, partial(draw_repeated_rows, copy_count))[-1].metrics.auc
+        for copy_count in (1, 7)
+    )
+    assert expected - actual < MAX_AUC_LOSS

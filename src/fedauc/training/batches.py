@@ -35,6 +35,8 @@ def limit_short_batches(
 
     Their rows would be heavier than the others, and the sum would need more noise. If most batches
     are short, as with coarse columns, a limit at `requested_sizes` would equalize all weights.
+    `class_weights` count copies, so the batches that set the limit also need a third of the
+    distinct rows.
     """
     ratios = (requested_sizes / batch_sizes.clip(1)).clip(1)
     if np.count_nonzero(ratios > 1) < 2:
@@ -42,7 +44,9 @@ def limit_short_batches(
     else:  # No single member sets the limit, even with most of the weight.
         order = ratios.argsort()
         index = class_weights[order].cumsum().searchsorted(class_weights.sum() / 2)
-        max_ratio = ratios[order[min(int(index), len(order) - 2)]]
+        row_totals = np.minimum(batch_sizes, requested_sizes)[order].cumsum()
+        max_index = (3 * row_totals).searchsorted(2 * row_totals[-1])
+        max_ratio = ratios[order[min(int(index), int(max_index), len(order) - 2)]]
     limited_weights = max_ratio * class_weights * batch_sizes / requested_sizes.clip(1e-30)
     return np.where(ratios > max_ratio, limited_weights, class_weights)
 

@@ -48,16 +48,22 @@ def limit_short_batches(
     shares = np.where(totals > 0, class_weights / totals.clip(1e-30), 1 / member_count)
     sizes = np.minimum((shares * round_rows).clip(MIN_GROUP_ROWS, MAX_BATCH_ROWS), class_weights)
     ratios = (sizes / batch_sizes.clip(1)).clip(1)
-    limits = np.array(list(map(_compute_ratio_limit, ratios.T, class_weights.T)))
+    row_counts = np.minimum(batch_sizes, sizes)
+    limits = np.array(list(map(_compute_ratio_limit, ratios.T, class_weights.T, row_counts.T)))
     is_short = (ratios > limits) & (np.array(decode_row_deviations(broadcast)) > 0)
     limited_weights = limits * class_weights * batch_sizes / sizes.clip(1e-30)
     return np.where(is_short, limited_weights, class_weights)
 
 
-def _compute_ratio_limit(ratios: NDArray[np.float64], weights: NDArray[np.float64]) -> float:
-    """Return the weighted median of `ratios`, but at most the second largest, or 1 without one."""
+def _compute_ratio_limit(
+    ratios: NDArray[np.float64], weights: NDArray[np.float64], row_counts: NDArray[np.float64]
+) -> float:
+    """Return the least of the weighted median, the rows' 2/3 quantile and the second largest."""
     median = min(ratio for ratio in {1, *ratios} if weights @ (ratios > ratio) <= weights.sum() / 2)
-    return float(min(median, sorted([1, *ratios])[-2]))
+    quantile = min(
+        ratio for ratio in {1, *ratios} if 3 * row_counts @ (ratios > ratio) <= row_counts.sum()
+    )
+    return float(min(median, quantile, sorted([1, *ratios])[-2]))
 
 
 @dataclass(frozen=True)

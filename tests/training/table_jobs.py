@@ -1,0 +1,50 @@
+"""All-honest jobs on generated Parquet tables, whose feature spec is fitted."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from threadpoolctl import threadpool_limits
+
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import load_consortium, run_rounds
+
+MAX_AUC_LOSS = 0.005
+MEMBER_COUNT, COLUMN_COUNT = 10, 6
+MEMBER_ROW_COUNTS, HOLDOUT_ROW_COUNTS = (550, 1500), (2000, 10_000)
+
+
+def draw_rows(generator, row_count, is_fraud, member_index=None):
+    rows = generator.standard_normal((row_count, COLUMN_COUNT))
+    if is_fraud:
+        pattern_indexes = generator.integers(0, 3, row_count)
+        rows[pattern_indexes == 0, :3] += 0.9
+        rows[pattern_indexes == 1, 3] *= 2.5
+    return rows
+
+
+def run_job(data_directory, draw_class_rows, **options):
+    """`draw_class_rows` has the parameters of `draw_rows`. The held-out table has no member."""
+    (data_directory / "members").mkdir(exist_ok=True)
+    for seed, index in enumerate([None, *range(MEMBER_COUNT)]):
+        generator = np.random.default_rng(seed)
+        counts = HOLDOUT_ROW_COUNTS if index is None else MEMBER_ROW_COUNTS
+        fraud_rows = draw_class_rows(generator, counts[0], True, index)
+        rows = np.vstack([fraud_rows, draw_class_rows(generator, counts[1], False, index)])
+        columns = {f"x{column}": values for column, values in enumerate(rows.T)}
+        table = pa.table(columns | {"label": np.arange(len(rows)) < len(fraud_rows)})
+        name = "holdout" if index is None else f"members/{index}"
+        pq.write_table(
+            table.take(generator.permutation(len(rows))), data_directory / f"{name}.parquet"
+        )
+    settings = TrainingSettings(**options)
+    with threadpool_limits(1):
+        consortium = load_consortium(data_directory, settings)
+        return list(run_rounds(consortium, settings, evaluation_interval=1000))
+
+
+def measure_clipping_loss(data_directory, draw_class_rows):
+    expected, actual = (
+        run_job(data_directory, draw_class_rows, sum_noise=sum_noise)[-1].metrics.auc
+        for sum_noise in (0, 1)
+    )
+    return expected - actual
