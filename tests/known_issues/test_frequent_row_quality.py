@@ -39,4 +39,6 @@ def test_honest_holders_of_bursts_that_the_reference_lacks_are_not_named(tmp_pat
             return np.vstack([rows, 1.5 * rows[:1].repeat(3400, axis=0)])
         return rows
 
-    assert not any(result.snapshot.findings for result in run_job(tmp_path, draw_burst_rows))
+    for member_count in (10, 20):  # With 10, the result depends on the BLAS kernel.
+        results = run_job(tmp_path, draw_burst_rows, member_count)
+        assert not any(result.snapshot.findings for result in results)

@@ -22,10 +22,10 @@ def draw_rows(generator, row_count, is_fraud, member_index=None):
     return rows
 
 
-def run_job(data_directory, draw_class_rows, **options):
+def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, **options):
     """`draw_class_rows` has the parameters of `draw_rows`. The held-out table has no member."""
     (data_directory / "members").mkdir(exist_ok=True)
-    for seed, index in enumerate([None, *range(MEMBER_COUNT)]):
+    for seed, index in enumerate([None, *range(member_count)]):
         generator = np.random.default_rng(seed)
         counts = HOLDOUT_ROW_COUNTS if index is None else MEMBER_ROW_COUNTS
         fraud_rows = draw_class_rows(generator, counts[0], True, index)
