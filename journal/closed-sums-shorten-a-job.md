@@ -10,7 +10,7 @@ four rounds lost up to 0.010. With three live replicas, nothing was lost.
 `Schedule.record_round` counts that deferred round towards `rounds`, and `describe_margin` ignores `rounds`.
 
 **Fix.** `Schedule` repeats a deferred round while the job would have fewer than `rounds` other rounds, or than 8 if that is less.
-Its phases follow the longer limit. A job repeats at most 16 rounds. Further deferred rounds count as empty, and a job fails if most
+A job repeats at most 16 rounds. Further deferred rounds count as empty, and a job fails if most
 of its rounds are. This replaces the rule that a job runs until its first step, which had no bound.
 
 | `rounds` | AUC on real processes, two jobs each | Without liars |
@@ -21,6 +21,8 @@ of its rounds are. This replaces the rule that a job runs until its first step, 
 
 With 20 fraud rows per member, the largest loss was 0.006. With one new liar per round, it was 0.002.
 
-**Cost.** A short job can have more versions than `rounds`: two more here, and one more in a first job with generous ceilings.
+**Cost.** A short job can have more versions than `rounds`: two more here, and one more in a first job with generous ceilings
+(`tests/known_issues/test_exact_round_count.py`). Counting that round cost such a job 0.02 AUC. Three scripts of earlier restore and
+replacement bugs expected version 3, so they were rerun as copies that read each job's last version.
 
 **Test.** `tests/rounds/test_closed_sums_in_short_jobs.py`.
