@@ -12,14 +12,6 @@ PRICE_COUNT = 40
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@expect_failure(reason="a quantized row's rounded numbers contradict its indicators")
-def test_clipping_costs_little_auc_with_columns_of_small_counts(tmp_path):
-    def draw_count_rows(*arguments):
-        return (0.6 * np.exp(draw_rows(*arguments))).clip(max=8).astype(int)
-
-    assert measure_clipping_loss(tmp_path, draw_count_rows) < MAX_AUC_LOSS
-
-
 @expect_failure(reason="frequent rows of different prices have the same quantized row")
 def test_clipping_costs_little_auc_with_fixed_prices(tmp_path):
     price_shares = np.random.default_rng(0).dirichlet(np.full(PRICE_COUNT, 0.4), 2)

@@ -13,6 +13,7 @@ from fedauc.training.local import create_local_trainer
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.sum_noise import SumNoise
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
+from tests.training.table_jobs import MAX_AUC_LOSS, draw_rows, measure_clipping_loss
 from tests.training.test_opened_sums import MODEL, repeat_rows
 
 CONSORTIUM = create_consortium([(300, 300)])
@@ -70,6 +71,20 @@ def test_excess_has_one_direction_for_all_rows_of_a_grid_cell(job, class_index, 
     assert np.ptp(directions, axis=0).max() < 1e-4
 
 
+@pytest.mark.parametrize(("other_copy_count", "has_excess"), [(10, False), (100, True)])
+@pytest.mark.parametrize("class_index", range(2))
+def test_row_that_is_frequent_in_one_class_keeps_its_weight_in_both(
+    job, class_index, other_copy_count, has_excess, monkeypatch
+):
+    copy_counts = [10 if index == class_index else other_copy_count for index in range(2)]
+    samples = [
+        append_rows(index, np.ones((count, INPUT_WIDTH)))[index]
+        for index, count in enumerate(copy_counts)
+    ]
+    rows = MemberRows(*samples, tuple(map(len, samples)))
+    assert compute_excess_gradients(job, rows, monkeypatch)[class_index].any() == has_excess
+
+
 def test_only_a_value_with_a_set_level_indicator_is_not_rounded():
     knots, outputs = (0, 10, 20), (-1.3, 0.3, 1.3)
     spec = FeatureSpec(
@@ -90,3 +105,10 @@ def test_repeated_file_has_no_excess(job, monkeypatch):
     samples = [rows[np.r_[:60, [0] * 19]] for rows in MEMBER_ROWS[:2]]
     rows = repeat_rows(MemberRows(*samples, (79, 79)), 40)
     assert not compute_excess_gradients(job, rows, monkeypatch).any()
+
+
+def test_clipping_costs_little_auc_with_columns_of_small_counts(tmp_path):
+    def draw_count_rows(*arguments):
+        return (0.6 * np.exp(draw_rows(*arguments))).clip(max=8).astype(int)
+
+    assert measure_clipping_loss(tmp_path, draw_count_rows) < MAX_AUC_LOSS

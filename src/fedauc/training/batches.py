@@ -109,12 +109,28 @@ def _find_frequent_rows(row_ids: Indexes) -> NDArray[np.bool_]:
     return copy_counts[row_ids] > threshold
 
 
+def find_equal_rows(rows: FloatArray, other_rows: FloatArray) -> NDArray[np.bool_]:
+    """Mark the `rows` that occur in `other_rows`."""
+    is_equal = np.isin(_compute_checksums(rows), _compute_checksums(other_rows))
+    indexes = np.flatnonzero(is_equal)
+    is_equal[indexes] = np.isin(_compute_row_keys(rows[indexes]), _compute_row_keys(other_rows))
+    return is_equal
+
+
+def _compute_checksums(rows: FloatArray) -> NDArray[np.uint64]:
+    return np.asarray(rows.view(np.uint32).sum(axis=1, dtype=np.uint64))
+
+
+def _compute_row_keys(rows: FloatArray) -> NDArray[np.void]:
+    return np.ascontiguousarray(rows).view(f"V{4 * rows.shape[1]}").ravel()
+
+
 def _assign_row_ids(rows: FloatArray) -> Indexes:
     """Return the index of each row's first occurrence."""
-    checksums = rows.view(np.uint32).sum(axis=1, dtype=np.uint64)
+    checksums = _compute_checksums(rows)
     _, inverse, counts = np.unique(checksums, return_inverse=True, return_counts=True)
     row_ids, candidates = np.arange(len(rows)), np.flatnonzero(counts[inverse] > 1)
-    keys = np.ascontiguousarray(rows[candidates]).view(f"V{4 * rows.shape[1]}").ravel()
+    keys = _compute_row_keys(rows[candidates])
     _, first_indexes, inverse = np.unique(keys, return_index=True, return_inverse=True)
     row_ids[candidates] = candidates[first_indexes[inverse]]
     return row_ids
