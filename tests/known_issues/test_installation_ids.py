@@ -1,0 +1,106 @@
+import pytest
+
+from testing.deterministic.cluster import Cluster
+from testing.deterministic.scheduler import Scheduler
+from tests.replication.support import ScriptedCluster
+from tests.replication.test_discarded_histories import restore_majority
+from tests.replication.test_installations import exchange_disks
+from tests.replication.test_restore_with_old_machines import disable_invariant_checks
+
+
+def parametrize_trigger(name, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=mark)])
+
+
+@parametrize_trigger("is_peer_running", "an empty log sends its ID before it stores it")
+def test_power_loss_at_first_starts_needs_no_override(is_peer_running):
+    cluster = Cluster(Scheduler(0), 5)
+    if is_peer_running:
+        cluster.start_replica(4)
+    for replica_id in range(3):
+        cluster.conditions.disk_block_times[replica_id] = 2
+        cluster.start_replica(replica_id)
+    cluster.scheduler.run_for(1)
+    for replica_id in range(5):
+        cluster.stop_replica(replica_id, loses_power=True)
+    cluster.scheduler.run_for(2)
+    for replica_id in range(5):
+        cluster.start_replica(replica_id)
+        cluster.scheduler.run_for(10)
+    assert cluster.has_converged()
+
+
+@parametrize_trigger("is_repeated", "the IDs of a discarded restore make current disks lost")
+def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
+    cluster = ScriptedCluster(5)
+    cluster.scheduler.run_for(2)
+    backup = cluster.disks[0].copy_durable_contents()
+    disable_invariant_checks(cluster)
+    for replica_count in (5, 4) if is_repeated else (4,):
+        old_disk = cluster.disks[4].copy_durable_contents()
+        for replica_id in range(5):
+            cluster.replace_disk(replica_id, {})
+        cluster.scheduler.run_for(1000)
+        restore_majority(cluster, [0, 1, 2], backup, 0)
+        for replica_id in range(2, replica_count):
+            cluster.start_replica(replica_id)
+            cluster.scheduler.run_for(10)
+    for replica_id in range(2):
+        cluster.stop_replica(replica_id)
+        cluster.start_replica(replica_id)
+        cluster.scheduler.run_for(5)
+    cluster.replace_disk(4, old_disk)
+    cluster.start_replica(4)
+    cluster.processes[4].node.receive_message = lambda *_: None  # Its links are one-way.
+    cluster.scheduler.run_for(2)
+    exchange_disks(cluster, {4: {}})
+    cluster.scheduler.run_for(10)
+    assert cluster.find_leader() is not None
+
+
+@parametrize_trigger("follows_override", "the process after `recover` always trusts its disk")
+def test_running_old_machine_counts_as_lost(follows_override):
+    cluster = ScriptedCluster(3)
+    leader_id, replaced_id, stale_id = cluster.list_leader_first()
+    if follows_override:
+        cluster.override_recovery(replaced_id)
+        cluster.scheduler.run_for(10)
+    old_process = cluster.processes.pop(replaced_id)
+    old_process.pause()
+    old_disk = cluster.disks[replaced_id]
+    exchange_disks(cluster, {replaced_id: {}})
+    cluster.wait_for_convergence()
+    cluster.isolate_replica(stale_id)
+    cluster.scheduler.run_for(5)
+    cluster.commit_entry(b"confirmed")
+    disable_invariant_checks(cluster)
+    cluster.stop_replica(leader_id)
+    cluster.stop_replica(replaced_id)
+    cluster.scheduler.run_for(1)
+    cluster.processes[replaced_id], cluster.disks[replaced_id] = old_process, old_disk
+    cluster.intercept = None
+    old_process.resume()
+    cluster.scheduler.run_for(10)
+    assert cluster.find_leader() is None
+
+
+@parametrize_trigger("has_started", "a copy with `is_installation_pending` draws no ID")
+def test_old_machines_count_as_lost_after_a_copy_is_installed(has_started):
+    cluster = Cluster(Scheduler(0), 3)
+    if has_started:
+        cluster.start_replica(2)
+    cluster.scheduler.run_for(1)
+    copied_disk = cluster.disks[2].copy_durable_contents()
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(5)
+    disks = [disk.copy_durable_contents() for disk in cluster.disks]
+    cluster.replace_disk(2, copied_disk)
+    restore_majority(cluster, [0, 1], disks[0], 0)
+    cluster.scheduler.run_for(10)
+    cluster.start_replica(2)
+    cluster.scheduler.run_for(5)
+    disable_invariant_checks(cluster)
+    exchange_disks(cluster, {1: disks[1], 2: disks[2]})
+    cluster.scheduler.run_for(10)
+    assert cluster.find_leader() is None
