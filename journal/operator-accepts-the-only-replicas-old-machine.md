@@ -1,0 +1,10 @@
+# An operator accepts the only replica's old machine (open)
+
+**Found by** an independent model tester. After a restore that `consortium/operator` had not contacted, the old machine confirmed
+the revocations of an operator and of replica 0. The restored machine then served that operator.
+
+**Cause.** The directory cannot distinguish a replacement from an unused enrollment.
+
+**Fix to try.** `revoke` fails if the only replica lacks the roster's newest key. That also refuses it after an unused enrollment.
+
+**Test.** `test_old_machine_confirms_no_revocation_before_the_operator_reaches_its_replacement` in `tests/known_issues/test_enrollment_limits.py`.
