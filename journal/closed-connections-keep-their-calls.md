@@ -9,6 +9,6 @@ Six and seven submissions timed out. Before the change, all did.
 **Cause.** The leader closes a connection that exceeds `MAX_CONCURRENT_CALLS`, but its calls keep their chunks until these
 commit. The client reconnects and repeats them under a new limit.
 
-**Fix to try.** Cancel a closed connection's waiting `PutChunk` calls, and limit the pending calls in `ClusterConnection`.
+**Fix.** [That change](concurrent-uploads-all-fail.md) was undone.
 
-**Test.** `tests/known_issues/test_closed_connection_calls.py`.
+**Test.** `tests/coordinator/test_closed_connection_calls.py`.

@@ -8,6 +8,9 @@ after 30 s with "more than 256 operator requests are in progress". Of three oper
 **Cause.** Each upload has 64 pending chunks, and all operators share `MAX_CONCURRENT_CALLS`. The leader closes a connection
 that exceeds it, but its calls continue. The client repeats them, and `_store_chunk` can propose a chunk again.
 
-**Fix.** The limit applies per connection, and a repeated chunk waits for its first proposal. It costs up to 32 MiB of the leader's memory per concurrent submission.
+**Failed attempt.** A limit per connection let six commands finish, but [filled the leader's memory](closed-connections-keep-their-calls.md).
+A repeated chunk that waited for its first proposal [could get no answer](repeated-chunk-is-never-answered.md). Both were undone.
 
-**Test.** `tests/coordinator/test_concurrent_operators.py`.
+**Fix to try.** Also cancel a closed connection's waiting calls, limit the pending calls in `ClusterConnection`, and wait for the first proposal's log index.
+
+**Test.** `tests/known_issues/test_concurrent_uploads.py`.

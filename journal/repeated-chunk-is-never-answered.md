@@ -8,6 +8,6 @@ answer for over 50 s. Before the change, both were refused within 5 s.
 **Cause.** `_store_chunk` waits until the digest is in `chunk_indexes`. If `ChunkStored` and `JobStarted` are applied in one
 `advance_state`, the latter removes the digest before `wake_waiters` runs.
 
-**Fix to try.** Keep the first proposal's log index, and wait until `applied_index` reaches it.
+**Fix.** [That change](concurrent-uploads-all-fail.md) was undone.
 
-**Test.** `tests/known_issues/test_restarted_waits.py`.
+**Test.** `tests/coordinator/test_concurrent_operators.py`.

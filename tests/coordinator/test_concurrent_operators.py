@@ -9,11 +9,9 @@ from unittest.mock import Mock
 import msgspec
 
 from fedauc.cli import promote
-from fedauc.client.job_upload import MAX_PENDING_CHUNKS
-from fedauc.errors import FedaucError
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api
-from fedauc.rounds.records import ChunkStored
+from fedauc.rounds.submission import create_job_record
 from tests.coordinator.test_delayed_requests import RecordingClient
 
 
@@ -39,33 +37,29 @@ def test_promote_names_the_version_that_it_replaced(monkeypatch, capsys):
     assert "in place of version 2" in capsys.readouterr().out
 
 
-def test_six_operators_can_upload_their_chunks_at_once():
-    async def count_disconnections():
-        client, disconnection_count = RecordingClient(), 0
-        for operator_index in range(6):
-            connection = Mock(identity=Identity("operator", str(operator_index), 1000, 0))
-            try:
-                for call_id in range(MAX_PENDING_CHUNKS):
-                    call = api.Call(call_id, api.PutChunk(bytes([operator_index, call_id])))
-                    client.api.handle_message(connection, msgspec.msgpack.encode(call))
-            except FedaucError:
-                disconnection_count += 1
-        await client.deliver_copies([])
-        return disconnection_count
+def test_repeated_chunk_is_answered_if_a_job_starts_in_the_same_commit():
+    async def run_ready_tasks():
+        for _ in range(10):
+            await asyncio.sleep(0)
 
-    assert asyncio.run(count_disconnections()) == 0
-
-
-def test_repeated_chunk_is_stored_once():
-    async def count_chunk_records():
+    async def count_responses():
         client = RecordingClient()
-        initial_count = len(client.system.list_records(ChunkStored))
+        system, job = client.system, client.first_job
+        system.log.has_majority = False
         connection = Mock(identity=Identity("operator", "admin", 1000, 0))
-        for call_id in range(3):
+        for call_id in range(2):
             call = api.Call(call_id, api.PutChunk(b"chunk"))
             client.api.handle_message(connection, msgspec.msgpack.encode(call))
-        await client.deliver_copies([])
-        assert connection.send.call_count == 3
-        return len(client.system.list_records(ChunkStored)) - initial_count
+        await run_ready_tasks()
+        request = api.SubmitJob(
+            "second", job.spec, job.feature_spec, job.plan.probe_rows, job.chunk_digests
+        )
+        system.coordinator.propose_record(
+            create_job_record(request, client.state, system.coordinator.archive, system.engine, 0.0)
+        )
+        system.log.has_majority = True
+        client.advance_state()
+        await run_ready_tasks()
+        return connection.send.call_count
 
-    assert asyncio.run(count_chunk_records()) == 1
+    assert asyncio.run(count_responses()) == 2

@@ -7,33 +7,18 @@ import pyarrow as pa
 import pytest
 
 from fedauc.data.errors import DataError
-from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings
-from fedauc.training.holdout import compute_report_mask, encode_table
-from fedauc.training.holdout_chunks import Part, decode_part
+from fedauc.training.holdout import compute_report_mask
+from fedauc.training.holdout_chunks import Part
 from tests.data.support import replace_column, write_parquet
-from tests.data.test_lineage import NUMBER_COLUMNS, TABLE, create_table, read_table
+from tests.data.test_lineage import TABLE, create_table, read_table
 from tests.data.test_model_file_lineage import try_count_excluded_rows
+from tests.data.test_reference_ids import collect_rows, drop_ids, read_with_optional_numbers
 from tests.data.test_unchanged_tables import create_card_table
 
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError)
 parametrize_trigger = pytest.mark.parametrize(
     "has_trigger", [False, pytest.param(True, marks=EXPECTED_FAILURE)]
 )
-
-
-def read_with_optional_numbers(directory, table, **arguments):
-    path = write_parquet(directory / "holdout.parquet", table)
-    return read_holdout(path, "label", FeatureSettings(optional=tuple(NUMBER_COLUMNS)), **arguments)
-
-
-def collect_rows(holdout, part):
-    chunks = list(encode_table(holdout, None).chunks)
-    return {row.tobytes() for row in decode_part(chunks, part, holdout.spec.input_width)[0]}
-
-
-def drop_ids(table):
-    return table.drop_columns("transaction_id")
 
 
 def append_duplicates(table):
@@ -50,17 +35,6 @@ def test_warm_start_measures_no_trained_frequent_row(tmp_path, change_table, has
         holdout = read_with_optional_numbers(tmp_path, table, parent_spec=parent.spec)
         measured_count = compute_report_mask(holdout, None, False)[: len(TABLE)][is_trained].sum()
     assert measured_count == 0
-
-
-@parametrize_trigger
-def test_reference_without_ids_trains_on_no_report_row(tmp_path, has_trigger):
-    reference, shared_rows = pa.concat_tables([TABLE, create_table(77)]), set()
-    reference = drop_ids(reference) if has_trigger else reference
-    path = write_parquet(tmp_path / "reference.parquet", reference)
-    with suppress(DataError):  # A refusal is correct too.
-        holdout = read_with_optional_numbers(tmp_path, TABLE, reference=path)
-        shared_rows = collect_rows(holdout, Part.STEP) & collect_rows(holdout, Part.REPORT)
-    assert len(shared_rows) == 0
 
 
 @parametrize_trigger

@@ -1,12 +1,9 @@
 """The stated total of a job's rounds."""
 
-import pytest
-
 from fedauc.masking.plan import SumPlan
 from tests.rounds.harness import System
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="round_count omits repeated rounds")
 def test_job_with_a_closed_sum_does_not_exceed_its_round_count(monkeypatch):
     system = System()
     system.start_job(rounds=4)

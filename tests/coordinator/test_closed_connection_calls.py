@@ -5,7 +5,6 @@ from contextlib import suppress
 from unittest.mock import Mock
 
 import msgspec
-import pytest
 
 from fedauc.coordinator.operator_api import MAX_CONCURRENT_CALLS
 from fedauc.errors import FedaucError
@@ -14,7 +13,6 @@ from fedauc.protocol import operator_messages as api
 from tests.coordinator.test_delayed_requests import RecordingClient
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each connection has a new limit")
 def test_reconnections_do_not_accumulate_pending_calls():
     async def count_pending_calls():
         client = RecordingClient()
