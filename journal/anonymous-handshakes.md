@@ -1,13 +1,15 @@
-# Open: idle sockets lengthen the election timeout
+# Idle sockets lengthen the election timeout
 
 **Found by.** A model reviewer, by reading the code.
 
 **Symptom.** Eight unfinished handshakes select the timeout of 1.6 s instead of 0.4 s, which slows a failover.
 
 **Cause.** Many handshakes at once count as an overloaded link, because members' handshakes had deposed leaders on slow
-links. Until a handshake ends, the two cases look the same.
+links. A socket counted from its acceptance.
 
-**Next attempt.** Not attempted. Record the overload only when a member's handshake completes among many pending ones,
-and check on 5 Mbit/s that this is early enough.
+**Fix.** A socket counts from its first byte, because an idle one loads no link. Eight stalled handshakes still count:
+until they end, they look like members whose packets are lost, and need the long timeout.
 
-**Tests.** An expected failure in tests/known_issues/test_member_traffic.py.
+**Cost.** One more event loop iteration per accepted socket; not measured.
+
+**Tests.** `tests/transport/test_flow_control.py`. Its test of unfinished handshakes had used idle sockets, and now sends a first byte.

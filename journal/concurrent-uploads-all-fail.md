@@ -11,6 +11,12 @@ that exceeds it, but its calls continue. The client repeats them, and `_store_ch
 **Failed attempt.** A limit per connection let six commands finish, but [filled the leader's memory](closed-connections-keep-their-calls.md).
 A repeated chunk that waited for its first proposal [could get no answer](repeated-chunk-is-never-answered.md). Both were undone.
 
-**Fix to try.** Also cancel a closed connection's waiting calls, limit the pending calls in `ClusterConnection`, and wait for the first proposal's log index.
+**Fix.** The limit covers a connection's own calls and those of all closed connections. The submissions of one client share an
+`UploadWindow`. A repeated chunk waits for its first proposal's log index, and no chunk is stored while a job runs.
 
-**Test.** `tests/known_issues/test_concurrent_uploads.py`.
+In the original case, one job now starts after 60 s, and the other five submissions are told that it runs. With eight threads on one
+`Cluster`, the leader reached 191 MiB. The case of the repeated chunk passes too.
+
+**Cost.** The leader can hold 32 MiB of chunks, and their copies, for each connected client.
+
+**Test.** `tests/coordinator/test_concurrent_uploads.py`.

@@ -55,7 +55,7 @@ class RecordingClient(ClusterConnection):
     def deliver_call(self, data):
         identity = Identity("operator", "admin", 1000, 0)
         self.api.handle_message(
-            SimpleNamespace(identity=identity, send=self._handle_response), data
+            SimpleNamespace(identity=identity, is_open=True, send=self._handle_response), data
         )
 
     async def deliver_copies(self, copies):

@@ -6,26 +6,22 @@ import pytest
 
 from fedauc.coordinator.worker import MEMBER_LIMITS
 from fedauc.transport import endpoints
-from fedauc.transport.link import Link, LinkState, create_link_memory, open_link
+from fedauc.transport.link import Link, LinkState
 from fedauc.transport.link_rate import MEMBER_BURST_BYTES
 from testing.deterministic.false_reports import FALSE_REPORTS
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from tests.support import wait_until_async
 from tests.transport.support import HOST, LIMITS, Network, close_after_test, run_in_loop
+from tests.transport.test_flow_control import serve_with_link
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count as an overloaded link")
 @run_in_loop
-async def test_idle_sockets_without_a_certificate_do_not_lengthen_the_election_timeout(tmp_path):
-    network, link = Network(tmp_path), open_link(create_link_memory(), 1, serves_members=True)
-    network.server = close_after_test(
-        await endpoints.serve(HOST, 0, network.replica, LIMITS, network.served, link=link)
-    )
-    start_time = time.monotonic()
+async def test_stalled_anonymous_handshakes_do_not_lengthen_the_election_timeout(tmp_path):
+    link, start_time = await serve_with_link(network := Network(tmp_path)), time.monotonic()
     for _ in range(16):
-        await network.open_socket()
-    await wait_until_async(lambda: len(network.server._listener) == 16)
-    (await network.connect()).abort("the test has ended")
+        (await network.open_socket()).writer.write(b"\x16")
+    await wait_until_async(lambda: len(network.server._started_handshakes) == 16)
     assert not link.inbound.rate.is_overloaded(start_time)
 
 

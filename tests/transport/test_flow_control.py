@@ -2,6 +2,7 @@
 
 import os
 import socket
+import time
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -222,8 +223,20 @@ async def test_many_unfinished_handshakes_count_as_overload(network):
     await network.connect()
     assert not link.is_overloaded()
     for _ in range(endpoints.STORM_HANDSHAKE_COUNT):
-        await network.open_socket()
+        (await network.open_socket()).writer.write(b"\x16")  # Starts a TLS handshake record.
     await wait_until_async(link.is_overloaded)
+
+
+@run_in_loop
+async def test_idle_sockets_without_a_certificate_do_not_lengthen_the_election_timeout(network):
+    link, start_time = await serve_with_link(network), time.monotonic()
+    clients = [await network.open_socket() for _ in range(16)]
+    await wait_until_async(lambda: len(network.server._listener) == len(clients))
+    await network.connect()
+    for client in clients:
+        client.writer.close()
+    await wait_until_async(lambda: len(network.server._listener) == 0)
+    assert not link.inbound.rate.is_overloaded(start_time)
 
 
 @run_in_loop

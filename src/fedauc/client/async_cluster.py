@@ -22,6 +22,7 @@ from fedauc.client.connection import (
 )
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.revocations import RevokedReplicaConnection
+from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
@@ -47,6 +48,7 @@ class AsyncCluster:
     ) -> None:
         """`timeout_seconds` bounds how long one request waits for a leader."""
         self._connection = ClusterConnection(load_operator_config(Path(directory)), timeout_seconds)
+        self._upload_window = UploadWindow()
         self._timeout_seconds = timeout_seconds
 
     def close(self) -> None:
@@ -219,7 +221,9 @@ class AsyncCluster:
         while True:
             parent, promoted = await self._get_job_models(spec)
             try:
-                upload = JobUpload(self._call_leader, spec, parent, promoted, enrollment)
+                upload = JobUpload(
+                    self._call_leader, self._upload_window, spec, parent, promoted, enrollment
+                )
                 return await upload.submit_job(request_id)
             except RequestError as error:
                 if is_outcome_unknown(error):

@@ -32,7 +32,7 @@ from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.handshake_watchdog import HandshakeWatchdog
 from fedauc.transport.link import Link
-from fedauc.transport.listener import Listener, bind_socket
+from fedauc.transport.listener import Listener, bind_socket, wait_for_first_byte
 
 __all__ = [
     "Accept",
@@ -104,6 +104,7 @@ class Server:
         self._accept = accept
         self._connections: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
         self._member_tokens: dict[str, tuple[float, float]] = {}  # Token count, time of counting.
+        self._started_handshakes: set[Connection] = set()
         self._loop = asyncio.get_running_loop()
         self._listener = Listener(
             listening_socket, self._complete_handshake, MAX_PENDING_HANDSHAKES
@@ -117,11 +118,13 @@ class Server:
                 connection.close("the server is shutting down")
 
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
-        if self._link and len(self._listener) >= STORM_HANDSHAKE_COUNT:
-            self._link.inbound.rate.record_overload(time.monotonic())
         connection = Connection(self._limits, self._admit_connection, self._link)
         try:
             async with asyncio.timeout(TIMEOUTS.handshake_seconds):
+                await wait_for_first_byte(client_socket)  # An idle socket does not load the link.
+                self._started_handshakes.add(connection)
+                if self._link and len(self._started_handshakes) >= STORM_HANDSHAKE_COUNT:
+                    self._link.inbound.rate.record_overload(time.monotonic())
                 await self._loop.connect_accepted_socket(
                     lambda: connection,
                     client_socket,
@@ -137,6 +140,7 @@ class Server:
             level = logging.DEBUG if is_remote else logging.WARNING
             logger.log(level, "TLS handshake with %s failed: %r", address, error)
         finally:
+            self._started_handshakes.discard(connection)
             if connection.established.cancelled() or not connection.established.done():
                 connection.abort("the handshake did not complete")
 

@@ -10,6 +10,7 @@ import logging
 import socket
 import time
 from collections.abc import Callable, Coroutine
+from contextlib import ExitStack
 
 from fedauc.errors import FedaucError
 from fedauc.timeouts import TIMEOUTS
@@ -36,6 +37,21 @@ def bind_socket(host: str, port: int, reuse_port: bool = False) -> socket.socket
         )
     except OSError as error:
         raise ListenError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+
+
+async def wait_for_first_byte(client_socket: socket.socket) -> None:
+    """Leave that byte unread. Close `client_socket` on a cancellation or an `OSError`."""
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    with ExitStack() as cleanup:
+        cleanup.enter_context(client_socket)
+        loop.add_reader(client_socket.fileno(), is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(client_socket.fileno())
+        if not client_socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT):
+            raise ConnectionResetError("the peer closed the connection before its first byte")
+        cleanup.pop_all()
 
 
 class Listener:
