@@ -6,6 +6,7 @@
 
 **Cause.** Before honest traffic has measured the link, its rate grows only while the reported delays are low.
 
-**Next attempt.** Not attempted.
+**Failed attempt.** The rate kept its initial growth, without reductions, until many members were active. The two attacks then gave
+3.7 and 2.9 s instead of 3.9 and 3.5 s, and `test_job_on_a_slow_link_keeps_its_leader_only_with_flow_control` failed.
 
 **Tests.** An expected failure in tests/known_issues/test_member_traffic.py.
