@@ -26,7 +26,7 @@ from fedauc.algorithms.thresholds import (
 )
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from fedauc.masking.plan import MIN_GROUP_ROWS
-from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
@@ -46,6 +46,7 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
 from fedauc.rounds.state import ReplicatedState
+from fedauc.training.equivalent_weights import has_equivalent_weights
 from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import list_needed_columns
 
@@ -193,6 +194,8 @@ def prepare_review(
     indexes = [job.start_index, *state.report_indexes]
     if state.promoted_version and record.promotion and _has_optional_columns(record.promotion):
         indexes.append(archive.find_job(state.promoted_version).start_index)
+    if earlier:
+        indexes.append(archive.get_job(earlier.job_id).start_index)
     copy = ArchiveCopy(archive, indexes, versions)
     return lambda: review_promotion(record, copy.state, copy, proposals)
 
@@ -239,7 +242,7 @@ def review_promotion(
         *_check_member_auc(record, job, archive),
         *_check_member_gain(record, job, archive),
         *_check_accumulated_loss(promotion, job, archive),
-        *_check_recorded_aucs(record, promotion, archive),
+        *_check_recorded_aucs(record, promotion, reports, state, archive),
         *(_describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
     if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
@@ -356,7 +359,11 @@ def _check_accumulated_loss(
 
 
 def _check_recorded_aucs(
-    record: VersionCommitted, promotion: Promotion, archive: Archive
+    record: VersionCommitted,
+    promotion: Promotion,
+    reports: Mapping[str, DataReport],
+    state: ReplicatedState,
+    archive: Archive,
 ) -> Iterator[str]:
     """A damaged column lowers both models alike on the table, but only the new one at members."""
     version, difference = promotion.baseline_version, promotion.auc_difference
@@ -374,13 +381,40 @@ def _check_recorded_aucs(
             old_versions = [first]
     if not (comparison := _compare_member_aucs(old_versions, new_versions)):
         return
-    old, new, _ = comparison
-    if old - new > MAX_AUC_LOSS:
+    old, new, standard_error = comparison
+    is_repeated = _is_measurement_repeated(record, earlier, reports, state, archive)
+    if old - new > MAX_AUC_LOSS + (2 * standard_error if is_repeated else 0):
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
             f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
             f"{new:.3f} on the members' rows"
         )
+
+
+def _is_measurement_repeated(
+    record: VersionCommitted,
+    earlier: VersionCommitted,
+    reports: Mapping[str, DataReport],
+    state: ReplicatedState,
+    archive: Archive,
+) -> bool:
+    """Return whether members scored the same files with equivalent weights for both versions.
+
+    The true AUCs on their rows are then equal, so the estimates differ by sampling error alone.
+    """
+    summary = archive.get_job(record.job_id)
+    job, parent = archive.read_job(summary), archive.get_job(earlier.job_id)
+    names = (state.roster[update.member_index].name for update in record.updates)
+    return (
+        summary.parent_version == earlier.version
+        and all(
+            name in reports
+            and state.is_data_unchanged(name, reports[name].data_digest, earlier.job_id)
+            for name in names
+        )
+        and archive.read_description(parent).feature_spec.features == job.feature_spec.features
+        and has_equivalent_weights(job.plan, job.snapshot.weights, record.snapshot.weights)
+    )
 
 
 def _check_member_gain(
