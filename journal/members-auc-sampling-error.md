@@ -26,6 +26,27 @@ Comparing every warm start with its own first round would hide a loss of 0.008, 
 **Tests.** `test_limit_applies_to_the_members_mean_auc_of_the_last_rounds` and
 `test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion`.
 
-**What remains.** A refusal also needs a fall of 0.01 on the table. In those 45 jobs that fall was -0.002 ± 0.003, and never reached the limit.
-On a table that is harder by that much, a clean job of three rounds is still refused in about 1 of 45 cases; longer jobs average more rounds.
+## One round was still too few
+
+**Symptom.** The same test failed in 4 of 160 runs, each time with this objection. Its second table is harder by 0.014.
+
+**Cause.** A job of three rounds has one usable round. The estimated fall had a mean of -0.001 and a standard deviation of 0.005,
+so the limit was about 2 deviations away.
+
+**Fix.** If a warm start has its parent's features and equivalent weights, and every member's data digest is unchanged since the
+parent's job, both estimates measure the same AUC. Only then does the fall also need two standard errors. Weights are equivalent if their scores
+correlate at 0.997, on the probe rows and on perturbed copies, which also test the inputs that a damaged table keeps constant.
+
+**Result.** None of 160 runs failed. The fall was 0.031 ± 0.005 below its limit, and at least 0.019. In 270 clean jobs,
+the correlation was 0.9989 ± 0.0003. Of 237 warm starts of 3 to 6 rounds on corrupted tables, the same 185 are refused with and without the fix.
+This check objects to 18 of them instead of 19.
+
+**Failed attempt.** Averaging all rounds with equivalent weights, each corrected by the AUC that its noise costs on the held-out rows,
+removed the bias. But the deviation fell only from 0.0056 to 0.0046, and 2 of 170 runs failed.
+
+**Test.** `tests/rounds/test_promotion_sampling_error.py`.
+
+**What remains.** With changed files, the members' rows may really be harder, and a short job has no further evidence of that.
+On a table that is harder by 0.01, such a clean job of three rounds is still refused in about 1 of 45 cases
+(`tests/known_issues/test_promotion.py`); longer jobs average more rounds.
 For a clearly better warm start, the first round replaces the record, so the bias makes that comparison lenient.
