@@ -10,4 +10,4 @@
 
 **Test.** `test_enroll_replaces_a_key_that_another_operator_has_revoked` in `tests/cli/test_learned_revocations.py`.
 
-**Still open** if no majority answers within 2 s, because `enroll` must work offline: `tests/known_issues/test_certificates.py`.
+**Still open** if no replica with the revocation responds. `enroll` must work offline, and then none of its inputs has the revocation: `tests/known_issues/test_certificates.py`.

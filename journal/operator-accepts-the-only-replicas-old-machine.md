@@ -5,6 +5,7 @@ the revocations of an operator and of replica 0. The restored machine then serve
 
 **Cause.** The directory cannot distinguish a replacement from an unused enrollment.
 
-**Fix to try.** `revoke` fails if the only replica lacks the roster's newest key. That also refuses it after an unused enrollment.
+**Failed attempt.** `revoke` failed if the only replica lacked the roster's newest key. The test below passed, but after an unused enrollment
+the running replica could not be revoked, which failed two regular tests. In both histories, the operator's files and the responding machine are the same.
 
 **Test.** `test_old_machine_confirms_no_revocation_before_the_operator_reaches_its_replacement` in `tests/known_issues/test_enrollment_limits.py`.

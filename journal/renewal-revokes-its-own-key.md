@@ -11,3 +11,6 @@ After a rollback of its disk, it was revoked.
 
 **Still open** if the directory lacks that certificate too. The inputs of `enroll` then equal those of a replacement with a new key, which needs the cutoff.
 See `test_renewal_with_an_outdated_roster_keeps_the_earlier_certificate_of_its_key` in `tests/known_issues/test_replica_cutoffs.py`.
+
+**Failed attempt.** With a cutoff only for `--output` or a directory that has a key, that test passed and eight cases in `tests/deployment` failed,
+such as `test_requested_key_revokes_the_old_machine_without_a_roster`. An unrevoked old machine can lose versions, which is worse.

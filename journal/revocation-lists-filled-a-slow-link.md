@@ -13,4 +13,4 @@ whole list has arrived. A new connection starts with the whole list. The message
 
 **Cost.** Each connection references the last list that it sent. A replica's status still has the whole list, and `job submit`
 still sends the roster's. At 1 Mbit/s and 600 revocations, `job submit` took 60 and 62 s and `revoke` 3 and 4 s; before
-cutoffs, 42 s and 2 s. At 2,000 revocations they took 91 s and 11 s, and `status` failed, which stays open in `tests/known_issues`.
+cutoffs, 42 s and 2 s. At 2,000 revocations they took 91 s and 11 s, and `status` failed, which is [now fixed](status-timeout-measured-duration.md).

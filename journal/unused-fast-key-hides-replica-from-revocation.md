@@ -15,3 +15,6 @@ cluster lacks the cutoff that would move `list_serials` past that time. A whole 
 
 **Still open** if the operator cannot reach that replica, and for `fedauc revoke` with a roster that lacks the key:
 `test_revocation_covers_a_key_change_that_follows_one_with_a_fast_clock` in `tests/known_issues/test_repeated_enrollments.py`.
+
+**Failed attempt.** Without the lower bound for a new key's issue time, that test passed and six cases of `tests/deployment/test_outdated_roster.py` with a wrong clock failed.
+`enroll` cannot know that the earlier directory is unused. If it was installed, its cutoff revokes any key with an earlier issue time.

@@ -56,15 +56,7 @@ class AsyncCluster:
 
     async def get_replica_statuses(self) -> list[api.ReplicaStatus | str]:
         """Return each replica's status, or why it did not answer."""
-
-        async def get_status(replica_id: int) -> api.ReplicaStatus | str:
-            call = self._connection.fetch_status(replica_id)
-            try:
-                return await asyncio.wait_for(call, TIMEOUTS.status_seconds)
-            except (FedaucError, TimeoutError) as error:
-                return str(error) or f"no response within {TIMEOUTS.status_seconds:g} s"
-
-        return await asyncio.gather(*map(get_status, range(len(self._connection.config.replicas))))
+        return await self._connection.fetch_statuses()
 
     async def publish_roster(self) -> None:
         # The cluster lacks a revocation that was not confirmed, or that a restore discarded.
@@ -96,11 +88,13 @@ class AsyncCluster:
         own_serials = list_covering_serials(identity.role, identity.name, identity.issue_time_ms)
         request = api.RefuseSerials(sorted(set(serials) - {identity.serial, *own_serials}))
 
-        async def notify_replica(replica_id: int) -> None:
+        async def notify_replica(replica_id: int, request: api.RefuseSerials) -> None:
             with suppress(FedaucError, TimeoutError, OverflowError):  # `Revoke` reports the error.
                 call = self._connection.call_replica(replica_id, request, NoneType)
                 await asyncio.wait_for(call, TIMEOUTS.status_seconds)
+                responding_ids.add(replica_id)
 
+        responding_ids: set[int] = set()
         try:
             if len(config.replicas) == 1 and select_range_serials("replica", "0", serials):
                 # No peer can deliver `serials`, and an earlier attempt may have stored them here.
@@ -108,7 +102,8 @@ class AsyncCluster:
                 with closing(connection):
                     await connection.call_leader(_validate_request(api.Revoke(serials)), NoneType)
             else:
-                await asyncio.gather(*map(notify_replica, range(len(config.replicas))))
+                replica_ids = range(len(config.replicas))
+                await asyncio.gather(*(notify_replica(id_, request) for id_ in replica_ids))
                 await self._call_leader(api.Revoke(serials), NoneType)
         except FedaucError as error:
             if is_outcome_unknown(error):
@@ -116,6 +111,8 @@ class AsyncCluster:
                 error.args = (message,)
             raise
         config.credentials.revocations.add_serials(serials)
+        request = api.RefuseSerials([])  # A majority has `serials` now.
+        await asyncio.gather(*(notify_replica(id_, request) for id_ in responding_ids))
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
         """Return serials with which `revoke` covers every certificate issued to the name so far."""

@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -43,6 +43,7 @@ CONTROL_LIMITS = Limits(
 )
 RETRY_SECONDS = 0.05
 PROBES_PER_TIMEOUT = 6
+MAX_QUERY_EXTENSION_SECONDS = 60.0  # Bounds the wait for a replica that sends no complete response.
 REVOKED_OPERATOR_MESSAGE = "this operator certificate is revoked"
 
 logger = logging.getLogger(__name__)
@@ -225,6 +226,56 @@ class ClusterConnection:
         if status.is_serving and identity.is_revoked(self.config.credentials.revocations.serials):
             raise UnavailableError("its certificate is revoked")
         return status
+
+    async def fetch_statuses(self) -> list[api.ReplicaStatus | str]:
+        """The next request reuses a slow transfer, whose repetition could exceed its timeout."""
+
+        async def fetch_and_record(replica_id: int) -> api.ReplicaStatus:
+            status = await self.fetch_status(replica_id)
+            if time.monotonic() > start_time + TIMEOUTS.status_seconds:
+                slow_statuses[replica_id] = status
+            return status
+
+        slow_statuses: dict[int, api.ReplicaStatus] = {}
+        start_time = time.monotonic()
+        statuses = await self.query_replicas(fetch_and_record, TIMEOUTS.status_seconds)
+        self._probes |= {id_: (time.monotonic(), status) for id_, status in slow_statuses.items()}
+        return statuses
+
+    async def query_replicas(
+        self, fetch_result: Callable[[int], Awaitable[Result]], silence_seconds: float
+    ) -> list[Result | str]:
+        """Return `fetch_result` of each replica ID, or why it failed.
+
+        The timeout restarts when any pending replica sends bytes, because all may share one link.
+        """
+
+        async def query_replica(replica_id: int) -> None:
+            try:
+                results[replica_id] = await fetch_result(replica_id)
+            except FedaucError as error:
+                results[replica_id] = str(error)
+
+        replica_ids = range(len(self.config.replicas))
+        timeout_message = f"no response within {silence_seconds:g} s"
+        results: list[Result | str] = [timeout_message for _ in replica_ids]
+        tasks = {asyncio.create_task(query_replica(id_)): id_ for id_ in replica_ids}
+        progress_time = time.monotonic()
+        max_progress_time = progress_time + MAX_QUERY_EXTENSION_SECONDS
+        try:
+            while tasks and (timeout := progress_time + silence_seconds - time.monotonic()) > 0:
+                done, _ = await asyncio.wait(tasks, timeout=timeout, return_when="FIRST_COMPLETED")
+                for connection in filter(None, map(self._connections.get, tasks.values())):
+                    receive_time = min(connection.receive_time, max_progress_time)
+                    progress_time = max(progress_time, receive_time)
+                for task in done:
+                    del tasks[task]
+                    task.result()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return results
 
     async def fetch_identity(self, replica_id: int) -> Identity:
         return (await self._get_connection(replica_id)).identity

@@ -1,7 +1,7 @@
 """Revocation requests that cannot use an operator's ordinary connection."""
 
 import asyncio
-from contextlib import closing, suppress
+from contextlib import closing
 
 import msgspec
 
@@ -23,29 +23,23 @@ def fetch_cluster_revocations(config: OperatorConfig) -> FetchedRevocations:
     revocations = config.credentials.revocations
     revocations.add_serials(load_roster(config.directory).list_revoked_serials())
     known_serials = revocations.serials
-    reports: list[tuple[Identity, api.ReplicaStatus]] = []
 
-    async def fetch_report(connection: ClusterConnection, replica_id: int) -> None:
-        with suppress(FedaucError, TimeoutError):
-            async with asyncio.timeout(TIMEOUTS.status_seconds):
-                identity = await connection.fetch_identity(replica_id)
-                reports.append((identity, await connection.fetch_status(replica_id)))
+    async def fetch_reports() -> list[tuple[Identity, api.ReplicaStatus]]:
+        async def fetch_report(replica_id: int) -> tuple[Identity, api.ReplicaStatus]:
+            identity = await connection.fetch_identity(replica_id)
+            return identity, await connection.fetch_status(replica_id)
 
-    async def fetch_reports() -> None:
         with closing(ClusterConnection(config, TIMEOUTS.status_seconds)) as connection:
-            replica_ids = range(len(config.replicas))
-            await asyncio.gather(*(fetch_report(connection, id_) for id_ in replica_ids))
+            results = await connection.query_replicas(fetch_report, TIMEOUTS.status_seconds)
+        return [result for result in results if not isinstance(result, str)]
 
     with asyncio.Runner(loop_factory=DaemonResolverLoop) as runner:
-        runner.run(fetch_reports())
-    if revocations.serials != known_serials:
+        reports = runner.run(fetch_reports())
+    statuses = [status for sender, status in reports if not sender.is_revoked(revocations.serials)]
+    has_majority = 2 * len(statuses) > len(config.replicas)
+    if revocations.serials != known_serials or (revocations.is_file_damaged and has_majority):
         revocations.merge_into_file()
-    reported_serials = frozenset(
-        serial
-        for identity, status in reports
-        if not identity.is_revoked(revocations.serials)
-        for serial in status.revoked_serials
-    )
+    reported_serials = frozenset(serial for status in statuses for serial in status.revoked_serials)
     return FetchedRevocations(revocations.serials, reported_serials)
 
 
@@ -80,7 +74,13 @@ class RevokedReplicaConnection(ClusterConnection):
         other_serials = self._stored_serials - self._serials - replica_serials
         if select_range_serials("replica", "0", other_serials):
             return True
-        certificates = load_roster(self.config.directory).list_certificates("replica", "0")
+        roster = load_roster(self.config.directory)
+        # `enroll` also stores the roster's unconfirmed revocations, which no machine has reported.
+        reported_serials = self._stored_serials.difference(roster.list_revoked_serials())
+        has_reported_cutoff = bool(select_range_serials("replica", "0", reported_serials))
+        if identity.serial not in reported_serials and not has_reported_cutoff:
+            return False
+        certificates = roster.list_certificates("replica", "0")
         public_keys = {item.identity.serial: item.public_key for item in certificates}
         covered = [item for item in certificates if item.identity.is_revoked(self._serials)]
         return (

@@ -14,6 +14,7 @@ from fedauc.client.connection import CONTROL_LIMITS, UnavailableError
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.errors import FedaucError
+from fedauc.pki.cutoffs import select_range_serials
 from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import (
     RevocationList,
@@ -40,12 +41,15 @@ class RevocationExchange:
         peers.handlers[Topic.REVOCATION_QUERY] = self._answer_query
         peers.handlers[Topic.REVOCATION_REPLY] = self._handle_reply
 
-    async def add_operator_serials(self, serials: list[int], operator: Identity) -> None:
-        """Merge lists with a majority, which may revoke `operator`; then store `serials`."""
+    async def add_operator_serials(self, serials: list[int] | None, operator: Identity) -> None:
+        """Merge lists with a majority, which may revoke `operator`; then store it with `serials`.
+
+        With `serials=None`, it does not wait for the file.
+        """
         await self._exchange_with_majority()
         if operator.is_revoked(self._revocations.serials):
             raise FedaucError("this operator certificate is revoked")
-        if serials:
+        if serials is not None:
             self._revocations.add_serials(serials)
             await self._revocations.flush_file()
 
@@ -86,6 +90,16 @@ class RevocationExchange:
 
     def _merge_list(self, peer_id: int, data: bytes) -> None:
         self._revocations.add_serials(decode_serials(data))
+
+
+def select_replica_serials(serials: list[int], own_identity: Identity, peers: Peers) -> list[int]:
+    """Return the `serials` of replicas' cutoffs, and of this and each connected replica."""
+    connections = [peers.get_connection(peer_id, Topic.REVOCATIONS) for peer_id in peers.peer_ids]
+    identities = [own_identity, *(item.identity for item in connections if item)]
+    replica_serials = [item.serial for item in identities if item.serial in serials]
+    for name in (own_identity.name, *map(str, peers.peer_ids)):
+        replica_serials += select_range_serials("replica", name, serials)
+    return replica_serials
 
 
 def _encode_unsent_serials(revocations: RevocationList, connection: Connection) -> bytes:

@@ -75,6 +75,7 @@ from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
 
 AUTHORITY_KEY_FILE = "ca-key.pem"
+DASHBOARD_AUTHORITY_FILE = "dashboard-ca.pem"
 REQUEST_FILE = "request.pem"
 FIRST_OPERATOR_NAME = "admin"
 
@@ -171,10 +172,12 @@ def enroll_applicants(
                     "revoked, but no majority confirms it; repeat the command when more replicas "
                     "are reachable, or create a new key with --output"
                 )
+            if applicant.role == "replica" and applicant.public_key is None:
+                _check_key_owner(applicant.name, encoded_key, roster.certificates)
             has_key_file = bool(changes.get(key_path, key_path.exists()))
             if applicant.output_directory is None and has_key_file:
                 old_keys = {item.public_key for item in (previous, stored) if item}
-                if old_keys & revoked_keys:
+                if old_keys & revoked_keys and not (stored and stored.public_key == encoded_key):
                     rekeyed_applicants.append(applicant)
             # The directory may be in use, and know more revocations than the authority.
             stored_serials = read_stored_serials(config.directory)
@@ -211,6 +214,10 @@ def enroll_applicants(
             change.removed_serials |= discarded_serials
             outputs.append((config, files, change, encode_certificate(certificate)))
             _record_certificate(roster, issued, applicant.row_ceilings)
+        if any(item.role == "replica" for item in applicants):
+            root = authority.create_dashboard_root([item.host for item in operator.replicas])
+            root_path = operator.directory / DASHBOARD_AUTHORITY_FILE
+            write_private_file(root_path, encode_certificate(root), is_durable=True)
         for key_path, key_data in key_changes.items():
             if key_data is None:
                 key_path.unlink(missing_ok=True)
@@ -236,11 +243,12 @@ def load_authority_config(operator_directory: Path) -> OperatorConfig:
 
 
 def has_earlier_enrollment(directory: Path, applicants: Sequence[Applicant]) -> bool:
-    """Return whether any applicant is known to have a certificate, which may be revoked."""
+    """Return whether any applicant or its key may have a certificate, which may be revoked."""
     certificates = load_roster(directory / "operator").certificates
     names = {(item.identity.role, item.identity.name) for item in certificates}
     return any(
         item.role == "replica"
+        or item.public_key is not None
         or (item.role, item.name) in names
         or (get_output_directory(directory, item) / CERTIFICATE_FILE).exists()
         for item in applicants
@@ -276,6 +284,20 @@ def _select_revoked_keys(
     certificates: Sequence[IssuedCertificate], serials: Container[int]
 ) -> set[bytes]:
     return {item.public_key for item in certificates if item.identity.is_revoked(serials)}
+
+
+def _check_key_owner(name: str, public_key: bytes, certificates: list[IssuedCertificate]) -> None:
+    """Refuse to renew `public_key` for replica `name` if another ID has taken it over since."""
+    later_keys: dict[str, bytes] = {}  # The newest of each ID that was enrolled after `name`.
+    for item in reversed(certificates):
+        if item.identity.role == "replica":
+            if (other_name := item.identity.name) == name:
+                return
+            if later_keys.setdefault(other_name, item.public_key) == public_key:
+                raise ProvisioningError(
+                    f"the newest key of replica {name} was later certified for replica "
+                    f"{other_name}; enroll the ID that does not own it with --request or --output"
+                )
 
 
 def _is_unlisted_certificate(

@@ -44,24 +44,27 @@ class Authority:
     def create_root(cls, cluster_id: str) -> Self:
         key = generate_key()
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"fedauc {cluster_id}")])
-        usage = x509.KeyUsage(
-            digital_signature=False,
-            content_commitment=False,
-            key_encipherment=False,
-            data_encipherment=False,
-            key_agreement=False,
-            key_cert_sign=True,
-            crl_sign=True,
-            encipher_only=False,
-            decipher_only=False,
+        return cls(key, _create_root_builder(subject, key).sign(key, hashes.SHA256()))
+
+    def create_dashboard_root(self, hosts: list[str]) -> x509.Certificate:
+        """Return a root certificate of this key that can only authenticate servers at `hosts`.
+
+        The transport's root has no constraints, so that a replica can move to another host.
+        """
+        subtrees: list[x509.GeneralName] = [
+            x509.IPAddress(ipaddress.ip_network(name.value))
+            if isinstance(name, x509.IPAddress)
+            else name
+            for name in map(_parse_host, dict.fromkeys(hosts))
+        ]
+        # A name type without a permitted subtree is unconstrained, so each gets an unusable one.
+        subtrees += [x509.DNSName("invalid"), x509.IPAddress(ipaddress.ip_network("100::/128"))]
+        return (
+            _create_root_builder(self.certificate.subject, self.key)
+            .add_extension(x509.NameConstraints(subtrees, None), critical=True)
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+            .sign(self.key, hashes.SHA256())
         )
-        builder = (
-            _create_builder(subject, subject, key.public_key(), AUTHORITY_LIFETIME)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(usage, critical=True)
-            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
-        )
-        return cls(key, builder.sign(key, hashes.SHA256()))
 
     def issue_certificate(
         self,
@@ -174,6 +177,26 @@ def _read_issue_time(certificate: x509.Certificate) -> int:
                 if uri.startswith(ISSUE_TIME_URI_PREFIX):
                     return int(uri.removeprefix(ISSUE_TIME_URI_PREFIX))
     return 0
+
+
+def _create_root_builder(subject: x509.Name, key: PrivateKey) -> x509.CertificateBuilder:
+    usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        _create_builder(subject, subject, key.public_key(), AUTHORITY_LIFETIME)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+    )
 
 
 def _create_builder(

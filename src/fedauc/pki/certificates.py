@@ -14,6 +14,7 @@ import ssl
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,7 @@ AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
 _NOT_YET_VALID = "its certificate is not yet valid by its clock"
+_X509_V_FLAG_NO_CHECK_TIME = 0x200000  # From OpenSSL's x509_vfy.h; `ssl` has no name for it.
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +67,8 @@ class _LoadedFiles(NamedTuple):
 
 
 class Credentials:
+    checks_peer_validity = True  # Whether this machine's clock must be in a peer's validity period.
+
     def __init__(self, directory: Path) -> None:
         self.directory = Path(directory)
         self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
@@ -159,18 +163,22 @@ class Credentials:
 class EphemeralCredentials(Credentials):
     """An operator's credentials that exist only in the memory of the authority's process.
 
-    No revocation covers the random name. The validity starts with the authority's, so the replicas
-    accept them also if this machine's clock is ahead.
+    No revocation covers the random name. They have the authority's validity period and ignore the
+    replicas', so neither a wrong clock nor an expired replica hides a revocation from `enroll`.
     """
+
+    checks_peer_validity = False
 
     def __init__(self, directory: Path, authority: Authority) -> None:
         super().__init__(directory)
         key, name = generate_key(), f"enroll-{secrets.token_hex(8)}"
         not_before = authority.certificate.not_valid_before_utc
+        lifetime = authority.certificate.not_valid_after_utc - datetime.now(UTC)
         certificate = authority.issue_certificate(
-            "operator", name, key.public_key(), not_before=not_before
+            "operator", name, key.public_key(), lifetime, not_before=not_before
         )
         self._files = _load_files(authority.certificate, certificate, key)
+        self._files.contexts[_CLIENT].verify_flags |= _X509_V_FLAG_NO_CHECK_TIME
 
     def _get_files(self) -> _LoadedFiles:
         return self._files

@@ -99,9 +99,11 @@ class RevocationList:
         self.listeners: set[Callable[[], None]] = set()  # Called in the thread of `add_serials`.
         self._path = directory / REVOCATION_FILE
         self._write_lock = asyncio.Lock()
+        self.is_file_damaged = False
         try:
             self.serials = read_serials(directory)
         except RevocationFileError as error:
+            self.is_file_damaged = True
             logger.warning("%s; it is rebuilt from the cluster", error)
         self._stored_serials = self.serials
 
@@ -112,13 +114,13 @@ class RevocationList:
                 listener()
 
     def write_file(self) -> None:
-        if (serials := self.serials) != self._stored_serials:
+        if (serials := self.serials) != self._stored_serials or self.is_file_damaged:
             with lock_revocation_file(self._path.parent):
                 merged_serials = serials
                 with suppress(RevocationFileError):
                     merged_serials |= read_serials(self._path.parent)
                 write_private_file(self._path, encode_serials(merged_serials), is_durable=True)
-            self._stored_serials = serials
+            self._stored_serials, self.is_file_damaged = serials, False
 
     def merge_into_file(self) -> None:
         """Add the serials that other processes stored, and write. A failure is only logged."""

@@ -193,7 +193,10 @@ class Revoke(Request, frozen=True):
 
 
 class RefuseSerials(Request, frozen=True):
-    """Adds to one replica's revocation list, so that a `Revoke` does not depend on the leader."""
+    """Makes one replica store a majority's revocations, and those of `serials` that are replicas'.
+
+    So a leader cannot prevent its own revocation. Other serials take effect only with `Revoke`.
+    """
 
     serials: list[int]
 

@@ -84,6 +84,7 @@ class Connection(asyncio.Protocol):
         self.on_partial_message: Callable[[], None] = lambda: None
         self.receive_time = time.monotonic()  # Of the last received byte.
         self.silence_timeout_seconds = TIMEOUTS.silence_seconds
+        self.closes_at_expiry = True  # Of the peer's certificate.
         self.may_pause_pings = False  # Requires a long silence timeout at both ends.
         # The monotonic time at which a transfer last delayed a ping or waited for credit.
         self.congestion_time = 0.0
@@ -325,8 +326,11 @@ class Connection(asyncio.Protocol):
             self._is_throttled = False
             self._transport.resume_reading()
 
+    def _get_seconds_to_expiry(self) -> float:
+        return self.identity.expires_at - time.time() if self.closes_at_expiry else math.inf
+
     def _schedule_liveness_check(self) -> None:
-        delay = min(TIMEOUTS.ping_interval_seconds, self.identity.expires_at - time.time())
+        delay = min(TIMEOUTS.ping_interval_seconds, self._get_seconds_to_expiry())
         delay = max(delay, 0.1)
         if isinstance(self._websocket, ServerProtocol):  # Many checks then share one wake-up.
             delay -= math.remainder(self._loop.time() + delay, TIMEOUTS.ping_interval_seconds / 32)
@@ -334,7 +338,7 @@ class Connection(asyncio.Protocol):
 
     def _check_liveness(self) -> None:
         self._silent_intervals += not self._has_received
-        if time.time() >= self.identity.expires_at:
+        if self._get_seconds_to_expiry() <= 0:
             self.close(f"the certificate of {self.identity.role} {self.identity.name} has expired")
         elif (
             self._silent_intervals * TIMEOUTS.ping_interval_seconds >= self.silence_timeout_seconds

@@ -219,6 +219,7 @@ async def connect(
     )
     own_identity = credentials.identity
     connection.own_serial = own_identity.serial
+    connection.closes_at_expiry = credentials.checks_peer_validity
     watchdog, watchdog_task = HandshakeWatchdog(host, port, proxy), None
     try:
         async with asyncio.timeout(TIMEOUTS.handshake_seconds) as timeout:
