@@ -7,13 +7,15 @@ from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
+from testing.deterministic.machine_schedule import MachineSchedule
 from testing.deterministic.override_schedule import run_override_schedule
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
 
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
-# "files" is "log" with `FileFaults`, and "recover" is `run_override_schedule`.
-WorkloadName = Literal["log", "files", "recover", "system", "training"]
+# "files" is "log" with `FileFaults`, "recover" is `run_override_schedule`, and "machines" is
+# `MachineSchedule`.
+WorkloadName = Literal["log", "files", "recover", "machines", "system", "training"]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
 FAULT_SECONDS = 8.0
@@ -30,6 +32,8 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     cluster = Cluster(scheduler, replica_count=5 if seed % 2 else 3)
     if workload_name == "recover":
         run_override_schedule(cluster)
+    elif workload_name == "machines":
+        MachineSchedule(cluster).run_steps()
     else:
         uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
         _run_fault_schedule(cluster, workload_name, uses_real_engine)

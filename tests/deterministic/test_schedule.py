@@ -8,7 +8,7 @@ MAX_MUTATION_SEED_COUNT = 2000
 
 
 @pytest.mark.parametrize("first_seed", range(0, 80, 10))
-@pytest.mark.parametrize("workload_name", ["log", "files", "recover", "system"])
+@pytest.mark.parametrize("workload_name", ["log", "files", "recover", "machines", "system"])
 def test_schedules_have_no_violation(workload_name, first_seed):
     for seed in range(first_seed, first_seed + 10):
         assert run_schedule(seed, workload_name).counts["committed entry"] > 0, f"seed {seed}"
@@ -20,21 +20,12 @@ def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
 
 
-def test_removal_of_crash_vectors_is_detected():
-    # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
-    # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
-    run_schedule(64917, "log")
-    with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_schedule(64917, "log")
-
-
 @pytest.mark.parametrize(
     ("name", "expected_message", "first_seed"),
     [
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 2),
-        ("truncate-at-damage", "lacks committed entry", 1987),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
         ("recover-elects-any-log", "lacks committed entry", 0),
@@ -67,7 +58,11 @@ def test_removal_of_crash_vectors_is_detected():
     ],
 )
 def test_mutation_is_detected(name, expected_message, first_seed):
-    """`first_seed` only saves the search, as long as its schedule still detects the mutation."""
+    """`first_seed` only saves the search, as long as its schedule still detects the mutation.
+
+    Few random schedules detect `no-crash-vectors` and `truncate-at-damage`, so
+    tests/replication/test_recovery.py has a scripted schedule for each.
+    """
     mutation = MUTATIONS[name]
     with mutation.patch_method():
         for seed in dict.fromkeys([first_seed, *range(MAX_MUTATION_SEED_COUNT)]):

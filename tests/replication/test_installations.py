@@ -101,11 +101,13 @@ def test_intact_disk_stores_its_id_before_it_sends_it():
     cluster = ScriptedCluster(3)
     cluster.conditions.slow_sync_seconds[1] = 0.5
     results = set()
+    stored_ids = set(records.read_metadata(cluster.disks[1].create_durable_view()).installation_ids)
 
     def check_message(sender_id, receiver_id, message):
         stored = records.read_metadata(cluster.disks[1].create_durable_view())
-        own_ids = {item for item in message.installation_ids if item[0] == 1}
-        results.add((len(own_ids), own_ids <= stored.installation_ids))
+        own_ids = {item for item in message.installation_ids if item.replica_id == 1}
+        stored_ids.update(stored.installation_ids)  # A peer may still send an earlier version.
+        results.add((len(own_ids), own_ids <= stored_ids))
         return 0
 
     cluster.intercept = check_message

@@ -8,6 +8,7 @@ from fedauc.replication.messages import VoteRequest, VoteResponse
 from testing.deterministic.mutations import MUTATIONS
 from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster
+from tests.replication.test_store import delete_last_slot
 
 
 def run_rolled_back_disk_schedule():
@@ -40,9 +41,9 @@ def test_rolled_back_disk_schedule_loses_an_entry_without_the_recovery_rule():
         run_rolled_back_disk_schedule()
 
 
-def run_forgotten_vote_schedule():
+def run_forgotten_vote_schedule(seed):
     """B votes for E, is wiped and recovers from A. D then votes for E. A commits on A, B and C."""
-    cluster = ScriptedCluster(5)
+    cluster = ScriptedCluster(5, seed)
     a, b, c, d, e = cluster.list_leader_first()
     term = cluster.get_status(a).term
     held_requests, voter_ids = [], []
@@ -91,13 +92,42 @@ def run_forgotten_vote_schedule():
     assert cluster.read_from_all(index) == {b"confirmed"}
 
 
-def test_forgotten_vote_schedule_loses_nothing():
-    run_forgotten_vote_schedule()
+@pytest.mark.parametrize("seed", range(10))
+def test_forgotten_vote_schedule_loses_nothing(seed):
+    run_forgotten_vote_schedule(seed)
 
 
-def test_forgotten_vote_schedule_loses_an_entry_without_crash_vectors():
+@pytest.mark.parametrize("seed", range(10))
+def test_forgotten_vote_schedule_loses_an_entry_without_crash_vectors(seed):
     with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_forgotten_vote_schedule()
+        run_forgotten_vote_schedule(seed)
+
+
+def run_damaged_tail_schedule(seed):
+    """A and B commit an entry. Each then loses its unsynced slot, and one copy of its header."""
+    cluster = ScriptedCluster(3, seed)
+    a, b, c = cluster.list_leader_first()
+    cluster.stop_replica(c)
+    index = cluster.commit_entry(b"confirmed")
+    for replica_id in (a, b):
+        first_index, record = cluster.processes[replica_id].store.locate_record(index)
+        cluster.stop_replica(replica_id)
+        delete_last_slot(cluster.disks[replica_id])
+        cluster.disks[replica_id].flip_bit(records.get_segment_name(first_index), record.offset, 0)
+    cluster.start_all_replicas()
+    assert cluster.read_from_all(index) == {b"confirmed"}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_damaged_tail_schedule_loses_nothing(seed):
+    run_damaged_tail_schedule(seed)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_damaged_tail_schedule_loses_an_entry_if_damage_ends_the_log(seed):
+    mutation = MUTATIONS["truncate-at-damage"]
+    with mutation.patch_method(), pytest.raises(ViolationError, match="lacks committed entry"):
+        run_damaged_tail_schedule(seed)
 
 
 def test_acknowledgement_of_a_wiped_replica_does_not_count():

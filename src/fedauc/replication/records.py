@@ -32,8 +32,16 @@ _TERMS_PER_SECOND = 10**6
 
 # (start count, random number). The random number separates two starts from the same disk state.
 Incarnation = tuple[int, int]
-InstallationId = tuple[int, int]  # (replica ID, random number). See installations.py.
 Position = tuple[int, int]  # (term, index)
+
+
+class InstallationId(NamedTuple):
+    """See installations.py."""
+
+    replica_id: int
+    nonce: int
+    version: int = 0
+    override_time: int = 0  # Of the newest `fedauc recover` that was known at this `version`.
 
 
 class Metadata(msgspec.Struct, kw_only=True):
@@ -53,6 +61,8 @@ class Metadata(msgspec.Struct, kw_only=True):
     required_position: Position = (0, 0)
     installation_ids: frozenset[InstallationId] = frozenset()  # Of all replicas.
     is_installation_pending: bool = False  # Set from adding an ID until recovery completes.
+    # The Unix time of `fedauc recover` in seconds, until a later incarnation needs a recovery.
+    override_time: int = 0
 
     def advance_term(self, random: Random) -> None:
         """Select the term of an election.
@@ -71,6 +81,8 @@ class Metadata(msgspec.Struct, kw_only=True):
         two restores of one backup, and `advance_term` separates them whatever the clock.
         """
         self.skips_recovery = True
+        known_time = max((item.override_time for item in self.installation_ids), default=0)
+        self.override_time = max(int(wall_time), known_time + 1)
         self.term = random.randrange(_TERMS_PER_SECOND) + max(
             self.term + _TERMS_PER_SECOND,
             log_term + MIN_OVERRIDE_TERM_STEP,

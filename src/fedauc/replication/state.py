@@ -121,10 +121,11 @@ class ReplicaState:
 
     def finish_recovery(self) -> None:
         self.trust, self.is_override_pending = Trust.ACTIVE, False
-        if self.metadata.required_position > self.store.get_last_position():
+        is_behind = self.metadata.required_position > self.store.get_last_position()
+        if is_behind or self.metadata.is_installation_pending:
             self.store.save_metadata_in_background()
         self.metadata.required_position = (0, 0)
-        self.metadata.is_installation_pending = False  # Stored with the next metadata write.
+        self.metadata.is_installation_pending = False
         if self.metadata.has_lost_data:
             self.metadata.has_lost_data = False
             self.store.save_metadata()

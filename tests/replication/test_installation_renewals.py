@@ -1,6 +1,11 @@
+"""See journal/installation-id-faults.md."""
+
 import pytest
 
+from fedauc.replication.quorum import Trust
 from testing.deterministic.cluster import Cluster
+from testing.deterministic.disk import SimulatedDisk
+from testing.deterministic.machine_schedule import Machine, switch_machine
 from testing.deterministic.scheduler import Scheduler
 from tests.replication.support import ScriptedCluster
 from tests.replication.test_discarded_histories import restore_majority
@@ -8,12 +13,7 @@ from tests.replication.test_installations import exchange_disks
 from tests.replication.test_restore_with_old_machines import disable_invariant_checks
 
 
-def parametrize_trigger(name, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=mark)])
-
-
-@parametrize_trigger("is_peer_running", "an empty log sends its ID before it stores it")
+@pytest.mark.parametrize("is_peer_running", [False, True])
 def test_power_loss_at_first_starts_needs_no_override(is_peer_running):
     cluster = Cluster(Scheduler(0), 5)
     if is_peer_running:
@@ -31,7 +31,7 @@ def test_power_loss_at_first_starts_needs_no_override(is_peer_running):
     assert cluster.has_converged()
 
 
-@parametrize_trigger("is_repeated", "the IDs of a discarded restore make current disks lost")
+@pytest.mark.parametrize("is_repeated", [False, True])
 def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
     cluster = ScriptedCluster(5)
     cluster.scheduler.run_for(2)
@@ -59,7 +59,7 @@ def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
     assert cluster.find_leader() is not None
 
 
-@parametrize_trigger("follows_override", "the process after `recover` always trusts its disk")
+@pytest.mark.parametrize("follows_override", [False, True])
 def test_running_old_machine_counts_as_lost(follows_override):
     cluster = ScriptedCluster(3)
     leader_id, replaced_id, stale_id = cluster.list_leader_first()
@@ -85,7 +85,7 @@ def test_running_old_machine_counts_as_lost(follows_override):
     assert cluster.find_leader() is None
 
 
-@parametrize_trigger("has_started", "a copy with `is_installation_pending` draws no ID")
+@pytest.mark.parametrize("has_started", [False, True])
 def test_old_machines_count_as_lost_after_a_copy_is_installed(has_started):
     cluster = Cluster(Scheduler(0), 3)
     if has_started:
@@ -104,3 +104,43 @@ def test_old_machines_count_as_lost_after_a_copy_is_installed(has_started):
     exchange_disks(cluster, {1: disks[1], 2: disks[2]})
     cluster.scheduler.run_for(10)
     assert cluster.find_leader() is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("switch_seconds", [0.01, 0.1, 1.0])
+@pytest.mark.parametrize("switch_count", [2, 4, 40])
+def test_machine_that_ran_beside_its_replacement_counts_as_lost(seed, switch_seconds, switch_count):
+    cluster, machine = ScriptedCluster(3, seed), Machine(SimulatedDisk())
+    for _ in range(switch_count):
+        machine = switch_machine(cluster, 2, machine)
+        cluster.scheduler.run_for(switch_seconds)
+    cluster.scheduler.run_for(1)
+    cluster.wait_for_convergence()
+    cluster.scheduler.run_for(0.1)
+    cluster.stop_replica(2)
+    old_machine = switch_machine(cluster, 2, machine)
+    cluster.scheduler.run_for(3)
+    cluster.read_from_all(cluster.commit_entry(b"confirmed"))
+    for replica_id in (1, 2):
+        cluster.stop_replica(replica_id)
+    switch_machine(cluster, 2, old_machine)
+    cluster.scheduler.run_for(3)
+    assert cluster.processes[2].node.state.trust is Trust.LOST
+    assert len(cluster.processes[0].store.metadata.installation_ids) == 4
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_process_after_an_override_counts_as_lost_once_a_copy_of_its_disk_has_run(seed):
+    cluster = ScriptedCluster(3, seed)
+    cluster.override_recovery(2)
+    cluster.scheduler.run_for(10)
+    cluster.processes[2].pause()
+    disk_copy = SimulatedDisk(cluster.disks[2].copy_durable_contents())
+    old_machine = switch_machine(cluster, 2, Machine(disk_copy))
+    cluster.scheduler.run_for(3)
+    cluster.read_from_all(cluster.commit_entry(b"confirmed"))
+    for replica_id in (1, 2):
+        cluster.stop_replica(replica_id)
+    switch_machine(cluster, 2, old_machine)
+    cluster.scheduler.run_for(3)
+    assert cluster.processes[2].node.state.trust is Trust.LOST
