@@ -126,7 +126,7 @@ def test_machine_that_ran_beside_its_replacement_counts_as_lost(seed, switch_sec
     switch_machine(cluster, 2, old_machine)
     cluster.scheduler.run_for(3)
     assert cluster.processes[2].node.state.trust is Trust.LOST
-    assert len(cluster.processes[0].store.metadata.installation_ids) == 4
+    assert len(cluster.processes[0].store.metadata.installation_ids) == 5  # One more per process.
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -10,10 +10,10 @@ from fedauc.replication.records import Record
 def encode_blocks(
     segment_records: list[Record], record: Record, read_data: Callable[[Record], bytes | None]
 ) -> tuple[int, bytes] | None:
-    """Return the offset and content of the blocks that `record` overlaps, up to the segment's end.
+    """Return the offset and content of the blocks that `record` overlaps.
 
     Return None unless `read_data` has every entry in them. A read error may be transient, so no
-    byte is ever replaced with padding.
+    byte is ever replaced with padding. Zeros follow only the segment's end.
     """
     start_offset = record.offset - record.offset % BLOCK_BYTES
     end_offset = record.end_offset + -record.end_offset % BLOCK_BYTES
@@ -27,4 +27,6 @@ def encode_blocks(
             encoded = records.encode_record_prefix(item) + data
             parts.append(encoded[max(start_offset - item.offset, 0) : end_offset - item.offset])
     content = b"".join(parts)
-    return (start_offset, content) if len(content) == end_offset - start_offset else None
+    if len(content) != end_offset - start_offset:
+        return None
+    return start_offset, content + bytes(-end_offset % BLOCK_BYTES)

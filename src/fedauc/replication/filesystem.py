@@ -145,6 +145,7 @@ class LocalFileSystem:
     def rename(self, name: str, new_name: str) -> None:
         with _detect_deletion(name):
             (self._directory / name).replace(self._directory / new_name)
+        self._unreadable_names.discard(new_name)
 
     def delete(self, name: str) -> None:
         if name in self._descriptors:

@@ -10,8 +10,8 @@ then lacks a version, as it may lack acknowledged entries, and counts as lost on
 from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, InstallationId
 from fedauc.replication.state import ReplicaState
 
-# A step is random, so that two copies of a disk draw different versions. A disk with trusted entries
-# may have been replaced, so its steps are too small to exceed the version of its replacement.
+# A step is random, so that two copies of a disk draw different versions. A disk with trusted
+# entries may have been replaced, so its steps are too small to exceed its replacement's version.
 _MAX_VERSION_STEP = 1 << 36
 _MAX_TRUSTED_VERSION_STEP = 1 << 10
 

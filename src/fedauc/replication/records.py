@@ -321,5 +321,7 @@ def write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
 def write_file(filesystem: FileSystem, name: str, content: bytes) -> None:
     """Replace the file's content in place. The caller syncs it."""
     filesystem.create(name)
+    if filesystem.has_read_error(name):
+        filesystem.truncate(name, 0)  # A write into part of a bad block fails.
     filesystem.write(name, 0, [content])
     filesystem.truncate(name, len(content))

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fedauc.replication import records
+from fedauc.replication import records, segments
 from fedauc.replication.filesystem import FileSystem
 from fedauc.replication.records import Record
 from fedauc.replication.store import LogStore
@@ -34,6 +34,7 @@ async def reread_damaged_entries(store: LogStore) -> None:
     """Repair entries from this disk after a transient read error, which needs no peer."""
     while True:
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        await _reread_headers(store)
         for index, part in list(store.damaged_parts):
             if part != "data" or not store.needs_copy(index, part):
                 continue
@@ -43,6 +44,25 @@ async def reread_damaged_entries(store: LogStore) -> None:
             if data is not None and store.needs_copy(index, part):
                 store.scrub_entry(index)
             await _limit_read_rate(record.header.data_bytes)
+
+
+async def _reread_headers(store: LogStore) -> None:
+    filesystem = store.filesystem
+    gap_indexes = [index for index, part in store.damaged_parts if part == "header"]
+    # A later segment's first header proves the last one of its predecessor.
+    for first_index, next_index in sorted(set(map(store.get_segment_bounds, gap_indexes)))[::-1]:
+        names = records.get_segment_name(first_index), records.get_index_name(first_index)
+        if not any(map(filesystem.has_read_error, names)):
+            continue
+        found = await asyncio.to_thread(segments.read_records, filesystem, first_index, next_index)
+        has_new_header = any(
+            not record.is_gap
+            and store.needs_copy(index, "header")
+            and store.get_stored_header(index) is None
+            for index, record in enumerate(found, first_index)
+        )
+        if has_new_header and not store.has_pending_writes:
+            store.reread_headers(first_index)
 
 
 async def _limit_read_rate(byte_count: int) -> None:

@@ -244,7 +244,10 @@ def _rewrite_entry(filesystem: FileSystem, first_index: int, record: Record) -> 
 
     After a failed fsync, the page cache can hold bytes that are marked clean and are not on disk.
     """
+    name = records.get_segment_name(first_index)
     data = records.read_data(filesystem, first_index, record)
-    buffers = [records.encode_record_prefix(record), data or b""]
-    filesystem.write(records.get_segment_name(first_index), record.offset, buffers)
+    is_intact = records.is_prefix_intact(filesystem, first_index, record) and data is not None
+    if filesystem.has_read_error(name) and not is_intact:
+        return False  # Only a repair can write its blocks whole.
+    filesystem.write(name, record.offset, [records.encode_record_prefix(record), data or b""])
     return data is not None

@@ -199,6 +199,31 @@ class LogStore:
             if content is not None:
                 self.repair_part(index, "data", content)
 
+    def get_segment_bounds(self, index: int) -> tuple[int, int]:
+        """Return the first index of the entry's segment, and the index after its last entry."""
+        bounds = [*self._first_indexes, self.last_index + 1]
+        position = bisect_right(bounds, index)
+        return bounds[position - 1], bounds[position]
+
+    def reread_headers(self, index: int) -> None:
+        """Fill the gaps of the entry's segment from its files. No write may be pending."""
+        first_index, next_index = self.get_segment_bounds(index)
+        successor = self.locate_record(next_index)[1] if next_index <= self.last_index else None
+        if successor is None and self.is_gap(self.last_index):
+            return  # No later entry can prove a header.
+        known_records = self._load_records(self._first_indexes.index(first_index))
+        found_records = segments.read_records(self.filesystem, first_index, next_index)
+        merged_records = [
+            known if known.stored_record else found
+            for known, found in zip(known_records, found_records, strict=True)
+        ]
+        for record in chain.link_records(merged_records, successor):
+            header = record.header
+            if not record.is_gap and (header.entry_index, "header") in self.damaged_parts:
+                gap = self.locate_record(header.entry_index)[1]
+                self._replace_record(first_index, gap._replace(candidate=record[:2]))
+                self.repair_part(header.entry_index, "header", records.encode_header(header))
+
     def advance_verification(self) -> None:
         """Read some unverified entries. Clear `needs_verification` once all repairs are durable."""
         remaining_bytes = self._limits.verification_bytes
@@ -265,6 +290,8 @@ class LogStore:
             (offset and end_offset > self._limits.segment_bytes)
             or len(self._active_records) >= self._limits.segment_entry_count
             or self.is_gap(self.last_index)  # The next offset is unknown.
+            # An append would make the kernel read the last block.
+            or (offset and self._has_read_error(self._first_indexes[-1]))
         ):
             self._seal_segment()
         self.last_index += 1
@@ -377,9 +404,14 @@ class LogStore:
         encoded = blocks.encode_blocks(
             segment_records, record, partial(self._read_data, first_index)
         )
-        if encoded:
-            self._write_segment(first_index, encoded[0], [encoded[1]])
-        return encoded is not None
+        if encoded is None:
+            return False
+        (offset, content), last_record = encoded, segment_records[-1]
+        self._write_segment(first_index, offset, [content])
+        if not last_record.is_gap and offset + len(content) > last_record.end_offset:
+            name = records.get_segment_name(first_index)
+            self._operations.append(partial(self.filesystem.truncate, name, last_record.end_offset))
+        return True
 
     def _mark_damaged(self, index: int, part: Part) -> None:
         self.damaged_parts[index, part] = None
@@ -533,6 +565,19 @@ class LogStore:
     def _queue_operation(self, function: Callable[..., None], *arguments: object) -> None:
         self._operations.append(partial(function, self.filesystem, *arguments))
 
+    def _replace_unreadable_indexes(self, synced_index: int) -> None:
+        """Write a new file instead of pending slots, whose write would read a bad block."""
+        for first_index in sorted({first_index for first_index, _ in self._pending_slots}):
+            if not self.filesystem.has_read_error(records.get_index_name(first_index)):
+                continue
+            self._pending_slots = [item for item in self._pending_slots if item[0] != first_index]
+            segment_records = list(self._load_records(self._first_indexes.index(first_index)))
+            # If the error is transient, the old file may have the only copy of a gap's header.
+            if not any(record.is_gap for record in segment_records):
+                self._queue_operation(
+                    segments.replace_index, first_index, segment_records, synced_index
+                )
+
     def _queue_syncs(self) -> None:
         if self._unsynced_names:
             self._operations.append(partial(self.filesystem.sync, *self._unsynced_names))
@@ -541,6 +586,7 @@ class LogStore:
             return
         index_names: dict[str, None] = {}
         synced_index = self._get_syncable_index()
+        self._replace_unreadable_indexes(synced_index)
         for first_index, record in self._pending_slots:
             name = records.get_index_name(first_index)
             offset = records.get_slot_offset(first_index, record)
