@@ -17,7 +17,10 @@ With the header of K intact, that file would be accepted too.
 **Cost.** The offset is evidence, not a proof. A stale entry of equal size is accepted if a copied backup has put it into
 that segment file, the header of K is lost as well, and no peer can serve the right one.
 
-**Open.** The repair still waits if K is the last entry of its segment (`tests/known_issues/test_log_format_2.py`),
-or if that replica has lost the header of K + 1 too.
+**Second fix.** If K has term t + 1 and a proven earlier entry has term t, the gaps between them have term t. A replica that has K
+now requests them with that term, so the candidate's holder serves it.
+
+**Open.** If a term in between has no proven entry, the repair still waits where K is the last entry of its segment (`tests/known_issues/test_log_format_2.py`),
+or that replica has lost the header of K + 1 too. The same files arise if K - 1 was that term's only entry, and the candidate comes from a copied backup.
 
 **Test.** `tests/replication/test_adjacent_format_2_headers.py`.

@@ -22,11 +22,12 @@ before, and in 2 after; its segments hold 8 entries. Tests: `tests/replication/t
 **Limits** for those formats (`tests/known_issues/test_log_format_2.py`).
 
 - A backup that ends at a segment's end is still joined if the next segment begins a term, as in those 2 schedules. The same
-  files arise if that term's leader had inherited the backup's entries, so no check of one disk can detect it. Asking peers was rejected
-  without a trial: their logs have the same unproven boundary, so the copied entries could replace the right ones.
-- The second form remains. The former leader's copy is uncommitted, and the same files arise if a term in between replaced it,
+  files arise if that term's leader had inherited the backup's entries, so no check of one disk can detect it. An attempt made that
+  boundary a gap, for a peer's header to fill. But the peers have the same boundary. After 40 restarts of all replicas, it repaired the copy 34 times,
+  and spread the uncommitted entries to intact replicas 5 times, 3 of them to all.
+- The second form remains if the two terms are not consecutive. The former leader's copy is uncommitted, and the same files arise if a term in between replaced it,
   and that term's only entry is the one with the damaged headers. Accepting the copy would then change a committed entry.
-  Only consecutive terms exclude that; a rule for them was not tried.
+  Consecutive terms exclude that, and [are repaired](adjacent-lost-headers.md).
 
 **Tests.** `tests/replication/test_mixed_histories.py`. The workload `files` changes or loses a committed entry in 25
 of 500 schedules on the replication package of 0.3.0.

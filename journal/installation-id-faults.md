@@ -1,22 +1,34 @@
-# Installation IDs stop intact replicas, and miss some old machines (open)
+# Installation IDs stopped intact replicas, and missed some old machines
 
 **Found by** an independent model tester, with real processes.
 
-## Intact replicas count as lost
+| Symptom | Cause |
+|---|---|
+| Five replicas wait for `recover` after three lose power during their first start | An empty log sent its ID before it stored it |
+| They also wait if a backup is restored twice, and a machine of the first restore boots | It carries that restore's IDs of all replicas |
+| An old machine that has not restarted since `recover` loses confirmed versions | That process ignored every ID |
+| So does one whose replacement was copied from its unfinished first start | Both had the same pending ID |
+| So does one that ran beside its replacement | While lost, it adopted the other's ID without drawing one |
 
-In both cases, a serving cluster of five waits for `fedauc recover`. It continued before installation IDs.
+**Fix.** An ID has a version. A disk raises the versions of all its replica's IDs whenever it adopts one, and at each start before its
+recovery, and stores them before it sends them. The process after `recover` counts as lost once another disk has raised its own ID, which
+no discarded history can do. An ID also has the time of the newest known `recover`, and a recovered disk ignores IDs with an earlier time.
 
-- Three replicas lose power during their first start's metadata write. The only peer that stored their IDs is down while
-  the cluster forms, and then returns. **Cause:** `add_installation_id` delays messages only for a log with trusted entries.
-- One backup is restored twice, and two replicas restart. A machine of the first restore boots before its replacement has revoked it.
-  **Cause:** it carries that restore's IDs of all replicas, and `_merge_incarnations` accepts them from any history.
+**Failed attempt.** With equal version steps for all disks, an old machine's start could exceed its replacement's version before it heard of it.
+That lost entries in 14 of 600 schedules. A disk with trusted entries now takes far smaller steps.
 
-## Old machines count as intact
+**Rejected.** Ordering restores by their terms: an election advances the term by up to 100 s. One ordered ID per replica: of two
+concurrent installations, it would make only one lost, and possibly the new one.
 
-Each case loses confirmed versions, as in 0.3.0, and needs an unrevoked old machine.
+**Cost.** An ID takes up to 25 bytes instead of 11. An empty or lost replica sends its first message one sync later, and writes its metadata once more when it has recovered.
+Two machines that run as one replica make each other lost for as long as both receive messages.
 
-- The old machine still runs the process that followed `recover`. **Cause:** `_trusts_disk` outlasts the pending override.
-- The installed directory was copied after a first start without a quorum. **Cause:** it has `is_installation_pending`, so it draws no ID.
-- The old machine ran beside the new one. **Cause:** while lost, it adopts the new one's ID, and then recovers.
+**Limit.** Only clocks order two restores of one backup, for the [same reason](restore-cannot-identify-old-machines.md) as two enrollments. If the second `recover`
+has the earlier time, the first restore's machines still make restarted replicas lost. They count as lost themselves only once their replacements have heard
+their IDs; before this fix, any new ID sufficed. Test: `tests/known_issues/test_restore_order.py`.
 
-**Test.** `tests/known_issues/test_installation_ids.py` shows all but the last case.
+**Tests.** `tests/replication/test_installation_renewals.py`, and the simulator's workload `machines`, in which 168 of 300 schedules failed before the fix.
+With real processes, none of the five cases shows any more.
+
+The fix changed every random schedule, and only rare ones detect the mutations `no-crash-vectors` and `truncate-at-damage`. So
+`tests/replication/test_recovery.py` has a scripted schedule for each. On each of ten seeds, it must pass without the mutation, and lose an entry with it.

@@ -6,11 +6,12 @@ Both were **found by** reading, by a model developer and an independent model te
 Extending the write to whole blocks, with zeros for the unreadable rest, was undone: an independent model tester showed that a
 transient error then erases committed entries. After a read error in a segment, a repair now waits in memory until every entry in its
 blocks has a verified copy, and then writes those blocks whole. Test: `tests/replication/test_unreadable_block.py`.
-**Still open** for a segment's last, partial block (`tests/known_issues/test_unreadable_last_block.py`), and by reading for an index,
-the metadata, and the unsynced entries that a start rewrites.
+A segment's last block is written with zeros after the segment's end, which a truncation then removes. After a read error, the next append
+begins a segment, an index is replaced by a new file, a metadata file is emptied before its write, and a start leaves an unreadable
+unsynced entry to the repair. A write into a bad block that no read has met still stops the replica, as any failed write does.
 
 **A read error other than EIO failed the job.** It reached the round's code, which takes any exception for one that
 every leader would meet. It now stops the replica, so another one continues the job. Test:
 `test_read_error_stops_the_replica_and_not_its_caller`.
 
-**Cost.** None without an error. After one, a waiting entry can be fetched more than once.
+**Cost.** Without an error, a start reads the header of each unsynced entry once more. After one, a waiting entry can be fetched more than once.

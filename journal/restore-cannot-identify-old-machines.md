@@ -18,9 +18,8 @@ a cluster that unrevoked old machines have reached may need `recover` again.
 `tests/replication/test_restore_with_old_machines.py`. With real processes, the old machines elected a leader without a confirmed
 revocation before the fix, and stay `recovering` with it.
 
-`test_removal_of_crash_vectors_is_detected` now uses seed 64917, which detects the mutation with and without the fix. In 40857,
-the candidate hears the wiped voter's ID first, and so ignores the forgotten vote. Of the 5,044 five-replica schedules that focus on
-elections in seeds 0 to 99,999, two detected the mutation before the fix, and three do with it.
+Of the 5,044 five-replica schedules that focus on elections in seeds 0 to 99,999,
+two detected the mutation `no-crash-vectors` before the fix, and three do with it.
 
 ## Failed attempts
 
@@ -31,10 +30,9 @@ elections in seeds 0 to 99,999, two detected the mutation before the fix, and th
 
 ## Still open
 
-- Unrevoked old machines that form a quorum among themselves commit a second history. No message distinguishes that from a restart
-  of the cluster. Test: `tests/known_issues/test_quorum_of_old_machines.py`.
-- By the rule, a disk adopts the other's ID without a later check while it is already lost, or while the process that `recover` started still runs.
-  So an old machine that runs at the same time as its replacement can still count as intact. This was not reproduced.
+Unrevoked old machines that form a quorum among themselves commit a second history. They have the disks and messages of a cluster that
+restarts without any restore, and that cluster must commit. So no rule in a replica can stop them. Test: `tests/known_issues/test_quorum_of_old_machines.py`.
+[Five other faults](installation-id-faults.md) of the IDs are fixed.
 
 ## No revocation if the roster lacks the old key, and the clock is behind its issue time (open)
 

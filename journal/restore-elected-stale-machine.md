@@ -19,7 +19,8 @@ better: its disk and messages equal those of a plain `recover` beside a survivor
 `enroll` cannot tell a restore from the replacement of one replica.
 
 **Limit.** A stale log still wins if every ID runs without the backup, which needs an old machine at the backup's address. That
-equals the loss of two disks. `tests/known_issues/test_restore_beside_stale_log.py` shows it.
+gives every replica the disks, commands and messages of the loss of two disks, after which the manual promises that the surviving log wins.
+So no rule in a replica can refuse it. `tests/known_issues/test_restore_beside_stale_log.py` shows it.
 
 **Tests.** `test_restore_waits_for_the_backup_while_a_stale_replica_runs` (12 of 18 cases fail with the first attempt),
 `test_recover_on_a_running_replica_selects_its_log`, `test_log_that_a_resumed_leader_copied_to_a_new_replica_is_not_elected`.

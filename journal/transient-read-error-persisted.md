@@ -10,7 +10,7 @@ while `fedauc verify` found every entry intact.
 **Fix.** `reread_damaged_entries` reads damaged entries again in a thread, with 2 s between passes. `scrub_entry` rewrites
 one that verifies, because the intact bytes may be in the page cache only.
 
-**Open.** If the error hides a header in both the segment and its index, the gap stays until a peer supplies it or the
-replica restarts (`tests/known_issues/test_transient_header_error.py`). Not tried: read such a segment's records again, and link them.
+If the error hid a header in both the segment and its index, the same task reads that segment's records again. It accepts a header
+only if `chain` links it to the log, as a start would.
 
 **Test.** `tests/replication/test_transient_read_error.py`.

@@ -3,7 +3,10 @@ import pytest
 from fedauc.replication import records
 from tests.replication import test_mixed_histories as cases
 from tests.replication.support import ScriptedCluster, read_available_entries
-from tests.replication.test_adjacent_format_2_headers import check_adjacent_header_repair
+from tests.replication.test_adjacent_format_2_headers import (
+    check_adjacent_header_repair,
+    skip_terms,
+)
 from tests.replication.test_discarded_histories import force_election
 
 pytestmark = pytest.mark.xfail(
@@ -39,9 +42,11 @@ def test_copied_backup_is_detected_if_the_next_segment_begins_a_term():
     assert b"uncommitted" not in entries.values()
 
 
-def test_former_leader_supplies_its_last_entry():
+def test_former_leader_supplies_its_last_entry(monkeypatch):
+    skip_terms(monkeypatch)
     cases.test_former_leader_supplies_an_entry_that_it_has_not_stored_as_committed()
 
 
-def test_adjacent_lost_headers_at_a_segment_boundary_are_repaired():
+def test_adjacent_lost_headers_at_a_segment_boundary_are_repaired(monkeypatch):
+    skip_terms(monkeypatch)
     check_adjacent_header_repair(seed=0, entry_count=6)

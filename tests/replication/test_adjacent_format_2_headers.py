@@ -10,6 +10,15 @@ from tests.replication.test_discarded_histories import force_election
 from tests.replication.test_relinked_gaps import check_header_repair, stop_and_erase_headers
 
 
+def skip_terms(monkeypatch):
+    """Every other term has no leader, as after a split vote."""
+
+    def advance_term(metadata, random):
+        metadata.term += 2
+
+    monkeypatch.setattr(records.Metadata, "advance_term", advance_term)
+
+
 def create_cluster_with_two_terms(seed=0, entry_count=1):
     """Return the cluster and the second term's first index, which is `entry_count + 2`."""
     cluster = ScriptedCluster(3, seed)
@@ -33,12 +42,28 @@ def test_adjacent_format_3_headers_at_a_term_change_are_repaired():
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_adjacent_format_2_headers_at_a_term_change_are_repaired(monkeypatch, seed):
+@pytest.mark.parametrize("skips_terms", [False, True])
+def test_adjacent_format_2_headers_at_a_term_change_are_repaired(monkeypatch, seed, skips_terms):
+    if skips_terms:
+        skip_terms(monkeypatch)
     monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
     check_adjacent_header_repair(seed, entry_count=1 + seed % 5)
 
 
+def test_format_2_headers_of_consecutive_terms_are_repaired_at_a_segment_boundary(monkeypatch):
+    monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
+    checked_count = 0
+    for seed in range(10):
+        cluster, _ = create_cluster_with_two_terms(seed, entry_count=6)
+        first_term, second_term = cluster.checker.leader_logs
+        if second_term == first_term + 1:
+            check_adjacent_header_repair(seed, entry_count=6)
+            checked_count += 1
+    assert checked_count >= 5
+
+
 def test_candidate_is_not_accepted_before_every_peer_has_answered(monkeypatch):
+    skip_terms(monkeypatch)
     monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
     cluster, index = create_cluster_with_two_terms()
     stop_and_erase_headers(cluster, 0, [index])

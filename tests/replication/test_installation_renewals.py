@@ -31,9 +31,8 @@ def test_power_loss_at_first_starts_needs_no_override(is_peer_running):
     assert cluster.has_converged()
 
 
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
-    cluster = ScriptedCluster(5)
+def check_old_machine_after_restores(is_repeated, seed=0, first_clock_offset_seconds=0):
+    cluster = ScriptedCluster(5, seed)
     cluster.scheduler.run_for(2)
     backup = cluster.disks[0].copy_durable_contents()
     disable_invariant_checks(cluster)
@@ -41,8 +40,9 @@ def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
         old_disk = cluster.disks[4].copy_durable_contents()
         for replica_id in range(5):
             cluster.replace_disk(replica_id, {})
-        cluster.scheduler.run_for(1000)
-        restore_majority(cluster, [0, 1, 2], backup, 0)
+        cluster.scheduler.run_for(1 if seed % 2 else 1000)
+        offset_seconds = first_clock_offset_seconds if replica_count == 5 else 0
+        restore_majority(cluster, [0, 1, 2], backup, offset_seconds)
         for replica_id in range(2, replica_count):
             cluster.start_replica(replica_id)
             cluster.scheduler.run_for(10)
@@ -57,6 +57,12 @@ def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated):
     exchange_disks(cluster, {4: {}})
     cluster.scheduler.run_for(10)
     assert cluster.find_leader() is not None
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated, seed):
+    check_old_machine_after_restores(is_repeated, seed)
 
 
 @pytest.mark.parametrize("follows_override", [False, True])

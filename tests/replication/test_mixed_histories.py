@@ -119,3 +119,8 @@ def test_acknowledged_entry_survives_the_torn_first_batch_of_the_next_term(repli
 def test_copied_backup_of_format_2_is_replaced_before_a_gap(monkeypatch):
     monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
     test_replica_replaces_the_uncommitted_entries_of_a_copied_backup(stale_count=1)
+
+
+def test_former_leader_supplies_an_entry_of_format_2_between_consecutive_terms(monkeypatch):
+    monkeypatch.setattr(records, "encode_link", lambda previous_term: bytes(16))
+    test_former_leader_supplies_an_entry_that_it_has_not_stored_as_committed()

@@ -23,6 +23,7 @@ from fedauc.timeouts import TIMEOUTS
 _MAX_CONCURRENT_REPAIRS = 4
 _MAX_BATCH_BYTES = 1 << 20  # A batch ends with the entry that reaches this size.
 _MAX_BROADCAST_BYTES = 4096  # A batch up to this size is requested from all peers at once.
+_MAX_INFERRED_GAP_COUNT = 64  # Bounds the search of `_infer_term`, which each request repeats.
 
 
 class Repair:
@@ -130,9 +131,9 @@ class Repair:
         for index, part in list(islice(required_parts, _MAX_CONCURRENT_REPAIRS)):
             # Moved to the end, so that a part with no copy does not block the others.
             store.damaged_parts[index, part] = store.damaged_parts.pop((index, part))
-            header = store.locate_record(index)[1].header
-            self._answers[RepairRequest(index, header.term, part, index <= store.commit_index)] = {}
-            byte_count += header.data_bytes
+            term = self._infer_term(index)
+            self._answers[RepairRequest(index, term, part, index <= store.commit_index)] = {}
+            byte_count += store.locate_record(index)[1].header.data_bytes
             if byte_count >= _MAX_BATCH_BYTES:
                 break
         self._is_batch_large = byte_count > _MAX_BROADCAST_BYTES
@@ -212,6 +213,21 @@ class Repair:
         return "damaged" if index <= store.durable_index else "possibly torn"
 
     def _is_open(self, request: RepairRequest) -> bool:
+        needs_copy = self._store.needs_copy(request.index, request.part)
+        return needs_copy and self._infer_term(request.index) == request.term
+
+    def _infer_term(self, index: int) -> int:
+        """Return the entry's term, or its upper bound for a gap.
+
+        In formats 1 and 2, a term's first header names no predecessor. But an entry between one of
+        term t and the first of term t + 1 has term t.
+        """
         store = self._store
-        needs_copy = store.needs_copy(request.index, request.part)
-        return needs_copy and store.get_term(request.index) == request.term
+        term = store.get_term(index)
+        is_first_gap = index > 1 and store.is_gap(index) and not store.is_gap(index - 1)
+        if not is_first_gap or store.get_term(index - 1) != term - 1:
+            return term
+        for next_index in range(index, min(index + _MAX_INFERRED_GAP_COUNT, store.last_index) + 1):
+            if not (record := store.locate_record(next_index)[1]).is_gap:
+                return term if record.header.previous_term else term - 1
+        return term
