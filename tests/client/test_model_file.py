@@ -21,7 +21,7 @@ from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
-from fedauc.data.split import IdentifierSketch, Sketch, TableSketch
+from fedauc.data.split import FrequentRowSketch, IdentifierSketch, Sketch, TableSketch
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
@@ -73,7 +73,10 @@ def test_file_keeps_every_other_field_of_a_table_sketch(tmp_path, model):
     replace, spec = msgspec.structs.replace, model.feature_spec
     sketches = (Sketch(("amount",), (1, 2)),)
     identifier = IdentifierSketch("created_at", True, bytes(5), (("amount", b"\0"),), hours=(1, 2))
-    table = TableSketch(spec.split.tables[0].classes, True, bytes(5), sketches, (0,), (identifier,))
+    frequent = FrequentRowSketch(True, ("amount",), "time", (), bytes(5), 1)
+    table = TableSketch(
+        spec.split.tables[0].classes, True, bytes(5), sketches, (0,), (identifier,), frequent
+    )
     assert all(msgspec.structs.astuple(table))
     split = replace(spec.split, sketches=sketches, tables=(table, *spec.split.tables))
     assert_round_trip(tmp_path / "model", replace(model, feature_spec=replace(spec, split=split)))

@@ -12,7 +12,7 @@ from fedauc.data.spec import FeatureSettings
 from fedauc.training.holdout import compute_report_mask, encode_table
 from fedauc.training.holdout_chunks import Part, decode_part
 from tests.data.support import replace_column, write_parquet
-from tests.data.test_lineage import create_table, list_report_rows, read_table
+from tests.data.test_lineage import TABLE, create_table, list_report_rows, read_table
 from tests.data.test_model_file_lineage import change_rows, create_day, try_count_excluded_rows
 from tests.data.test_restarting_ids import create_daily_table
 
@@ -124,3 +124,33 @@ def create_nightly_table(day):
 def test_new_rows_with_restarting_ids_from_a_nightly_run_are_accepted(tmp_path):
     old, new = map(create_nightly_table, (0, 1))
     assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0
+
+
+@pytest.mark.parametrize("has_trigger", [False, True])
+def test_one_job_with_reference_does_not_halve_later_reports(tmp_path, has_trigger):
+    path = write_parquet(tmp_path / "reference.parquet", create_table(77))
+    spec = read_table(tmp_path, TABLE).spec
+    holdout = read_table(tmp_path, TABLE, ("x11",), promoted_spec=spec)
+    for reference in (path if has_trigger else None, None):
+        spec = holdout.spec
+        holdout = read_table(tmp_path, TABLE, ("x11",), reference=reference, parent_spec=spec)
+    assert compute_report_mask(holdout, None, False).mean() > 0.45
+
+
+@pytest.mark.parametrize("has_trigger", [False, True])
+def test_own_table_is_accepted_if_its_copies_in_reference_lack_labels(tmp_path, has_trigger):
+    copies = replace_column(TABLE, "label", np.zeros(len(TABLE), bool)) if has_trigger else TABLE
+    reference = pa.concat_tables([create_table(77)[:1000], copies.cast(TABLE.schema)])
+    path = write_parquet(tmp_path / "reference.parquet", reference)
+    promoted = read_table(tmp_path, TABLE).spec
+    spec = read_table(tmp_path, TABLE, reference=path, promoted_spec=promoted).spec
+    assert try_count_excluded_rows(spec, TABLE) == try_count_excluded_rows(promoted, TABLE)
+
+
+def test_copies_without_an_ignored_columns_values_match_with_a_positive_fraction(tmp_path):
+    spec = read_table(tmp_path, TABLE).spec
+    path = write_parquet(tmp_path / "reference.parquet", clear_column(TABLE, "x11"))
+    holdout = read_table(
+        tmp_path, TABLE, ("x11",), reference=path, reference_fraction=0.5, promoted_spec=spec
+    )
+    assert np.isin(holdout.reference.row_hashes, holdout.row_hashes).any()

@@ -79,3 +79,12 @@ def test_version_refuses_changed_rows_with_converted_timestamps(tmp_path, format
 def test_model_file_has_no_minute_bits(tmp_path):
     (table,) = create_file_spec(tmp_path, create_daily_table(0)).split.tables
     assert [identifier.minute_bits for identifier in table.identifiers] == [b"", b""]
+
+
+@parametrize_ids
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("missing_rows", [[8], [0, 1, 5]])
+def test_version_accepts_new_rows_whose_ids_have_gaps(tmp_path, format_id, step, missing_rows):
+    old, new = (create_daily_table(day, format_id=format_id) for day in (0, 1))
+    new = new.take(np.delete(np.arange(len(new)), missing_rows)[::step])
+    assert try_count_excluded_rows(read_table(tmp_path, old).spec, new) == 0

@@ -4,7 +4,7 @@ They are never trusted unchecked, because an export may renumber its rows: see `
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 
@@ -41,7 +41,7 @@ _EXPORT_TIME_NAME = re.compile(r"updat|modif|export|extract|load|ingest|insert|e
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # From 2001 to 2039, in seconds down to nanoseconds. No `YYYYMMDDhhmmss` matches.
 _UNIX_TIME = re.compile(r"((?:1\d|2[01])\d{8})(?:\d{3}){0,3}(?:\.\d+)?")
-_COUNTER_SUFFIX, _COUNTER_ROW_COUNT = re.compile(r"\d{1,3}$"), 16
+_COUNTER_SUFFIX, _COUNTER_ROW_COUNT, _MAX_COUNTER_STEP = re.compile(r"\d{1,5}$"), 16, 16
 _TIME_OF_DAY = re.compile(r"\d:(\d\d)")
 _TIME_ZONE_MINUTES = 15  # Every UTC offset is a multiple of this.
 _ROW_NUMBER_HASHES = np.array([hash_text(str(number)) for number in range(1, 17)], np.uint64)
@@ -53,11 +53,22 @@ def list_identifier_candidates(column_names: Iterable[str]) -> list[str]:
 
 
 def find_id_column(batch: Batch, feature_columns: Iterable[str]) -> str | None:
+    return _find_distinct_column(batch, feature_columns, _is_transaction_id, MIN_IDENTIFIED_SHARE)
+
+
+def find_timestamp_column(batch: Batch, feature_columns: Iterable[str]) -> str | None:
+    """A date suffices, because it tells a recurring payment from a shared row."""
+    return _find_distinct_column(batch, feature_columns, _is_event_time, 0.0)
+
+
+def _find_distinct_column(
+    batch: Batch, feature_columns: Iterable[str], is_named: Callable[[str], bool], min_share: float
+) -> str | None:
     names = map_column_names(batch)
     for key in sorted(names.keys() - set(map(normalize_column_name, feature_columns))):
-        if _is_transaction_id(column := names[key]):
+        if is_named(column := names[key]):
             id_count = len(np.unique_counts(hash_identifiers(batch, column)).counts)
-            if id_count > MIN_IDENTIFIED_SHARE * len(batch):
+            if id_count > min_share * len(batch):
                 return column
     return None
 
@@ -99,14 +110,26 @@ def has_row_numbers(identifier_hashes: Hashes) -> bool:
 
 
 def starts_with_counter(batch: Batch, column: str) -> bool:
-    """Return whether the first IDs count up from a round number, as `TX00001` and 1001 do."""
-    try:
-        texts, indexes = _read_texts(batch.take_rows(slice(_COUNTER_ROW_COUNT)), column)
-    except DataError:
+    """Return whether the IDs count up from a round number, as `TX00001` and 1001 do.
+
+    They may have gaps, and in descending order they start at the end of `batch`.
+    """
+    rows = np.arange(_COUNTER_ROW_COUNT)
+    for indexes in (rows, len(batch) - 1 - rows) if len(batch) >= len(rows) else ():
+        with suppress(DataError):
+            texts, text_indexes = _read_texts(batch.take_rows(indexes), column)
+            if _is_counter([texts[index] for index in text_indexes]):
+                return True
+    return False
+
+
+def _is_counter(ids: list[str]) -> bool:
+    numbers = [int(match[0]) for match in map(_COUNTER_SUFFIX.search, ids) if match]
+    if len(numbers) < len(ids):
         return False
-    counters = [_COUNTER_SUFFIX.search(texts[index]) for index in indexes]
-    numbers = [int(match[0]) - index if match else -1 for index, match in enumerate(counters)]
-    return len(numbers) == _COUNTER_ROW_COUNT and set(numbers) in ({0}, {1})
+    steps = np.diff(numbers)
+    has_round_start = numbers[0] % 1000 <= 1 or numbers[0] <= _MAX_COUNTER_STEP
+    return has_round_start and bool(steps.min() > 0 and steps.max() <= _MAX_COUNTER_STEP)
 
 
 def hash_row_identifiers(table: Holdout, rows: NDArray[np.intp], column: str) -> Hashes:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.frequent_rows import Division, divide_patterns
 from fedauc.data.id_matches import (
     MIN_AGREEING_COLUMN_COUNT,
     MIN_Z_SCORE,
@@ -35,6 +36,7 @@ from fedauc.data.identifiers import (
     read_hours,
     starts_with_counter,
 )
+from fedauc.data.public_sketches import reduce_digests
 from fedauc.data.row_hashes import (
     MIN_IDENTIFIED_SHARE,
     Hashes,
@@ -42,7 +44,6 @@ from fedauc.data.row_hashes import (
     hash_keys,
     hash_rows,
     hash_whole_rows,
-    separate_equal_rows,
 )
 from fedauc.data.sketches import (
     MAX_RECURRING_FRAUD_SHARE,
@@ -86,11 +87,20 @@ MAX_CHANGED_MINUTE_SHARE = (
 )  # Of `minute_bits`. Up to this, timestamps may have been corrected.
 MIN_SORTED_SHARE = 1 / 3  # For `is_sorted_column`, given new timestamps. Pairs of rows give 1 / 2.
 MAX_TIME_ZONE_HOURS = 14
+MAX_MOVED_SHARE = 0.1  # Without more of its rows, a report no longer represents the table.
 _FILTER_SIZE = 1 << 22
 
 
 class LineageError(DataError):
     """The table has, or may have, reference rows of a model that its rules cannot find."""
+
+
+class TrainedRows(NamedTuple):
+    is_trained: Mask
+    rules: list[SplitRule]  # Those of the overlapping tables.
+    is_moved: (
+        Mask  # Frequent rows in `is_trained` among which `rules` cannot find the trained ones.
+    )
 
 
 class _KeyRows(NamedTuple):
@@ -115,6 +125,7 @@ class BatchHashes(NamedTuple):
     sampled_ids: dict[str, _SampledIds]
     hours: dict[str, NDArray[np.float64]]  # By column. NaN for rows that need none.
     counter_columns: set[str]  # See `starts_with_counter`.
+    feature_hashes: dict[SplitRule, Hashes]  # By `FrequentRowSketch.get_rule`.
 
 
 class _Evidence(NamedTuple):
@@ -180,6 +191,14 @@ class RowTracer:
         self._counter_columns: set[str] = set()
         columns = {item.column for item in identifiers}
         columns |= {rule.id_column for rule in self._rules if rule.id_column}
+        frequent = [item for split in splits for item in split.list_frequent_row_sketches()]
+        self.earlier_patterns = decode_digests(b"".join(item.patterns for item in frequent))
+        self.divisions: dict[SplitRule, Division] = {}  # For the rules with an `id_column`.
+        frequent = [i for i in frequent if i.classes and not self._list_missing(i.columns)]
+        self._feature_hashes = {item.get_rule(): np.empty(0, np.uint64) for item in frequent}
+        for sketch in (sketch for item in frequent for sketch in item.classes):
+            self._is_sketched[decode_digests(sketch.digests) % _FILTER_SIZE] = True
+        columns |= {item.timestamp_column for item in frequent if item.timestamp_column}
         self._identifier_columns = columns.difference(self._list_missing(columns))
         timestamps = [
             i for i in identifiers if i.is_timestamp and i.column in self._identifier_columns
@@ -197,7 +216,9 @@ class RowTracer:
 
     def hash_batch(self, batch: Batch, labels: Mask) -> BatchHashes:
         """Threads may call this concurrently."""
-        result = BatchHashes(len(batch), {}, {}, {}, {}, {}, set())
+        result = BatchHashes(len(batch), {}, {}, {}, {}, {}, set(), {})
+        for rule in self._feature_hashes:
+            result.feature_hashes[rule] = hash_rows(batch, rule)
         is_sketched = np.zeros(len(batch), np.bool_)
         for column in self._identifier_columns:
             result.identifiers[column] = hash_identifiers(batch, column)
@@ -235,9 +256,12 @@ class RowTracer:
         self._labels = labels
         if not (batches := list(batch_hashes)):
             return
-        self._counter_columns = batches[0].counter_columns
+        self._counter_columns = batches[0].counter_columns | batches[-1].counter_columns
+        for rule in self._feature_hashes:
+            self._feature_hashes[rule] = np.concatenate([b.feature_hashes[rule] for b in batches])
+        ids = {}
         for column in self._identifier_columns:
-            hashes = np.concatenate([batch.identifiers[column] for batch in batches])
+            ids[column] = hashes = np.concatenate([batch.identifiers[column] for batch in batches])
             if np.count_nonzero(hashes) > MIN_IDENTIFIED_SHARE * len(hashes):
                 self._identifiers[column] = hashes
                 self._identifier_digests[column] = np.sort(hashes % DIGEST_MODULUS)
@@ -245,10 +269,13 @@ class RowTracer:
             parts = zip(*(batch.rule_hashes[rule] for batch in batches), strict=True)
             hashes, self.whole_row_hashes[rule] = map(np.concatenate, parts)
             self._row_digests[rule] = self.whole_row_hashes[rule] % DIGEST_MODULUS
-            ids = self._identifiers.get(rule.id_column or "")
-            self.row_hashes[rule] = (
-                hashes if rule.split_column else separate_equal_rows(hashes, labels, ids)
-            )
+            self.row_hashes[rule] = hashes
+            if not rule.split_column:
+                earlier = self.earlier_patterns[: None if rule.id_column else 0]
+                division = divide_patterns(hashes, labels, ids.get(rule.id_column or ""), earlier)
+                self.row_hashes[rule] = division.row_hashes
+                if rule.id_column:
+                    self.divisions[rule] = division
             if rule.split_column and count_distinct(hashes) >= MIN_DISTINCT_SHARE * len(hashes):
                 self._id_columns.add(rule.split_column)
         for column in self._time_columns:
@@ -269,7 +296,7 @@ class RowTracer:
                 np.concatenate(list(map(np.add, rows, starts))), np.concatenate(key_hashes)
             )
 
-    def find_trained_rows(self, split: Split) -> tuple[Mask, list[SplitRule]]:
+    def find_trained_rows(self, split: Split) -> TrainedRows:
         """Return the rows that the rules of overlapping tables select, and those rules.
 
         Raise `LineageError` if other rows may have trained the model too.
@@ -295,7 +322,44 @@ class RowTracer:
                 "they are new transactions that resemble old ones, the tables need a transaction "
                 "ID as `split_column`"
             )
-        return is_trained, rules
+        is_moved = np.zeros_like(is_trained)
+        for table in (item for item in overlapping if self._has_moved_rows(item, is_trained)):
+            is_moved |= self.divisions[table.rules[0]].is_divided
+            if is_moved.mean() > MAX_MOVED_SHARE:
+                raise LineageError(
+                    "rows that trained the model cannot be told from others with the same required "
+                    f"features, because the column {table.rules[0].id_column!r} was removed, added "
+                    "or rewritten; restore it. If each export rewrites it, the tables need a "
+                    "`split_column` that keeps its values"
+                )
+        return TrainedRows(is_trained | is_moved, rules, is_moved)
+
+    def _has_moved_rows(self, table: TrainedTable, is_trained: Mask) -> bool:
+        """Return whether divided reference rows of `table` are outside `is_trained`."""
+        frequent, division = table.sketch.frequent_rows, self.divisions.get(table.rules[0])
+        if not frequent or not division or frequent.get_rule() not in self._feature_hashes:
+            return False
+        hashes = self._feature_hashes[frequent.get_rule()]
+        rows = np.flatnonzero(division.is_divided & self._is_sketched[hashes % _FILTER_SIZE])
+        hashes, times = hashes[rows], self._identifiers.get(frequent.timestamp_column or "")
+        class_count = 0
+        for sketch in frequent.classes:
+            # IDs may be rewritten daily, and a few unhashed values do not justify daily refusals.
+            if frequent.uses_ids == division.uses_ids:
+                sketch = reduce_digests(sketch)
+            stored, digests = decode_digests(sketch.digests), hashes % DIGEST_MODULUS
+            is_hidden = np.isin(stored, digests) & ~np.isin(stored, digests[is_trained[rows]])
+            rate = sketch.collision_rate * max(1, len(self._labels) / sketch.row_count)
+            if not _is_significant(is_hidden[stored != 0], rate, MIN_MATCH_COUNT):
+                continue
+            if times is None:  # Payments recur in one class only.
+                class_count += 1
+                continue
+            stored += np.frombuffer(sketch.tags[0], "<u2") * DIGEST_MODULUS
+            digests += compute_tags(hashes, times[rows]) * DIGEST_MODULUS
+            if np.isin(stored[is_hidden], digests).sum() >= MIN_MATCH_COUNT:
+                return True
+        return class_count == 2
 
     def _apply_rules(self, table: TrainedTable) -> Mask:
         is_selected, groups = np.zeros_like(self._labels), table.sketch.reference_groups

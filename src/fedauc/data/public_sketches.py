@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 from fedauc.data.split import (
     DIGEST_SIZE,
     ClassSketch,
+    FrequentRowSketch,
     IdentifierSketch,
     KeySketch,
     TableSketch,
+    TaggedSketch,
     decode_digests,
     encode_digests,
 )
@@ -29,17 +31,25 @@ def create_public_sketch(table: TableSketch) -> TableSketch:
         table,
         classes=tuple(map(_reduce_class, table.classes)),
         identifiers=tuple(_shorten_digests(i, modulus) for i in table.identifiers if modulus),
+        frequent_rows=table.frequent_rows and _reduce_frequent_rows(table.frequent_rows),
     )
 
 
+def _reduce_frequent_rows(sketch: FrequentRowSketch) -> FrequentRowSketch:
+    """Keep only those `patterns` without which the job's own table would be split differently."""
+    patterns = sketch.patterns[: sketch.override_count * DIGEST_SIZE]
+    return replace(sketch, classes=tuple(map(reduce_digests, sketch.classes)), patterns=patterns)
+
+
 def _reduce_class(sketch: ClassSketch) -> ClassSketch:
-    keys = tuple(_reduce_key(key) for key in sketch.keys if key.public_mask)
+    keys = tuple(reduce_digests(key) for key in sketch.keys if key.public_mask)
     return replace(sketch, keys=keys, tags=_reduce_tags(sketch))
 
 
-def _reduce_key(key: KeySketch) -> KeySketch:
-    digests = decode_digests(key.digests) * _unpack_public_mask(key)
-    return replace(key, digests=encode_digests(digests), tags=_reduce_tags(key))
+def reduce_digests(sketch: TaggedSketch) -> TaggedSketch:
+    """Replace each digest outside `public_mask` by 0."""
+    digests = decode_digests(sketch.digests) * _unpack_public_mask(sketch)
+    return replace(sketch, digests=encode_digests(digests), tags=_reduce_tags(sketch))
 
 
 def _reduce_tags(sketch: ClassSketch | KeySketch) -> tuple[bytes, ...]:

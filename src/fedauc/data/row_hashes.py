@@ -55,7 +55,7 @@ def hash_whole_rows(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes
 
 def compute_tags(hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.uint16]:
     """Bind the hashes of rows or keys to the rows' identifiers."""
-    return _mix_bits(hashes + identifier_hashes).astype("<u2")
+    return mix_bits(hashes + identifier_hashes).astype("<u2")
 
 
 def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:
@@ -70,48 +70,19 @@ def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:
     for column, column_totals in totals_by_column.items():
         hashes = hash_cells(batch, column, KEY_IGNORED_BIT_COUNT)
         for total, salt in column_totals:
-            total += hashes if salt is None else _mix_bits(hashes ^ salt)
-    return [_mix_bits(t) if key.is_salted else t for key, t in zip(keys, totals, strict=True)]
+            total += hashes if salt is None else mix_bits(hashes ^ salt)
+    return [mix_bits(t) if key.is_salted else t for key, t in zip(keys, totals, strict=True)]
 
 
 def hash_salted_key(cell_hashes: Hashes, split_hashes: Hashes, key: RowKey) -> Hashes:
     """Return the result of `hash_keys` from `cell_hashes`, which has one row per column."""
-    totals = _mix_bits(cell_hashes ^ compute_key_salt(key)).sum(axis=0)
-    return _mix_bits(totals + split_hashes if key.split_column else totals)
+    totals = mix_bits(cell_hashes ^ compute_key_salt(key)).sum(axis=0)
+    return mix_bits(totals + split_hashes if key.split_column else totals)
 
 
 def compute_key_salt(key: RowKey) -> np.uint64:
     names = sorted(map(normalize_column_name, key.columns))
     return np.uint64(xxh3_64_intdigest("\0".join([*names, "1" * bool(key.split_column)]).encode()))
-
-
-def separate_equal_rows(hashes: Hashes, labels: NDArray[np.bool_], ids: Hashes | None) -> Hashes:
-    """Give each row of a frequent pattern its own hash, from its ID or else its rank in its class.
-
-    Such rows are different transactions, and both parts of the table need their share of them.
-    But if frequent fraud rows equal no legitimate row, they may be copies, and stay together.
-    If most distinct fraud rows are frequent too, as after a faulty join, all equal rows do.
-    """
-    ordered = np.sort(hashes)
-    frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]
-    rows = np.flatnonzero(np.isin(hashes, np.unique(frequent)))
-    fraud_hashes, legitimate_hashes = hashes[rows[labels[rows]]], hashes[rows[~labels[rows]]]
-    if 2 * np.isin(fraud_hashes, legitimate_hashes).sum() < len(fraud_hashes):
-        if 2 * len(np.unique(fraud_hashes)) > len(np.unique(hashes[labels])):
-            return hashes
-        rows = rows[np.isin(hashes[rows], legitimate_hashes)]
-    if ids is not None:
-        identified = hashes.copy()
-        identified[rows] = _mix_bits(hashes[rows] + ids[rows])
-        if len(np.unique_counts(identified[rows]).counts) > MIN_IDENTIFIED_SHARE * len(rows):
-            return identified
-    patterns = _mix_bits(hashes[rows] + labels[rows])
-    order = np.argsort(patterns, kind="stable")
-    patterns, hashes = patterns[order], hashes.copy()
-    ranks = np.arange(len(rows)) - np.searchsorted(patterns, patterns)
-    # Multiples of the golden ratio fill the range evenly, which stratifies the split.
-    hashes[rows[order]] = patterns + ranks.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-    return hashes
 
 
 def map_column_names(batch: Batch) -> dict[str, str]:
@@ -131,7 +102,7 @@ def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
         cells[is_text] = np.fromiter(map(hash_text, spellings), np.uint64)[indexes[is_text]]
         is_present |= is_text
     cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
-    return np.asarray(_mix_bits(cells) * is_present)
+    return np.asarray(mix_bits(cells) * is_present)
 
 
 def hash_constants(batch: Batch, rule: SplitRule) -> Hashes:
@@ -147,7 +118,7 @@ def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
     names, totals = map_column_names(batch), hash_constants(batch, rule)
     for column in rule.columns:
         totals += hash_cells(batch, names[normalize_column_name(column)])
-    return _mix_bits(totals)
+    return mix_bits(totals)
 
 
 @lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.
@@ -159,7 +130,7 @@ def hash_text(text: str) -> int:
     return 0 if key in MISSING_SPELLINGS else xxh3_64_intdigest(key.encode())
 
 
-def _mix_bits(values: Hashes) -> Hashes:
+def mix_bits(values: Hashes) -> Hashes:
     """Apply the SplitMix64 finalizer in place."""
     for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
         values ^= values >> np.uint64(shift)

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from fedauc.data.identifiers import (
     MIN_DISTINCT_SHARE,
     create_identifier_sketches,
+    find_timestamp_column,
     hash_row_identifiers,
 )
 from fedauc.data.row_hashes import (
@@ -21,6 +22,7 @@ from fedauc.data.row_hashes import (
     Hashes,
     compute_tags,
     hash_cells,
+    hash_rows,
     hash_salted_key,
     hash_split_values,
     map_column_names,
@@ -32,6 +34,7 @@ from fedauc.data.split import (
     KEY_DIGEST_COUNT,
     ROW_DIGEST_COUNT,
     ClassSketch,
+    FrequentRowSketch,
     KeySketch,
     SplitRule,
     TableSketch,
@@ -78,13 +81,7 @@ def create_table_sketch(
     row_digests = whole_row_hashes % DIGEST_MODULUS
     identifiers = create_identifier_sketches(table, rule, row_digests, is_reference)
     columns = [identifier.column for identifier in identifiers]
-    step = len(row_digests) // DISTINCT_SAMPLE_ROW_COUNT + 1  # A column may be empty in old rows.
-    spread_rows = step * np.unique(row_digests[::step], return_index=True)[1]
-    groups = _group_correlated_columns(table, rule, spread_rows, np.arange(len(rule.columns) + 1))
-    fraud, legitimate = (
-        _sample_class(table, rule, whole_row_hashes, is_reference, is_fraud, columns, groups)
-        for is_fraud in (True, False)
-    )
+    fraud, legitimate = _sample_classes(table, rule, whole_row_hashes, is_reference, columns)
     numeric = {
         normalize_column_name(feature.column)
         for feature in table.spec.features
@@ -104,17 +101,46 @@ def create_table_sketch(
     for mask in (masks := _list_identifying_keys(cells, is_numeric)):
         fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
-    for mask in _merge_keys(masks, legitimate.cells, groups):
+    for mask in _merge_keys(masks, legitimate.cells, legitimate.groups):
         fraud_keys.append((mask, MAX_RECURRING_KEY_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     sketches = _add_keys(fraud, rule, fraud_keys), _add_keys(legitimate, rule, legitimate_keys)
     return TableSketch(tuple(item for item in sketches if item.digests), identifiers=identifiers)
 
 
+def create_frequent_row_sketch(
+    table: Holdout, rule: SplitRule, is_sampled: Mask, uses_ids: bool
+) -> FrequentRowSketch:
+    """`is_sampled` marks the divided reference rows. Rows with equal features may trade parts."""
+    columns = tuple(dict.fromkeys(table.spec.column_names))
+    hashed = set(map(normalize_column_name, rule.columns))
+    if not is_sampled.any() or hashed.issuperset(map(normalize_column_name, columns)):
+        return FrequentRowSketch(uses_ids)
+    timestamp_column = find_timestamp_column(table.batches[0], columns)
+    sketch = FrequentRowSketch(uses_ids, columns, timestamp_column)
+    hashes = np.concatenate([hash_rows(batch, sketch.get_rule()) for batch in table.batches])
+    identifiers = [timestamp_column] if timestamp_column else []
+    samples = _sample_classes(table, sketch.get_rule(), hashes, is_sampled, identifiers)
+    return replace(sketch, classes=tuple(item.sketch for item in samples if item.sketch.digests))
+
+
 def estimate_collision_rate(digests: Hashes) -> float:
     """Return Good and Turing's estimate that a unique digest recurs in as many new rows."""
     counts = np.unique(digests, return_counts=True)[1]
     return 2 * int((counts > 1).sum()) / max(int((counts == 1).sum()), 1)
+
+
+def _sample_classes(
+    table: Holdout, rule: SplitRule, hashes: Hashes, is_reference: Mask, identifiers: list[str]
+) -> list[_ClassSample]:
+    """Return the samples of the fraud rows and the legitimate rows. `hashes` are of whole rows."""
+    step = len(hashes) // DISTINCT_SAMPLE_ROW_COUNT + 1  # A column may be empty in old rows.
+    spread_rows = step * np.unique(hashes[::step] % DIGEST_MODULUS, return_index=True)[1]
+    groups = _group_correlated_columns(table, rule, spread_rows, np.arange(len(rule.columns) + 1))
+    return [
+        _sample_class(table, rule, hashes, is_reference, is_fraud, identifiers, groups)
+        for is_fraud in (True, False)
+    ]
 
 
 def _sample_class(

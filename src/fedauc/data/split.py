@@ -17,6 +17,7 @@ FULL_TABLE_COUNT, RECENT_TABLE_COUNT, MAX_TABLE_COUNT = 2, 32, 400
 ROW_DIGEST_COUNT, KEY_DIGEST_COUNT = 256, 64  # Per class.
 RECENT_DIGEST_COUNTS = 64, 32
 MIN_DIGEST_COUNT = 16
+UNUSED_ROW_HASH = 0  # Of a row that is in neither the reference nor the report.
 
 
 class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -27,7 +28,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_fraction: float
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # Replaces `constant_columns`, whose values a later table may change.
-    id_column: str | None = None  # See `separate_equal_rows`. A later table need not have it.
+    id_column: str | None = None  # See `divide_patterns`. A later table need not have it.
 
     def list_columns(self) -> list[str]:
         return [*self.columns, *self.constant_columns, *filter(None, [self.split_column])]
@@ -81,7 +82,7 @@ class ClassSketch(msgspec.Struct, frozen=True, array_like=True):
         return replace(_truncate_sketch(self, row_count), keys=tuple(k for k in keys if k.digests))
 
 
-_TaggedSketch = TypeVar("_TaggedSketch", KeySketch, ClassSketch)
+TaggedSketch = TypeVar("TaggedSketch", KeySketch, ClassSketch)
 
 
 class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
@@ -105,6 +106,28 @@ class IdentifierSketch(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, digests=digests, cell_bits=bits, minute_bits=minute_bits)
 
 
+class FrequentRowSketch(msgspec.Struct, frozen=True, array_like=True):
+    """How a rule with an `id_column` divided a table's patterns: see `divide_patterns`."""
+
+    uses_ids: bool
+    columns: tuple[str, ...] = ()  # All features, which tell the rows of a pattern apart.
+    timestamp_column: str | None = None  # The identifier of the tags in `classes`.
+    classes: tuple[ClassSketch, ...] = ()  # Of `columns` in the divided reference rows.
+    patterns: bytes = b""  # Digests whose lowest bit is 1 if the pattern is divided.
+    override_count: int = 0  # The first `patterns`, whose bit differs from their row count's.
+
+    def get_rule(self) -> SplitRule:
+        return SplitRule(self.columns, None, 0.0)
+
+    def list_columns(self) -> list[str]:
+        return [*self.columns, *filter(None, [self.timestamp_column])]
+
+    def truncate_digests(self, row_count: int, key_row_count: int) -> "FrequentRowSketch":
+        """A newer table has the `patterns` too."""
+        classes = tuple(item.truncate_digests(row_count, key_row_count) for item in self.classes)
+        return replace(self, classes=classes, patterns=b"", override_count=0)
+
+
 class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
     """Recognizes the rows of one table that trained the model or an ancestor."""
 
@@ -114,6 +137,7 @@ class TableSketch(msgspec.Struct, frozen=True, omit_defaults=True):
     sketches: tuple[Sketch, ...] = ()
     rule_indexes: tuple[int, ...] = ()  # Into `Split.rules`.
     identifiers: tuple[IdentifierSketch, ...] = ()
+    frequent_rows: FrequentRowSketch | None = None
 
     def is_recognizable(self) -> bool:
         digest_counts = [len(sketch.digests) // DIGEST_SIZE for sketch in self.classes]
@@ -148,10 +172,14 @@ class Split(msgspec.Struct, frozen=True):
         return columns + [name for sketch in sketches for name in sketch.columns]
 
     def list_identifier_columns(self) -> list[str]:
-        """Return the identifiers that no rule hashes. A later table need not have them."""
+        """Return the identifying columns that no rule hashes. A later table need not have them."""
         columns = {item.column for table in self.tables or () for item in table.identifiers}
         columns |= {rule.id_column for rule in self.rules if rule.id_column}
+        columns.update(*(item.list_columns() for item in self.list_frequent_row_sketches()))
         return sorted(columns.difference(*(rule.list_columns() for rule in self.rules)))
+
+    def list_frequent_row_sketches(self) -> list[FrequentRowSketch]:
+        return [table.frequent_rows for table in self.tables or () if table.frequent_rows]
 
 
 def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
@@ -163,14 +191,15 @@ def create_split(rule: SplitRule, tables: Iterable[TrainedTable]) -> Split:
             limits = RECENT_DIGEST_COUNTS if is_recent else (MIN_DIGEST_COUNT, 0)
             classes = tuple(item.truncate_digests(*limits) for item in classes)
             identifiers = [item.truncate_digests(*limits) for item in sketch.identifiers]
-            sketch = replace(sketch, identifiers=tuple(identifiers))
+            frequent_rows = sketch.frequent_rows and sketch.frequent_rows.truncate_digests(*limits)
+            sketch = replace(sketch, identifiers=tuple(identifiers), frequent_rows=frequent_rows)
         if is_recent or classes:
             indexes = tuple(rule_indexes.setdefault(item, len(rule_indexes)) for item in rules)
             sketches[replace(sketch, classes=classes, rule_indexes=indexes)] = None
     return Split(tuple(rule_indexes), tables=tuple(sketches))
 
 
-def _truncate_sketch(sketch: _TaggedSketch, row_count: int) -> _TaggedSketch:
+def _truncate_sketch(sketch: TaggedSketch, row_count: int) -> TaggedSketch:
     tags = tuple(item[: row_count * TAG_SIZE] for item in sketch.tags)
     return replace(sketch, digests=sketch.digests[: row_count * DIGEST_SIZE], tags=tags)
 

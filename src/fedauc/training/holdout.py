@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
 from fedauc.data.rows import Holdout
-from fedauc.data.split import mark_report_rows, resolve_reference_fraction
+from fedauc.data.split import UNUSED_ROW_HASH, mark_report_rows, resolve_reference_fraction
 from fedauc.data.threads import create_array_executor
 from fedauc.training.evaluator import HoldoutEvaluator as HoldoutEvaluator
 from fedauc.training.holdout_chunks import ClassRows as ClassRows
@@ -79,7 +79,7 @@ def _compute_masks(
     """Mark the report rows and the reference rows in `holdout`, followed by `separate`."""
     fraction = resolve_reference_fraction(fraction, separate is not None)
     is_report = compute_report_mask(holdout, fraction, separate is not None)
-    is_reference = ~is_report & (fraction > 0)
+    is_reference = ~is_report & (fraction > 0) & (holdout.row_hashes != UNUSED_ROW_HASH)
     if separate is None:
         return is_report, is_reference
     is_new = ~np.isin(separate.row_hashes, holdout.row_hashes[is_report])
