@@ -37,3 +37,12 @@ def test_reference_without_ids_trains_on_no_report_row(tmp_path, has_trigger):
         holdout = read_with_optional_numbers(tmp_path, TABLE, reference=path)
         shared_rows = collect_rows(holdout, Part.STEP) & collect_rows(holdout, Part.REPORT)
     assert len(shared_rows) == 0
+
+
+def test_ids_divide_rows_again_after_a_reference_without_them(tmp_path):
+    reference, spec = pa.concat_tables([create_table(77), TABLE]), None
+    for table in (drop_ids(create_table(77)), reference):
+        path = write_parquet(tmp_path / "reference.parquet", table)
+        holdout = read_with_optional_numbers(tmp_path, TABLE, reference=path, parent_spec=spec)
+        spec = holdout.spec
+    assert len(collect_rows(holdout, Part.STEP) & collect_rows(holdout, Part.REPORT)) == 0

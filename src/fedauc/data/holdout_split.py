@@ -69,6 +69,8 @@ def select_rule(fresh: SplitRule, splits: list[Split], column_names: Collection[
     keys = set(map(normalize_column_name, column_names))
     for rule in (rule for split in splits for rule in split.rules[:1]):
         if keys.issuperset(map(normalize_column_name, rule.columns + rule.constant_columns)):
+            if fresh.id_column and not rule.reference_fraction:  # It has selected no row.
+                rule = msgspec.structs.replace(rule, id_column=fresh.id_column)
             return msgspec.structs.replace(
                 rule, split_column=fresh.split_column, reference_fraction=fresh.reference_fraction
             )

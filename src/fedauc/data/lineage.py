@@ -20,6 +20,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.frequent_rows import Division, divide_patterns
 from fedauc.data.id_matches import (
     MIN_AGREEING_COLUMN_COUNT,
+    MIN_AGREEING_SHARE,
     MIN_Z_SCORE,
     IdMatches,
     count_remainders,
@@ -500,11 +501,8 @@ class RowTracer:
         if len(indexes) < MIN_CELL_MATCH_COUNT or len(agreeing_columns) < MIN_AGREEING_COLUMN_COUNT:
             return _Evidence(None)
         # IDs that restart with each export agree in the sorted columns, but not in timestamps.
-        may_restart = identifier.column in self._counter_columns or has_row_numbers(
-            self._identifiers[identifier.column]
-        )
         if (
-            may_restart
+            self._may_restart(identifier.column)
             and self._has_new_timestamps(table, identifier)
             and all(
                 is_sorted_column(cells[column], previous_cells[column], MIN_SORTED_SHARE)
@@ -513,6 +511,18 @@ class RowTracer:
         ):
             return _Evidence(None)
         return _Evidence(True, int(np.count_nonzero(~is_trained[rows[indexes]])) >= MIN_MATCH_COUNT)
+
+    def _may_restart(self, column: str) -> bool:
+        return column in self._counter_columns or has_row_numbers(self._identifiers[column])
+
+    def _has_same_timestamps(self, table: TrainedTable, id_share: float) -> bool:
+        """Return whether the sampled timestamps recur about as often as the IDs, in any rows."""
+        return any(
+            _estimate_recurring_share(item, self._identifier_digests[item.column])
+            > MIN_AGREEING_SHARE * id_share
+            for item in table.sketch.identifiers
+            if item.is_timestamp and item.column in self._identifier_digests
+        )
 
     def _has_new_timestamps(self, table: TrainedTable, identifier: IdentifierSketch) -> bool:
         """Return whether the sampled IDs that recur have other timestamps than in `table`."""
@@ -558,7 +568,12 @@ class RowTracer:
         is_split_column = identifier.column == table.rules[0].split_column
         is_agreeing = matches.mark_agreeing_columns(recurring_share)
         has_overlap = is_agreeing.sum() >= MIN_AGREEING_COLUMN_COUNT and (
-            is_stable or (is_agreeing & ~matches.is_sorted).any()
+            is_stable
+            or (is_agreeing & ~matches.is_sorted).any()
+            or (
+                (is_split_column or not self._may_restart(identifier.column))
+                and self._has_same_timestamps(table, recurring_share)
+            )
         )
         if not has_overlap and (is_trusted or is_split_column):
             has_overlap = matches.has_shared_rows(~matches.is_sorted)

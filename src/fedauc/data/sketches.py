@@ -5,6 +5,7 @@ records how often that happens among the table's own rows of that class.
 """
 
 from collections.abc import Iterator
+from copy import deepcopy
 from typing import NamedTuple
 
 import numpy as np
@@ -58,9 +59,25 @@ MAX_PUBLIC_KEY_PROBABILITY = 2.0**-56
 MAX_PUBLIC_ROW_PROBABILITY = 2.0**-48
 MAX_RANK_CORRELATION = 0.99  # Above this, one column may be computed from the other.
 MIN_CORRELATION_ROW_COUNT = 32  # In fewer common rows, two columns may be correlated by chance.
+MAX_SPARSE_SHARE = 0.25  # Of the rows in which another column has a number.
 MAX_COLLISION_RATIO = 4  # Of a key's equal pairs to those that independent columns would have.
 
 Mask = NDArray[np.bool_]
+
+
+class _ColumnGroups(NamedTuple):
+    """Monotonic functions and their inputs, by column of `_hash_sample`."""
+
+    indexes: NDArray[np.intp]
+    dense_indexes: NDArray[np.intp]  # Without the correlations that only sparse columns show.
+    is_sparse: Mask
+
+    def get_cell_groups(self, cells: Hashes) -> NDArray[np.intp]:
+        """Sparse columns link the others of their group only in the rows that have one of them."""
+        groups = self.dense_indexes[:, None].repeat(cells.shape[1], axis=1)
+        for group, hashes in zip(self.indexes[self.is_sparse], cells[self.is_sparse], strict=True):
+            groups[np.ix_(self.indexes == group, hashes != 0)] = group
+        return groups
 
 
 class _ClassSample(NamedTuple):
@@ -68,7 +85,7 @@ class _ClassSample(NamedTuple):
     cells: Hashes  # See `_hash_sample`.
     selected: NDArray[np.intp]  # The indexes in `cells` of the rows of `sketch.digests`.
     identifiers: list[Hashes]  # Of those rows, for each identifier column.
-    groups: NDArray[np.intp]  # See `_group_correlated_columns`.
+    groups: _ColumnGroups
 
     @property
     def scale(self) -> float:
@@ -101,7 +118,8 @@ def create_table_sketch(
     for mask in (masks := _list_identifying_keys(cells, is_numeric)):
         fraud_keys += [(mask, MAX_RECURRING_KEY_SHARE), (mask | is_discrete, 0.0)]
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
-    for mask in _merge_keys(masks, legitimate.cells, legitimate.groups):
+    groups = legitimate.groups.get_cell_groups(legitimate.cells)
+    for mask in _merge_keys(masks, legitimate.cells, groups):
         fraud_keys.append((mask, MAX_RECURRING_KEY_SHARE))
         legitimate_keys.append((mask, MAX_RECURRING_KEY_SHARE))
     sketches = _add_keys(fraud, rule, fraud_keys), _add_keys(legitimate, rule, legitimate_keys)
@@ -136,7 +154,9 @@ def _sample_classes(
     """Return the samples of the fraud rows and the legitimate rows. `hashes` are of whole rows."""
     step = len(hashes) // DISTINCT_SAMPLE_ROW_COUNT + 1  # A column may be empty in old rows.
     spread_rows = step * np.unique(hashes[::step] % DIGEST_MODULUS, return_index=True)[1]
-    groups = _group_correlated_columns(table, rule, spread_rows, np.arange(len(rule.columns) + 1))
+    indexes = np.arange(len(rule.columns) + 1)
+    groups = _ColumnGroups(indexes, indexes.copy(), np.zeros(len(indexes), np.bool_))
+    groups = _group_correlated_columns(table, rule, spread_rows, groups)
     return [
         _sample_class(table, rule, hashes, is_reference, is_fraud, identifiers, groups)
         for is_fraud in (True, False)
@@ -150,7 +170,7 @@ def _sample_class(
     is_reference: Mask,
     is_fraud: bool,
     identifier_columns: list[str],
-    groups: NDArray[np.intp],
+    groups: _ColumnGroups,
 ) -> _ClassSample:
     rows, row_digests = np.flatnonzero(table.labels == is_fraud), whole_row_hashes % DIGEST_MODULUS
     _, first_indexes, counts = np.unique(row_digests[rows], return_index=True, return_counts=True)
@@ -168,7 +188,8 @@ def _sample_class(
     hashes = whole_row_hashes[sample[selected]]
     identifiers = [hash_row_identifiers(table, sample[selected], c) for c in identifier_columns]
     tags = _encode_tags(hashes, identifiers)
-    row_probabilities = _combine_probabilities(probabilities[:, selected], groups)
+    cell_groups = groups.get_cell_groups(cells[:, selected])
+    row_probabilities = _combine_probabilities(probabilities[:, selected], cell_groups)
     public_mask = np.packbits(row_probabilities <= MAX_PUBLIC_ROW_PROBABILITY).tobytes()
     sketch = ClassSketch(
         is_fraud, len(counts), encode_digests(hashes), row_collision_rate, (), tags, public_mask
@@ -187,6 +208,7 @@ def _add_keys(
     """`masks` has the columns of each key, with `KeySketch.max_recurring_share`."""
     keys, rows = {}, sample.selected[:KEY_DIGEST_COUNT]
     cells = sample.cells[:, rows]
+    groups = sample.groups.get_cell_groups(cells)
     probabilities = np.array([_estimate_value_probabilities(item)[rows] for item in sample.cells])
     for mask, share in sorted(masks, key=lambda item: -item[1]):  # The lowest share counts.
         digests = (hashes := sample.cells[mask].sum(axis=0)) % DIGEST_MODULUS
@@ -195,9 +217,7 @@ def _add_keys(
         if collision_rate <= MAX_KEY_COLLISION_RATE:
             key = KeySketch(np.packbits(mask).tobytes(), b"", collision_rate, share)
             hashes, columns = hashes[rows], np.flatnonzero(mask[:-1])  # An ID may be known.
-            key_probabilities = _combine_probabilities(
-                probabilities[columns], sample.groups[columns]
-            )
+            key_probabilities = _combine_probabilities(probabilities[columns], groups[columns])
             is_public = key_probabilities <= MAX_PUBLIC_KEY_PROBABILITY
             if is_public.any():
                 key = replace(key, public_mask=np.packbits(is_public).tobytes())
@@ -224,11 +244,11 @@ def _hash_sample(
 
 
 def _group_correlated_columns(
-    table: Holdout, rule: SplitRule, rows: NDArray[np.intp], groups: NDArray[np.intp]
-) -> NDArray[np.intp]:
-    """Merge the `groups` of monotonic functions and their inputs, by column of `_hash_sample`."""
-    batches, groups = list(table.take_rows(np.sort(rows))), groups.copy()
-    ranks = np.zeros((len(groups), len(rows)))
+    table: Holdout, rule: SplitRule, rows: NDArray[np.intp], groups: _ColumnGroups
+) -> _ColumnGroups:
+    """Return a copy of `groups` in which the columns that are correlated in `rows` are merged."""
+    batches, groups = list(table.take_rows(np.sort(rows))), deepcopy(groups)
+    ranks = np.zeros((len(groups.indexes), len(rows)))
     for column_ranks, column in zip(ranks, map(normalize_column_name, rule.columns), strict=False):
         values = np.concatenate([b.parse_numbers(map_column_names(b)[column])[0] for b in batches])
         is_number = ~np.isnan(values)
@@ -242,18 +262,21 @@ def _group_correlated_columns(
     variances = counts * (ranks**2 @ is_present.T) - totals**2
     is_correlated = covariances**2 > MAX_RANK_CORRELATION**2 * variances * variances.T
     for first, second in np.argwhere(is_correlated & (counts >= MIN_CORRELATION_ROW_COUNT)):
-        groups[groups == groups[second]] = groups[first]
+        sparser, denser = sorted((first, second), key=counts.diagonal().__getitem__)
+        is_sparse = counts[sparser, sparser] < MAX_SPARSE_SHARE * counts[denser, denser]
+        groups.is_sparse[sparser] |= is_sparse
+        for indexes in [groups.indexes] if is_sparse else [groups.indexes, groups.dense_indexes]:
+            indexes[indexes == indexes[second]] = indexes[first]
     return groups
 
 
 def _combine_probabilities(
     probabilities: NDArray[np.float64], groups: NDArray[np.intp]
 ) -> NDArray[np.float64]:
-    """Return each row's probability from those of its cells, if the `groups` are independent."""
-    result = np.ones(probabilities.shape[1])
-    for group in np.unique(groups):
-        result *= probabilities[groups == group].min(axis=0)
-    return result
+    """Return each row's probability from those of its cells, if their `groups` are independent."""
+    minimums = np.ones((groups.max(initial=0) + 1, groups.shape[1]))
+    np.minimum.at(minimums, (groups, np.arange(groups.shape[1])), probabilities)
+    return np.asarray(minimums.prod(axis=0))
 
 
 def _estimate_value_probabilities(hashes: Hashes) -> NDArray[np.float64]:
