@@ -8,4 +8,6 @@
   `refine_rule` now adds a second rule without any change of settings, and one equal row makes `has_copies` true.
 - **Fix:** A burst no longer changes the rule, and only copies of fraud rows in `reference` store the inherited rules.
   After a real change of the rule, a moving window still inherits the old one (`tests/known_issues/test_inherited_rules.py`): its new rows trained under both.
+- **Failed attempt:** rows that only an inherited rule selects did not train, so a table stored only its own rule. With 200 rows per day, a window of 30 days
+  regained its report on day 30. One of 60 days did so on day 57, and measured 147, 105 and 48 trained rows on that day and the next two: the sketch misses a small overlap.
 - **Test:** two tests in `tests/data/test_daily_exports.py`.

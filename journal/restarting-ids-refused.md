@@ -18,3 +18,5 @@
   That now also holds for IDs from another round number than 1.
 - **Still open,** in `tests/known_issues/test_ids_from_one.py`: that cost, and new rows without timestamps. Neither has a fix: a table with the same IDs and sorted columns,
   and other values in all the rest, can be either a new sample or a recomputed one.
+  Proof: let A be the old table. Draw B with A's IDs and sorted columns, and independent other columns. One history exports new transactions as B; another recomputes A's rows to B.
+  The trainer gets the same A and B in both, and must accept the first and refuse the second. Only the labels of equal IDs make one history likelier, and late labels change those too.

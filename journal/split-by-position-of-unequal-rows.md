@@ -10,5 +10,7 @@
 - **Fix:** if a lineage's first job has optional features or mostly equal rows, its rule names the transaction ID, which replaces the position.
   Doing so for every rule moved equal rows in tables whose IDs were rewritten.
 - **Cost:** those rows are divided at random instead of evenly.
-- **Still open:** tables without a stable ID, lineages of 0.3.0, and patterns that cross 32 rows (`tests/known_issues/test_positional_split.py`).
+- **Still open:** tables without an ID, and lineages of 0.3.0 (`tests/known_issues/test_positional_split.py`). Without an ID, two rows of a pattern differ only in
+  their position, their label and their unhashed values. A moving window changes the first, late labels the second, and a backfill the third, so no division survives all three.
+  The [list of divided patterns](split-moves-with-ids.md) is not used without an ID: a burst with late labels would stay divided, with copies of one fraud row in both parts.
 - **Test:** `test_reordering_moves_no_row_if_the_hashed_columns_have_few_values`.

@@ -18,11 +18,11 @@
   A version number detects those tests' changes, except that of 15% of the rows in the only continuous column.
 - **Open:** with one row per card and the card as `split_column`, columns about the card can form a key, so recurring cards count as shared rows.
 
-Another independent model tester then found four cases on tables built for them. The second and third are open (`tests/known_issues/test_sparse_and_sorted_tables.py`).
+Another independent model tester then found four cases on tables built for them. `tests/data/test_sparse_and_sorted_tables.py` has the second and third.
 
 | Case | Cause | New with this fix |
 |---|---|---|
 | A member's file gave 34 to 36 fraud rows, if five functions of `amount` are filled almost only in fraud rows | Under 32 sampled rows have them, so they count as independent. [Fixed](fraud-only-columns-reveal-rows.md) | Yes |
-| A wide table's file misses a changed column | One sparse column equals 17 others where it is filled, so their groups merge | Yes |
-| In a table sorted by card, a file misses changed rows despite `split_column` | Sorted columns no longer confirm the ID | Yes |
+| A wide table's file misses a changed column | One sparse column equals 17 others where it is filled, so their groups merged. They now merge only in the rows that have the sparse column | Yes |
+| In a table sorted by card, a file misses changed rows despite `split_column` | Sorted columns no longer confirmed the ID. They now do if the timestamps recur too, and the ID is `split_column` or no counter | Yes |
 | A warm start fails on new rows, if IDs restart and each card has a fixed number of sorted rows | The match of cell bits trusted sorted columns; [fixed](time-sorted-sample-refused.md) | No, but 0.3.0 runs it |

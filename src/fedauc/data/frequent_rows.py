@@ -93,8 +93,9 @@ def _apply_earlier_patterns(
 def _hash_ids(patterns: Hashes, labels: NDArray[np.bool_], ids: Hashes) -> Hashes | None:
     """Return None if `ids` cannot divide both classes. Duplicate rows keep one hash."""
     hashes, is_missing = mix_bits(patterns + ids), ids == 0
-    if any(2 * is_missing[mask].sum() > mask.sum() for mask in (labels, ~labels)):
-        return None
+    for mask in (labels, ~labels):
+        if is_missing[mask].sum() > max(mask.sum() / 2, MAX_COPY_COUNT):
+            return None
     if len(np.unique_counts(hashes).counts) * MAX_COPY_COUNT < len(hashes):
         return None
     # A row may get its ID later, and another hash with it, so it must not train before.

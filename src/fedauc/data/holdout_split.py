@@ -247,7 +247,8 @@ def _describe_table(
 ) -> TrainedTable:
     sketch = create_table_sketch(holdout, rule, tracer.whole_row_hashes[rule], is_reference)
     if division := tracer.divisions.get(rule):
-        is_sampled = is_reference & division.is_divided
+        is_sampled = mark_reference_rows(division.row_hashes, rule.reference_fraction)
+        is_sampled &= is_reference & division.is_divided
         frequent = create_frequent_row_sketch(holdout, rule, is_sampled, division.uses_ids)
         patterns, override_count = list_patterns(division, tracer.earlier_patterns)
         if len(patterns):

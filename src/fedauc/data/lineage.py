@@ -343,24 +343,25 @@ class RowTracer:
         hashes = self._feature_hashes[frequent.get_rule()]
         rows = np.flatnonzero(division.is_divided & self._is_sketched[hashes % _FILTER_SIZE])
         hashes, times = hashes[rows], self._identifiers.get(frequent.timestamp_column or "")
-        class_count = 0
+        has_moved = {}  # By `is_fraud`, for the classes with enough digests.
         for sketch in frequent.classes:
             # IDs may be rewritten daily, and a few unhashed values do not justify daily refusals.
             if frequent.uses_ids == division.uses_ids:
                 sketch = reduce_digests(sketch)
             stored, digests = decode_digests(sketch.digests), hashes % DIGEST_MODULUS
+            is_usable = stored != 0
+            if times is not None:
+                stored += np.frombuffer(sketch.tags[0], "<u2") * DIGEST_MODULUS
+                digests += compute_tags(hashes, times[rows]) * DIGEST_MODULUS
             is_hidden = np.isin(stored, digests) & ~np.isin(stored, digests[is_trained[rows]])
-            rate = sketch.collision_rate * max(1, len(self._labels) / sketch.row_count)
-            if not _is_significant(is_hidden[stored != 0], rate, MIN_MATCH_COUNT):
-                continue
-            if times is None:  # Payments recur in one class only.
-                class_count += 1
-                continue
-            stored += np.frombuffer(sketch.tags[0], "<u2") * DIGEST_MODULUS
-            digests += compute_tags(hashes, times[rows]) * DIGEST_MODULUS
-            if np.isin(stored[is_hidden], digests).sum() >= MIN_MATCH_COUNT:
-                return True
-        return class_count == 2
+            rate = sketch.collision_rate * max(
+                1, (self._labels == sketch.is_fraud).sum() / sketch.row_count
+            )
+            is_significant = _is_significant(is_hidden[is_usable], rate, MIN_MATCH_COUNT)
+            if is_significant or is_usable.sum() >= MIN_DIGEST_COUNT:
+                has_moved[sketch.is_fraud] = is_significant
+        # Without timestamps, matches in one class alone may be recurring payments.
+        return len(has_moved) >= (2 if times is None else 1) and all(has_moved.values())
 
     def _apply_rules(self, table: TrainedTable) -> Mask:
         is_selected, groups = np.zeros_like(self._labels), table.sketch.reference_groups
