@@ -21,3 +21,7 @@
   - Rewritten IDs are missed if the rows have under about four continuous columns. Detection is possible, but would fail every daily warm start of such an export, which 0.3.0 ran.
   - A model file misses patterns that cross 32 rows after its job. The whole list would reveal patterns of five rows by enumeration.
   - An undivided pattern is divided once it has a sixteenth of a table.
+
+In one run of 820 seeded histories of seven jobs, many with changed IDs, 553 jobs measured trained rows, against 797 before. 140 were refused or not compared,
+against 119, and none of them had been measured correctly before. Six histories that already measured trained rows now measure more, because their reports
+are [no longer halved](reference-job-changes-lineage.md). One job of a seventh measures 17 instead of 14.
