@@ -8,7 +8,7 @@ member sent the same bytes again, and they were `accepted`. An honest member nev
 **Cause.** `MAX_FAILED_CHECKS` counts per epoch, and a payload on the helper's route does not depend on the epoch's key.
 
 **Fix.** The key tag includes the helper's key, and is part of the payload that a receipt's digest covers. So that payload is
-`malformed` in every other epoch. This holds on the leader's route too, where a weak X25519 key gave the same masks in all epochs.
+refused in every other epoch. This holds on the leader's route too, where a weak X25519 key gave the same masks in all epochs.
 
 **Cost.** It changes the unreleased member protocol 4.
 

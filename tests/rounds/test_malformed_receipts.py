@@ -38,8 +38,8 @@ def test_malformed_payload_is_not_accepted_in_the_next_epoch():
     send_payloads(*valid_payloads)
     system.send_updates(other_indexes)
     digest = compute_payload_digest(valid_payloads[0])
-    statuses = {receipt.status for receipt in member.receipts if receipt.digest == digest}
-    assert statuses == {"malformed"}
+    statuses = [receipt.status for receipt in member.receipts if receipt.digest == digest]
+    assert statuses == ["malformed", "expired"]
 
 
 @pytest.mark.parametrize("hidden_size", [1, 4, 20, 1023, 1024])

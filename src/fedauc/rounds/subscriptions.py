@@ -39,6 +39,7 @@ from fedauc.rounds.worker_messages import (
     WorkerMessage,
 )
 from fedauc.training.interface import Engine
+from fedauc.training.masked_payload import KeyTagError
 from fedauc.training.payload import MalformedUpdateError
 
 
@@ -160,7 +161,8 @@ class Subscriptions:
                 shard.offer_update(member_index, update, key.public_key)
             except MalformedUpdateError as error:
                 shard.report_refusal(link.name, str(error))
-                self._send_reply(link, _create_receipt(update, "malformed", str(error)))
+                if not isinstance(error, KeyTagError):  # A newer leader may accept that payload.
+                    self._send_reply(link, _create_receipt(update, "malformed", str(error)))
         shard.report_arrivals()
 
     def refuse_update(self, message: RefuseUpdate) -> None:

@@ -117,6 +117,10 @@ class LeaderPayload:
     share: UpdateShare
 
 
+class KeyTagError(MalformedUpdateError):
+    """The payload may be valid in an epoch that this process does not know."""
+
+
 def admit_leader_payload(
     payload: bytes, version: int, encoded_length: int, helper_key: bytes
 ) -> LeaderPayload:
@@ -133,7 +137,7 @@ def admit_leader_payload(
     else:
         _require_size(payload, end)
         if (stream := MaskStream(key)).compute_key_tag(helper_key) != key_tag:
-            raise MalformedUpdateError("the payload's key_tag is of another key or epoch")
+            raise KeyTagError("the payload's key_tag is of another key or epoch")
         share = MaskShare(kinds, stream, version, encoded_length)
     for count in code_counts:
         admit_score_codes(np.frombuffer(payload, np.int16, count, offset))

@@ -10,7 +10,6 @@ from fedauc.training.masked_payload import Masker
 from tests.rounds.harness import System
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its worker has an outdated key")
 def test_deposed_leader_does_not_answer_an_accepted_update_with_malformed():
     system, old_messages = System(), []
     member, old_ingest = system.members[1], system.ingests[0]
