@@ -280,6 +280,7 @@ class Coordinator:
 
     def _close_leader(self) -> None:
         if self._leader:
+            self._epochs.quorum_seconds = self._leader.participation.get_quorum_seconds()
             self._leader.close()
         self._leader = None
 
@@ -315,6 +316,8 @@ class Coordinator:
         state = self.state
         self._workers.send_roster_and_job()
         if state.applied_index >= self._barrier_index:
+            if self.serving_term != self._elected_term:
+                self._workers.start_term()
             self.serving_term = self._elected_term
             if self.serving_term and (serials := self._workers.uncommitted_serials):
                 self.propose_record(CertificatesRevoked(sorted(serials)))
@@ -359,6 +362,8 @@ class Coordinator:
             self._workers.stage_updates,
             self._prepare_review,
         )
+        times = self._workers.get_disconnect_time, self._epochs.quorum_seconds
+        leader.participation.restore_times(*times)
         leader.participation.add_subscribers(self._workers.list_subscribers())
         return leader
 

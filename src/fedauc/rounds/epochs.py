@@ -52,6 +52,7 @@ class Epochs:
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self.key_message: SetHelperKey | None = None  # Once the workers have it.
+        self.quorum_seconds = math.inf  # Of the newest round of an earlier epoch.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id

@@ -1,7 +1,7 @@
 """Which of a job's members are connected, have declined or have reported, and whom to wait for."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -46,6 +46,17 @@ class ParticipationTracker:
             self._timer.record_rows_loaded(update.member_index, now)
         # A previous leader may have deferred some models.
         environment.broadcast_message(SendDeferredModels())
+
+    def restore_times(
+        self, get_disconnect_time: Callable[[str], float], quorum_seconds: float
+    ) -> None:
+        """Continue the waits of earlier epochs. `quorum_seconds` is from `get_quorum_seconds`."""
+        self._timer.newest_quorum_seconds = quorum_seconds
+        for name, member_index in self._job.members.items():
+            self._timer.record_disconnection(member_index, get_disconnect_time(name))
+
+    def get_quorum_seconds(self) -> float:
+        return self._timer.newest_quorum_seconds
 
     def update_members(self) -> None:
         active_members, members = self._state.list_active_members(), self._job.members

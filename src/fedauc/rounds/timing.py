@@ -8,7 +8,7 @@ An update counts only in the round of its base version, and the trainer selects 
   negligible tail, the round lasts only a little longer.
 - A *waiting round* gives each member `slow_member_timeout_seconds` for its model. At the start of a
   job it also waits for members to connect and to read their files. A member has
-  `connect_timeout_seconds` to return after its disconnection or an epoch's start, but never more
+  `connect_timeout_seconds` to return after its disconnection or an election, but never more
   time than it could gain by reconnecting.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
@@ -70,7 +70,7 @@ class MemberTimes:
     def __init__(self, member_count: int) -> None:
         self.states = np.full(member_count, MemberState.NEW, np.int8)
         self.model_times = np.zeros(member_count)
-        self.disconnect_times = np.zeros(member_count)  # At least the start of the epoch.
+        self.disconnect_times = np.full(member_count, -math.inf)
         self.delay_counts = np.zeros(member_count, np.int64)  # Of the answers that were timed.
         self.usual_delays = np.zeros(member_count)
         self._last_delays = np.zeros(member_count)
@@ -168,10 +168,9 @@ class RoundTimer:
         self.is_deferred = np.zeros(member_count, np.bool_)  # Does not receive the round's model.
         self._timeouts, self._quorum = create_timeouts(spec, job_start_time), quorum
         self._times = MemberTimes(member_count)
-        self._times.disconnect_times[:] = now
         self._has_connected = np.zeros(member_count, np.bool_)
         self._progress = RoundProgress(now, False)
-        self._previous_quorum_seconds = math.inf
+        self.newest_quorum_seconds = math.inf  # Of the newest round that has had a quorum.
         self._delays: list[Seconds] = []  # Of each member's first answer in the open round.
         self._has_answered = np.zeros(member_count, np.bool_)
         self._prompt_seconds = self._timeouts.straggler_seconds  # What the last round allowed.
@@ -188,7 +187,6 @@ class RoundTimer:
         self.is_deferred = (delays > self._prompt_seconds) & is_connected & (not is_waiting_round)
 
     def open_round(self, is_waiting_round: bool, now: float) -> None:
-        self._previous_quorum_seconds = self._progress.quorum_seconds
         self._progress, self._delays = RoundProgress(now, is_waiting_round), []
         self._has_answered[:] = False
         self._send_models(~self.is_deferred, now)
@@ -246,8 +244,9 @@ class RoundTimer:
         self._progress.quorum_seconds = now - self._progress.open_time
         if (delays := np.concatenate([[], *self._delays])).size:
             # An outage must not double itself. Unlike a slow link, it delays only one round.
-            max_seconds = max(self._previous_quorum_seconds, self._timeouts.slow_member_seconds)
+            max_seconds = max(self.newest_quorum_seconds, self._timeouts.slow_member_seconds)
             self._progress.expected_gap_seconds = min(float(np.median(delays)), max_seconds)
+        self.newest_quorum_seconds = self._progress.quorum_seconds
 
     def _send_models(self, is_recipient: Mask, now: float) -> None:
         is_free = np.isin(self._times.states, [MemberState.NEW, MemberState.IDLE])

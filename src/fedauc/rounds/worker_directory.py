@@ -3,7 +3,8 @@
 A worker host counts as one worker. It holds no held-out rows, and names no host to its members.
 """
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -61,11 +62,15 @@ class WorkerDirectory:
         self._staged: list[UpdateRecord] | None = None  # Set while every worker holds them.
         self._promoted: PromotedModel | None = None
         self._declines: dict[str, Decline | None] = {}  # From each member's newest `Presence`.
+        self._disconnect_times: dict[str, float] = {}  # By member name, in this term.
+        self._default_disconnect_time = -math.inf
+        self._election_count = 0  # In the log, since the newest version or start of a job.
         self._known_serials: frozenset[int] = frozenset()
         self.uncommitted_serials: frozenset[int] = frozenset()  # Revoked, but not in the state.
 
     def add_worker(self, worker_index: int) -> None:
         """Register a process without state. It replaces any earlier one of that index."""
+        self._record_disconnections(self._workers[worker_index].subscribers)
         self._workers[worker_index] = _Worker()
         self._announce_hosts()
 
@@ -75,6 +80,7 @@ class WorkerDirectory:
         self._announce_hosts()
 
     def remove_host(self, worker_index: int) -> None:
+        self._record_disconnections(self._workers[worker_index].subscribers)
         del self._workers[worker_index], self._environment.host_sizes[worker_index]
         self._announce_hosts()
 
@@ -95,6 +101,15 @@ class WorkerDirectory:
             subscribers[message.name], self._declines[message.name] = None, message.decline
         else:
             subscribers.pop(message.name, None)
+            self._record_disconnections([message.name])
+
+    def get_disconnect_time(self, name: str) -> float:
+        return self._disconnect_times.get(name, self._default_disconnect_time)
+
+    def start_term(self) -> None:
+        """Only a round's first election restarts the wait for members, so that the wait ends."""
+        self._disconnect_times, now = {}, self._environment.get_monotonic_time()
+        self._default_disconnect_time = now if self._election_count <= 1 else -math.inf
 
     def create_read_callback(self, worker_index: int, read_id: int) -> Callable[[], None]:
         worker = self._workers[worker_index]
@@ -113,6 +128,9 @@ class WorkerDirectory:
             worker.term, worker.subscribers = 0, {}
 
     def observe_record(self, record: DecodedRecord | None, is_serving: bool) -> None:
+        self._election_count += record is None
+        if isinstance(record, JobStarted | VersionCommitted):
+            self._election_count = 0
         if isinstance(record, MembersEnrolled | CertificatesRevoked):
             self.invalidate_roster()
         elif is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
@@ -178,6 +196,9 @@ class WorkerDirectory:
         self.uncommitted_serials = self._known_serials - self._state.revoked_serials
         for worker in self._workers.values():
             worker.has_roster = False
+
+    def _record_disconnections(self, names: Iterable[str]) -> None:
+        self._disconnect_times |= dict.fromkeys(names, self._environment.get_monotonic_time())
 
     def _send_roster(self) -> None:
         state, workers = self._state, self._workers
