@@ -211,6 +211,7 @@ class MemberHost:
         update = self._compute_update(assignment, model)
         self._encoded_length = update.gradients.shape[1]
         self.session.submit_update(model, update)
+        self._start_task()  # The round may have been repeated since the computation.
 
 
 def _damage_mask(update: Update, encoded_length: int) -> Update:

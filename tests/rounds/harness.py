@@ -139,13 +139,13 @@ class ManualMember:
             self.session.handle_message(0, message)
 
     def compute_update(self, model=None):
-        model = model or self.session.model
+        model = model or self.session.get_epoch_model()
         trainer = create_local_trainer(self.session.assignment.plan, self.rows, noise_seed=0)
         return trainer.compute_update(model.broadcast, model.version)
 
     def create_update(self, model=None):
         """Return an update under a new mask key, without the session."""
-        model, key = model or self.session.model, self.helper_key
+        model, key = model or self.session.get_epoch_model(), self.helper_key
         payload = Masker(key.public_key, self.index, self.system.draw_secret).mask_for_leader(
             self.compute_update(model), model.version, model.gradient_norms
         )

@@ -79,9 +79,13 @@ class Job:
         snapshot, generator = self.snapshots[self.version], np.random.default_rng(self.version)
         epoch = InProcessEpoch(self.plan, self.version)
         self.trace = epoch.run_round(self.trainer, self.version, snapshot, updates, generator)
-        self.version += 1
-        self.snapshots[self.version] = self.trainer.create_snapshot(self.trace.step)
-        return self.snapshots[self.version]
+        result = self.trainer.create_snapshot(self.trace.step)
+        if result.is_repeated:
+            self.snapshots[self.version] = replace(result, pool_entries=snapshot.pool_entries)
+        else:
+            self.version += 1
+            self.snapshots[self.version] = result
+        return result
 
     def run_round(self):
         return self.apply_updates(self.compute_updates())

@@ -12,7 +12,7 @@ from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import JobAborted, MembersReported, VersionRecord
+from fedauc.rounds.records import JobAborted, MembersReported, RoundRepeated, VersionRecord
 from fedauc.rounds.state import ReplicatedState
 
 CACHED_JOB_COUNT = 4
@@ -37,6 +37,8 @@ class _JobReader:
         self.index += 1
         if isinstance(record, MembersReported):
             self.outcomes.add_reports(record)
+        elif isinstance(record, RoundRepeated):
+            self.outcomes.add_repetition(record)
         elif isinstance(record, JobAborted):
             self.outcomes.add_abort(record)
         elif isinstance(record, VersionRecord):

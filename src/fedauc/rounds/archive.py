@@ -23,6 +23,7 @@ from fedauc.rounds.records import (
     JobDescription,
     JobStarted,
     RecordError,
+    RoundRepeated,
     VersionCommitted,
     VersionRecord,
     compute_digest,
@@ -101,6 +102,8 @@ class Archive:
         if self._cached_snapshot and self._cached_snapshot[0] == index:
             return self._cached_snapshot[1]
         record = self.read_record(index)
+        if isinstance(record, RoundRepeated):
+            record = record.attempt
         if not isinstance(record, JobStarted | VersionCommitted):
             raise RecordError(f"entry {index} holds no snapshot")
         return record.snapshot

@@ -29,6 +29,7 @@ from fedauc.rounds.records import (
     JobStarted,
     MembersEnrolled,
     Record,
+    RoundRepeated,
     VersionCommitted,
     compute_digest,
     decode_record,
@@ -305,6 +306,8 @@ class Coordinator:
         is_idle = self.state.get_running_job() is None
         if is_idle and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._roles.end_job(record.job_id)
+        if isinstance(record, RoundRepeated) and self._leader:
+            self._stop_rounds()
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(self.state.applied_index, record.snapshot)
             self._committed_version = record
@@ -345,6 +348,8 @@ class Coordinator:
     def _start_epoch(self, job_id: int) -> None:
         if self._epochs.job_id != job_id:
             self._epochs = Epochs(self._environment, job_id)
+        index = self.state.repetition_index if self.state.get_running_job() else 0
+        self._epochs.repeated_model = self._workers.create_model(index) if index else None
         self._epochs.start_epoch((self.serving_term, next(self._round_ids)))
         self._is_epoch_unused = True
 

@@ -11,7 +11,7 @@ import logging
 import math
 from dataclasses import dataclass
 
-from fedauc.protocol.member_messages import HelperKey
+from fedauc.protocol.member_messages import HelperKey, RoundModel
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequest
 from fedauc.rounds.worker_messages import SetHelperKey
@@ -52,6 +52,7 @@ class Epochs:
         self.is_broken = False
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self.key_message: SetHelperKey | None = None  # Once the workers have it.
+        self.repeated_model: RoundModel | None = None  # The caller sets it before `start_epoch`.
         self.quorum_seconds = math.inf  # Of the newest round of an earlier epoch.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
@@ -166,7 +167,9 @@ class Epochs:
         lowest_rank = min((peer.rank for peer in live_peers.values()), default=None)
         for peer_id, peer in live_peers.items():
             if peer.pong and peer.rank == lowest_rank:
-                key = HelperKey(self.job_id, peer.pong.public_key, peer.pong.signature)
+                key = HelperKey(
+                    self.job_id, peer.pong.public_key, peer.pong.signature, self.repeated_model
+                )
                 self.helper_id, self.key_message = peer_id, SetHelperKey(key)
                 self._send_pings()
                 self._environment.broadcast_message(self.key_message)

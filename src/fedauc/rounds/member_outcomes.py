@@ -14,6 +14,7 @@ from fedauc.rounds.records import (
     JobAborted,
     JobDescription,
     MembersReported,
+    RoundRepeated,
     VersionRecord,
 )
 
@@ -29,6 +30,7 @@ class _MemberHistory:
     update_count: int = 0
     kept_update_count: int = 0  # Those up to the version whose weights the job ends with.
     last_version: int = 0  # The newest version with an update of this member.
+    exclusion_version: int = 0  # The newest version at the time of its newest exclusion.
     findings: dict[str, ScreeningFinding] = field(default_factory=dict)  # By action.
 
     @property
@@ -82,14 +84,25 @@ class MemberOutcomes:
             self._kept_version = self._first_version - 1
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
         self._weight_sums[[update.member_index for update in record.updates]] += coefficients
-        for findings in (snapshot.findings, record.refusals):
+        self._add_findings(record, version)
+
+    def add_repetition(self, record: RoundRepeated) -> None:
+        self._is_waiting_round = record.attempt.snapshot.is_waiting_round
+        self._add_findings(record.attempt, record.attempt.version - 1)
+
+    def _add_findings(self, record: VersionRecord, newest_version: int) -> None:
+        version = record.version
+        for findings in (record.snapshot.findings, record.refusals):
             for finding in findings:
-                by_action = self._members[finding.member_index].findings
-                first = ScreeningFinding(finding.action, finding.reason, version, version, 0)
-                known = by_action.get(finding.action, first)
-                by_action[finding.action] = msgspec.structs.replace(
-                    known, last_version=version, version_count=known.version_count + 1
+                member = self._members[finding.member_index]
+                first = ScreeningFinding(finding.action, finding.reason, version, version, 1)
+                known = member.findings.get(finding.action, first)
+                version_count = known.version_count + (version > known.last_version)
+                member.findings[finding.action] = msgspec.structs.replace(
+                    known, last_version=version, version_count=version_count
                 )
+                if finding.action == "excluded":
+                    member.exclusion_version = newest_version
 
     def add_abort(self, record: JobAborted) -> None:
         self._overdue_members = set(record.missing_members)
@@ -134,7 +147,7 @@ class MemberOutcomes:
         if member.decline_reason is not None:
             return "declined", member.decline_reason
         exclusion = member.findings.get("excluded")
-        if exclusion and exclusion.last_version >= member.last_version:
+        if exclusion and member.exclusion_version >= member.last_version:
             return (
                 "excluded",
                 f"was excluded in version {exclusion.first_version}: {exclusion.reason}",

@@ -140,6 +140,15 @@ class VersionCommitted(_VersionHeader, frozen=True, kw_only=True):
     snapshot: Snapshot
 
 
+class RoundRepeated(BaseRecord, frozen=True):
+    """A short job's sum stayed closed, so a new epoch runs the round again from this snapshot.
+
+    `attempt` is no version: its updates are not accepted, and its scores do not enter the pool.
+    """
+
+    attempt: VersionCommitted
+
+
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
     """A `VersionCommitted` of an earlier format, without its training state."""
 
@@ -164,6 +173,7 @@ Record = (
     | JobStarted
     | UpdatesAccepted
     | VersionCommitted
+    | RoundRepeated
     | JobAborted
     | MembersReported
     | VersionPromoted

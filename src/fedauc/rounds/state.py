@@ -26,6 +26,7 @@ from fedauc.rounds.records import (
     MembersEnrolled,
     MembersReported,
     RecordError,
+    RoundRepeated,
     UpdateRecord,
     VersionCommitted,
     VersionPromoted,
@@ -59,6 +60,7 @@ class ReplicatedState(msgspec.Struct):
     digest: bytes = GENESIS_DIGEST
     parent_digest: bytes = GENESIS_DIGEST
     snapshot_index: int = 0  # The log index of the newest snapshot.
+    repetition_index: int = 0  # That of the newest `RoundRepeated` after it, or 0.
     pool_indexes: dict[int, int] = {}  # The log index of each version in its pool.
 
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
@@ -128,6 +130,10 @@ class ReplicatedState(msgspec.Struct):
                 self._add_manual_promotion(record)
             case VersionCommitted() | ArchivedVersion():
                 self._add_version(record, compute_digest(entry))
+            case RoundRepeated():
+                self._require_running_job(record.attempt.job_id)
+                self.repetition_index = self.applied_index
+                self._update_job()
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
@@ -183,7 +189,7 @@ class ReplicatedState(msgspec.Struct):
         self.members_with_new_data, self.report_indexes = set(), []
         self.chunk_indexes = dict(record.chunk_indexes) if isinstance(record, JobStarted) else {}
         self.snapshot_index = self.applied_index
-        self.pool_indexes = {}
+        self.pool_indexes, self.repetition_index = {}, 0
 
     def _add_version(self, record: VersionRecord, digest: bytes) -> None:
         if (record.version, record.parent_digest) != (self.version + 1, self.digest):
@@ -195,18 +201,14 @@ class ReplicatedState(msgspec.Struct):
         self.accepted.update({update.member_index: update for update in record.updates})
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         self.version_index = self.snapshot_index = self.applied_index
+        self.repetition_index = 0
         if isinstance(record, VersionCommitted):
             self.pool_indexes[record.version] = self.applied_index
             self.pool_indexes = {
                 version: self.pool_indexes[version] for version in record.snapshot.pool_versions
             }
-        job = self.jobs[-1]
         self._update_job(
             last_version=record.version,
-            # A repeated round extends the job.
-            round_count=max(
-                job.round_count, record.version - job.start_version + (not record.snapshot.is_final)
-            ),
             advanced_at=record.created_at,
             holdout_auc=record.metrics.auc,
             is_new_data_expected=2 * len(self.members_with_new_data) > record.member_count,

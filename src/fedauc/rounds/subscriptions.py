@@ -97,8 +97,8 @@ class Subscriptions:
             )
         self._serve_link(link)
         # The key follows the receipt, so that the member does not repeat an answered update.
-        if isinstance(message, Subscribe) and self._helper_key:
-            link.send(self._helper_key)
+        if isinstance(message, Subscribe):
+            self._send_key(link)
 
     def announce_job(self, job: AnnounceJob) -> None:
         for link in [link for link in self.links.values() if link.name in job.members]:
@@ -119,7 +119,7 @@ class Subscriptions:
             link.message_allowance = MESSAGES_PER_MODEL
             if link.update:
                 self.working_links.add(link)
-            link.send(key)
+            self._send_key(link)
 
     def stage_updates(self, updates: list[UpdateRecord]) -> None:
         self._staged = {update.member_index: update for update in updates}
@@ -172,8 +172,15 @@ class Subscriptions:
 
     def request_uploads(self, names: list[str]) -> None:
         for name in names:
-            if (link := self.links.get(name)) and link.update and self._helper_key:
-                link.send(self._helper_key)
+            if (link := self.links.get(name)) and link.update:
+                self._send_key(link)
+
+    def _send_key(self, link: MemberLink) -> None:
+        key, shard = self._helper_key, self._get_shard()
+        if key and key.repeated_model and (shard is None or _get_member_index(shard, link) is None):
+            key = msgspec.structs.replace(key, repeated_model=None)  # Only for the job's members.
+        if key:
+            link.send(key)
 
     def _add_subscriber(self, link: MemberLink, message: Subscribe) -> None:
         self.links[link.name] = link

@@ -250,15 +250,15 @@ class WorkerDirectory:
         self, accepted: list[UpdateRecord] | None, leader: JobLeader | None
     ) -> Publish:
         deferred_members = leader.participation.list_deferred_members() if leader else set()
-        return Publish(self._create_model(), accepted, deferred_members)
+        return Publish(self.create_model(self._state.snapshot_index), accepted, deferred_members)
 
-    def _create_model(self) -> RoundModel | None:
+    def create_model(self, snapshot_index: int) -> RoundModel | None:
         state = self._state
         if not state.is_newest_job_loadable():
             return None
         job, snapshot = state.jobs[-1], None
         if state.get_running_job():
-            snapshot = self._archive.read_snapshot(state.snapshot_index)
+            snapshot = self._archive.read_snapshot(snapshot_index)
         return RoundModel(
             job.job_id,
             state.version,

@@ -217,7 +217,14 @@ class SimulatedMember(Member):
             self._is_answer_scheduled = True
             gate.call_when_open(model.version, self._enqueue_answer)
             return None
-        return self.compute_update()
+        if (submit_update := self.compute_update()) is None:
+            return None
+
+        def submit_and_continue() -> None:
+            submit_update()
+            self.answer_model()  # The round may have been repeated since the computation.
+
+        return submit_and_continue
 
     def _apply_faults(self, message: MemberMessage) -> list[MemberMessage]:
         now, deadlines = time.monotonic(), self._supervisor.fault_deadlines

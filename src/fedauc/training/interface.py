@@ -95,6 +95,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     multipliers: bytes = b""  # uint8 [update_count]: screening's weight of each update, in 16ths.
     validation: Validation | None = None  # None if the job has too few validation rows.
     suspects: list[int] = []  # The indexes of the members that this version made suspects.
+    is_repeated: bool = False  # If True, it replaces its parent's snapshot, and is no new version.
 
 
 class LocalTrainer(Protocol):

@@ -21,6 +21,7 @@ from fedauc.simulation.checker.records import (
     JobSpec,
     JobStarted,
     MembersEnrolled,
+    RoundRepeated,
     Snapshot,
     Update,
     VersionCommitted,
@@ -51,6 +52,7 @@ class _Job:
     class_weights: ClassWeights
     payload_checker: PayloadChecker
     active_members: set[int] = field(default_factory=set)  # Those that are not revoked.
+    discarded_updates: set[Update] = field(default_factory=set)  # Of the repeated rounds.
     last_base_versions: dict[int, int] = field(default_factory=dict)
 
 
@@ -90,11 +92,13 @@ class LogChecker:
             case VersionCommitted() if job and record.job_id == self._job_id:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
                 self.promotions.add_version(self._index, record, job.spec, job.start_index)
+            case RoundRepeated() if job and record.attempt.job_id == self._job_id:
+                self._check_round(job, record.attempt, is_repeated=True)
             case VersionPromoted():
                 self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:
                 self._publish_model(None)
-            case VersionCommitted() | JobAborted():
+            case VersionCommitted() | RoundRepeated() | JobAborted():
                 detail = f"{type(record).__name__} does not belong to a running job"
                 self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
 
@@ -145,12 +149,20 @@ class LogChecker:
                 self._violations.add_violation("update-age", f"entry {self._index}: {detail}")
         return sent_updates
 
-    def _check_version(self, job: _Job, record: VersionCommitted, digest: bytes) -> None:
+    def _check_round(
+        self, job: _Job, record: VersionCommitted, is_repeated: bool
+    ) -> list[SentUpdate]:
         if (record.version, record.parent_digest) != (self._version + 1, self._digest):
             detail = f"version {record.version} is not the child of version {self._version}"
             self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
         sent_updates = self._match_updates(job, record.updates)
-        self._check_update_ids(job, record)
+        if not job.discarded_updates.isdisjoint(record.updates):
+            detail = f"version {record.version} has an update of a repeated round"
+            self._violations.add_violation("at-most-once", detail)
+        if is_repeated:
+            job.discarded_updates.update(record.updates)
+        else:
+            self._check_update_ids(job, record)
         self._check_numbers(record)
         self._check_roles(record, sent_updates)
         if len(sent_updates) == len(record.updates):
@@ -158,8 +170,11 @@ class LogChecker:
             self._check_quorum(job, record)
             if self._read_payload:
                 payloads = _read_payloads(self._read_payload, record.updates, sent_updates)
-                job.payload_checker.check_version(record, job.class_weights, payloads)
+                job.payload_checker.check_version(record, job.class_weights, payloads, is_repeated)
+        return sent_updates
 
+    def _check_version(self, job: _Job, record: VersionCommitted, digest: bytes) -> None:
+        sent_updates = self._check_round(job, record, is_repeated=False)
         self._version, self._digest = record.version, digest
         last_send_time = max([sent.first_send_time for sent in sent_updates], default=-math.inf)
         self.versions[record.version] = Version(

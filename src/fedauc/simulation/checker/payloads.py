@@ -66,6 +66,7 @@ class PayloadChecker:
         record: VersionCommitted,
         member_weights: ClassWeights,
         sent: Iterable[tuple[bytes, bytes, bytes]],
+        is_repeated: bool = False,
     ) -> None:
         """`sent` has each update's two payloads and mask key."""
         encoded_length = len(record.snapshot.aggregate) // 8
@@ -90,7 +91,8 @@ class PayloadChecker:
             )
             weights = self._check_levels(record, payloads, class_weights, batch_sizes, is_dominated)
             self._check_aggregate(record, payloads, weights, batch_sizes)
-            self._check_pool_entries(record, payloads)
+            if not is_repeated:
+                self._check_pool_entries(record, payloads)
         except (ValueError, struct.error) as error:
             self._add_violation("aggregate", record, f"is malformed: {error}")
         self._gradient_norms = record.snapshot.gradient_norms

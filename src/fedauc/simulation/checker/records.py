@@ -129,6 +129,10 @@ class VersionCommitted(BaseRecord):
     promotion: Promotion | None
 
 
+class RoundRepeated(BaseRecord):
+    attempt: VersionCommitted
+
+
 class JobAborted(BaseRecord):
     job_id: int
 
@@ -139,6 +143,7 @@ Record = (
     | ChunkStored
     | JobStarted
     | VersionCommitted
+    | RoundRepeated
     | JobAborted
     | MembersReported
     | VersionPromoted
