@@ -22,14 +22,15 @@ def test_job_finishes_whatever_one_member_sends(mutations_by_round):
     system.start_job(rounds=3)
     sender = system.members[0]
     for round_mutations in mutations_by_round:
-        data = bytearray(encode_message(sender.create_update(system.members[1].session.model)))
+        model = system.members[1].session.get_epoch_model()
+        data = bytearray(encode_message(sender.create_update(model)))
         for offset, replacement, keeps_length in round_mutations:
             data[offset : offset + (len(replacement) if keeps_length else 1)] = replacement
         with suppress(msgspec.DecodeError, UnicodeDecodeError, ProtocolError):
             sender.send(decode_member_message(data))
         system.send_updates(range(1, 6))
         system.run_until_idle(60)
-    assert len(system.list_records()) == 3
+    assert system.count_rounds() == 3
     for _ in range(3 - system.count_steps()):  # The sender's absence can defer a round.
         system.send_updates(range(1, 6))
         system.run_until_idle(60)

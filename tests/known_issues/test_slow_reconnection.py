@@ -9,4 +9,4 @@ from tests.rounds.test_reconnection import open_second_round
 def test_waiting_round_waits_for_a_reconnection_of_four_round_trips_of_two_seconds():
     system = open_second_round()
     system.run_until_idle(8)
-    assert system.get_status().job.last_version == 1
+    assert system.count_rounds() == 1

@@ -25,6 +25,7 @@ from fedauc.rounds.member_link import MemberLink
 from fedauc.rounds.records import (
     ChunkStored,
     MembersEnrolled,
+    RoundRepeated,
     VersionCommitted,
     compute_digest,
     decode_record,
@@ -305,6 +306,10 @@ class System:
             if member_indexes is None or member.index in member_indexes:
                 member.send_update()
         self.run_until_idle()
+
+    def count_rounds(self):
+        """Return the count of rounds that have closed, including the repeated ones."""
+        return len(self.list_records(VersionCommitted | RoundRepeated))
 
     def count_steps(self):
         """Return the count of versions that opened both classes' sums."""

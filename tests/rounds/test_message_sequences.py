@@ -27,7 +27,7 @@ def draw_update(random, length):
 
 def draw_messages(random, honest_member, length):
     """Return messages for the leader, and one for the helper that may contradict them."""
-    model, key = honest_member.session.model, honest_member.helper_key.public_key
+    model, key = honest_member.session.get_epoch_model(), honest_member.helper_key.public_key
     secret, update = random.randbytes(32), draw_update(random, length)
     job_id, version = (
         random.choice([value] * 6 + [0, value + 1, 1 << 62])
@@ -63,7 +63,7 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
     system.start_job(rounds=ROUND_COUNT)
     length = honest_member.compute_update().gradients.shape[1]
     while system.count_steps() < ROUND_COUNT:
-        version_count = len(system.list_records()) + 1
+        closed_count = system.count_rounds() + 1
         for _ in range(3):
             leader_messages, upload = draw_messages(random, honest_member, length)
             for ingests, sequence in (
@@ -79,6 +79,6 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
                             system.run_until_idle()
         system.send_updates(range(1, 6))
         system.run_until_idle(60)
-        assert len(system.list_records()) == version_count
+        assert system.count_rounds() == closed_count
     assert system.get_status().job.state == "finished"
-    assert {outcome.update_count for outcome in get_outcomes(system)[1:]} == {version_count}
+    assert {outcome.update_count for outcome in get_outcomes(system)[1:]} == {ROUND_COUNT}

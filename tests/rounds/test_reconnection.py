@@ -22,23 +22,23 @@ def open_second_round(is_new_epoch: bool = False) -> System:
 
 
 @pytest.mark.parametrize("is_new_epoch", [False, True])
-@pytest.mark.parametrize(("absence_seconds", "version"), [(4.9, 1), (5.1, 2)])
-def test_waiting_round_waits_for_the_connect_timeout(is_new_epoch, absence_seconds, version):
+@pytest.mark.parametrize(("absence_seconds", "round_count"), [(4.9, 1), (5.1, 2)])
+def test_waiting_round_waits_for_the_connect_timeout(is_new_epoch, absence_seconds, round_count):
     system = open_second_round(is_new_epoch)
     system.run_until_idle(absence_seconds)
-    assert system.get_status().job.last_version == version
+    assert system.count_rounds() == round_count
 
 
 def test_repeated_reconnections_delay_a_round_by_at_most_two_slow_member_timeouts():
     system = open_second_round()
     for _ in range(4):
-        assert system.get_status().job.last_version == 1
+        assert system.count_rounds() == 1
         system.members[0].connect(worker_index=1)
         system.run_until_idle()
         system.members[0].disconnect()
         system.run_until_idle()
         system.run_until_idle(3.01)
-    assert system.get_status().job.last_version == 2
+    assert system.count_rounds() == 2
 
 
 def test_member_with_subscriptions_at_two_workers_counts_once():

@@ -230,14 +230,14 @@ def test_legitimate_batch_of_a_noisy_sum_is_secret(row_count, batch_rows, object
     assert np.isin(first, second).mean() < 0.5
 
 
-@pytest.mark.parametrize(("ceiling", "expected_steps"), [(300, [True]), (9000, [False, True])])
-def test_job_of_one_round_takes_its_step_under_any_ceilings(ceiling, expected_steps, monkeypatch):
+@pytest.mark.parametrize("ceiling", [300, 9000])
+def test_job_of_one_round_takes_its_step_under_any_ceilings(ceiling, monkeypatch):
     monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: (ceiling, 300))
     settings, steps = TrainingSettings(model=MODEL, rounds=1), []
     with suppress(TrainingError):
         for result in run_rounds(create_consortium([(250, 250)] * 4), settings):
             steps.append(result.trace.step.state is not None)
-    assert steps == expected_steps
+    assert steps == [True]
 
 
 def test_small_members_do_not_void_the_sum_of_a_limited_holder(monkeypatch):
