@@ -9,20 +9,23 @@ four rounds lost up to 0.010. With three live replicas, nothing was lost.
 **Cause.** Screening lowers whole groups, so the sum has less noise than its remaining rows require and stays closed.
 `Schedule.record_round` counts that deferred round towards `rounds`, and `describe_margin` ignores `rounds`.
 
-**Fix.** `Schedule` repeats a deferred round while the job would have fewer than `rounds` other rounds, or than 8 if that is less.
-A job repeats at most 16 rounds. Further deferred rounds count as empty, and a job fails if most
-of its rounds are. This replaces the rule that a job runs until its first step, which had no bound.
+**First fix, and its regression.** A deferred round extended the job by a version. Programs that computed the last version from
+`rounds` then failed, as in every first job with generous ceilings. An independent tester found that.
 
-| `rounds` | AUC on real processes, two jobs each | Without liars |
-|---|---|---|
-| 2 | 0.8078, 0.8071 | 0.8180, 0.8183 |
-| 3 | 0.8168, 0.8158 | 0.8179, 0.8187 |
-| 4 | 0.8175, 0.8174 | 0.8168, 0.8167 |
+**Fix.** If the job would have fewer than 8 other rounds, the leader commits a deferred round as `RoundRepeated`, which is no version.
+It keeps the real row counts and the screening state, also across a failover. A new epoch then runs the round again on the same base version.
+Its `HelperKey` has the new broadcast, and a member masks under that key only an update for that broadcast. So no update of the
+first attempt is accepted, and none lacks the new noise. A job repeats at most 16 rounds. Further deferred rounds count as empty, and a job fails if most of its rounds are.
 
-With 20 fraud rows per member, the largest loss was 0.006. With one new liar per round, it was 0.002.
+| `rounds` | AUC on real processes, two jobs each | With the first fix | Without liars |
+|---|---|---|---|
+| 2 | 0.8182, 0.8187 | 0.8078, 0.8071 | 0.8180, 0.8183 |
+| 3 | 0.8178, 0.8174 | 0.8168, 0.8158 | 0.8179, 0.8187 |
+| 4 | 0.8173, 0.8174 | 0.8175, 0.8174 | 0.8168, 0.8167 |
 
-**Cost.** A short job can have more versions than `rounds`: two more here, and one more in a first job with generous ceilings
-(`tests/known_issues/test_exact_round_count.py`). Counting that round cost such a job 0.02 AUC. Three scripts of earlier restore and
-replacement bugs expected version 3, so they were rerun as copies that read each job's last version.
+Three first jobs of three rounds with generous ceilings ended at most 0.0012 below the next job, whose row counts were known.
 
-**Test.** `tests/rounds/test_closed_sums_in_short_jobs.py`.
+**Cost.** A new record type, and a field in `HelperKey`. Each repetition starts an epoch, in which every key that a member receives has a
+broadcast. Repetitions count towards `round_deadline_seconds`, and each has a round's waits.
+
+**Tests.** `tests/rounds/test_closed_sums_in_short_jobs.py`, `tests/rounds/test_repeated_rounds.py` and `test_repeated_rounds_have_no_violation`.

@@ -9,7 +9,11 @@ ended. Before the change, it finished within 13 s.
 **Cause.** `RoundTimer` sets every `disconnect_times` to the epoch's start. So a waiting round cannot close in an epoch
 that is shorter than `connect_timeout_seconds`, if any member is absent.
 
-**Fix to try.** Keep the disconnection times across epochs. After an election, bound the wait by the time of the newest version,
-or wait only for members that have reported in the job.
+**Fix.** `WorkerDirectory` keeps the disconnection times for the leader's whole term. A new leader does not know them, so it counts
+from its election, but only if the log shows no other election since the newest version.
 
-**Test.** `tests/known_issues/test_restarted_waits.py`.
+**Result.** The job finished after 10 s with revocations or worker restarts, and after 22 s with restarts of the leader.
+
+**Cost.** After a round's second election, a member that reconnects slowly can miss waiting rounds, as in 0.3.0.
+
+**Test.** `tests/rounds/test_restarted_waits.py`.

@@ -9,6 +9,9 @@ came 19.2 s after they resumed, against 0.5 s without the restart.
 infinite in a new epoch. A member that has not connected in that epoch counts as a straggler.
 
 **Fix.** If no straggler is connected, the round waits at most `slow_member_timeout_seconds` after its last answer. A member that connects later misses that round.
-A connected, silent member can still double the outage: without a previous round, it looks like an upload on a slow link (`tests/known_issues/test_first_round_outage.py`).
+The leader also keeps the newest quorum time across a job's epochs, which limits the wait for a connected, silent member.
 
-**Test.** `tests/rounds/test_first_round_outage.py`.
+**What remains.** In a job's or a leader's first round, such a member can still double the outage (`tests/known_issues/test_first_round_outage.py`).
+That leader has measured no round, so the timer gets the same events as from an upload on a slow link, which a limit would discard.
+
+**Test.** `tests/rounds/test_first_round_outage.py` and `tests/rounds/test_restarted_waits.py`.

@@ -10,12 +10,16 @@ Without either, it was in all four in three runs. A renewal cost one round at a 
 **Cause.** `compute_round_deadline` gives a member without a subscription the `connect_deadline`, which is 5 s after the
 job's start. From then on, waiting rounds close without it while it moves to another worker or leader.
 
-**Fix.** A waiting round also counts `connect_timeout_seconds` from the epoch's start and from the member's disconnection, but
+**Fix.** A waiting round also counts `connect_timeout_seconds` from an election and from the member's disconnection, but
 never beyond two `slow_member_timeout_seconds` from its start. A hostile member could already take that long by reconnecting.
 
 **Result.** The member was in 3, 3 and 4 waiting rounds after a renewal. Still open: a reconnection that takes longer than
 `connect_timeout_seconds` loses rounds (`tests/known_issues/test_slow_reconnection.py`).
 
-**Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after each start of an epoch.
+**Why it remains.** Until its handshake ends, the leader cannot tell that member from one that is down: the expected failure and
+`test_waiting_round_waits_for_the_connect_timeout` give it the same events, and ask for opposite decisions. Any finite timeout has such a
+member, and a longer one delays every job with an absent member. So the timeout is a setting.
+
+**Cost.** An absent member delays the waiting rounds until 5 s after its disconnection, and after a round's first election.
 
 **Test.** `tests/rounds/test_reconnection.py`.

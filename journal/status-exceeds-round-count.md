@@ -6,6 +6,6 @@
 
 **Cause.** `Job.round_count` is the limit at submission, and repeated rounds do not raise it.
 
-**Fix.** A version that reaches the limit without ending its job raises `round_count`. It has no cost.
+**Fix.** A repeated round [is no longer a version](closed-sums-shorten-a-job.md).
 
 **Test.** `tests/rounds/test_repeated_rounds.py`.

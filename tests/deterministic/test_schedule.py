@@ -1,5 +1,8 @@
+from unittest.mock import Mock
+
 import pytest
 
+from fedauc.rounds.records import RoundRepeated
 from testing.deterministic.mutations import MUTATIONS
 from testing.deterministic.schedule import run_schedule
 from testing.deterministic.scheduler import ViolationError
@@ -18,6 +21,15 @@ def test_schedules_have_no_violation(workload_name, first_seed):
 def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) == run_schedule(1, workload_name)
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
+
+
+@pytest.mark.parametrize("seed", [3, 15])
+def test_repeated_rounds_have_no_violation(seed, monkeypatch):
+    monkeypatch.setattr("fedauc.training.expected_rows.MIN_ESTIMATED_ROW_SHARE", 30)
+    monkeypatch.setattr("fedauc.training.expected_rows.MIN_ROW_SHARE", 0.99)
+    monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", spy := Mock(wraps=RoundRepeated))
+    run_schedule(seed, "training")
+    assert spy.called
 
 
 @pytest.mark.parametrize(

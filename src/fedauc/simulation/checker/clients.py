@@ -47,7 +47,7 @@ class SentUpdate(msgspec.Struct, gc=False):
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
-    is_logged: bool = False  # Whether a committed record lists it.
+    is_logged: bool = False  # Whether a committed version lists it.
 
 
 @dataclass(slots=True)

@@ -138,7 +138,6 @@ class LogChecker:
             member = self._clients.members.get(name or "")
             key = update.job_id, update.base_version, update.digest.hex()
             if member and (sent := member.updates.get(key)):
-                sent.is_logged = True
                 sent_updates.append(sent)
             else:
                 self._violations.add_violation(
@@ -175,6 +174,8 @@ class LogChecker:
 
     def _check_version(self, job: _Job, record: VersionCommitted, digest: bytes) -> None:
         sent_updates = self._check_round(job, record, is_repeated=False)
+        for sent in sent_updates:
+            sent.is_logged = True
         self._version, self._digest = record.version, digest
         last_send_time = max([sent.first_send_time for sent in sent_updates], default=-math.inf)
         self.versions[record.version] = Version(
