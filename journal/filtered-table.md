@@ -9,3 +9,4 @@
 - **Cost:** no refusal in 30 ordered pairs of six days of the month data, or in 180 pairs of quarters of 15 public and synthetic tables.
   The quarters of `diamonds` have different price ranges, and 3 of their 12 pairs were refused. One `promote` accepts an intended filter.
 - **Open:** a filter that removes under a third of the rows, or uses a column of few values (`tests/known_issues/test_promotion.py`).
+  A smaller filter is also what a changed minimum amount gives, and the present limit already refuses such tables of `diamonds`. A lower limit was not tried.

@@ -12,4 +12,5 @@
 **An acceptance that nobody gave.** The columns of a model of 0.3.0 stayed accepted for all its successors, because an empty
 `unneeded_columns` was stored like an unmeasured one. It is now stored as a list, and an unmeasured acceptance ends with the first model
 that does not need the column (`test_optional_column_that_no_model_since_0_3_needed_is_checked`). That can cost one manual promotion.
-The direct successor of a model of 0.3.0 is still unchecked (`tests/known_issues/test_old_optional_columns.py`).
+For its direct successor, the leader measures the model of 0.3.0 on its own table, which is in the log (`tests/rounds/test_old_optional_columns.py`).
+That reads up to 24 more chunks at a job's end.

@@ -8,5 +8,3 @@
   together.
 - **Test:** `tests/rounds/test_promotion_alerts.py`.
 - **Cost:** No early exit from the up to 17 scoring passes; time not measured.
-- **Still open:** a column that was optional in a model of 0.3.0 stays accepted, even if no model needed it
-  (`tests/known_issues/test_old_optional_columns.py`).

@@ -10,3 +10,4 @@ The gap existed for small sums, and [the noise for real rows](noise-for-real-row
 **Test.** `test_extreme_scores_of_a_single_clipped_class_are_named`. The tester's script passes.
 
 **Cost.** Not measured. False scores within that range still go unnamed for such a member; the limits on the pool's tails apply to them.
+An honest holder of a new pattern shares the same scores, so no rule on the scores can name only the liar (`tests/known_issues/test_promotion.py`).

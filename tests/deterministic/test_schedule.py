@@ -23,12 +23,12 @@ def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
 
 
-@pytest.mark.parametrize("seed", [3, 15])
-def test_repeated_rounds_have_no_violation(seed, monkeypatch):
+def test_repeated_rounds_have_no_violation(monkeypatch):
     monkeypatch.setattr("fedauc.training.expected_rows.MIN_ESTIMATED_ROW_SHARE", 30)
     monkeypatch.setattr("fedauc.training.expected_rows.MIN_ROW_SHARE", 0.99)
     monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", spy := Mock(wraps=RoundRepeated))
-    run_schedule(seed, "training")
+    for seed in range(16):
+        run_schedule(seed, "training")
     assert spy.called
 
 

@@ -11,6 +11,7 @@ So the client scores the report rows with that model, and submits the scores and
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from statistics import NormalDist
 
 import msgspec
@@ -25,9 +26,10 @@ from fedauc.algorithms.thresholds import (
     is_recall_lost,
 )
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
+from fedauc.errors import FedaucError
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.data_report import DataFinding, DataReport
-from fedauc.protocol.operator_messages import Promotion
+from fedauc.protocol.operator_messages import Job, Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
     FindingKey,
@@ -193,7 +195,10 @@ def prepare_review(
         versions.add(record.promotion.baseline_version)
     indexes = [job.start_index, *state.report_indexes]
     if state.promoted_version and record.promotion and _has_optional_columns(record.promotion):
-        indexes.append(archive.find_job(state.promoted_version).start_index)
+        indexes.append((promoted := archive.find_job(state.promoted_version)).start_index)
+        if unmeasured := _read_unmeasured_job(promoted, archive):
+            indexes += [unmeasured.chunk_indexes[digest] for digest in _sample_chunks(unmeasured)]
+            versions.add(state.promoted_version)
     if earlier:
         indexes.append(archive.get_job(earlier.job_id).start_index)
     copy = ArchiveCopy(archive, indexes, versions)
@@ -285,7 +290,22 @@ def _list_accepted_columns(
     earlier = archive.find_job(state.promoted_version)
     spec = archive.read_description(earlier).feature_spec
     unneeded_columns = (earlier.promotion and earlier.promotion.unneeded_columns) or []
+    if job := _read_unmeasured_job(earlier, archive):
+        chunks = [archive.read_chunk(job.chunk_indexes[digest]) for digest in _sample_chunks(job)]
+        weights = archive.read_version(state.promoted_version)[0].snapshot.weights
+        with suppress(FedaucError):  # Its PyTorch module may no longer be installed.
+            needed = list_needed_columns(job.model_settings, spec, weights, chunks)
+            unneeded_columns = [column for column in spec.optional_columns if column not in needed]
     return set(spec.optional_columns).intersection(spec.column_names).difference(unneeded_columns)
+
+
+def _read_unmeasured_job(job: Job, archive: Archive) -> JobStarted | None:
+    """Return the record of a job with optional columns, if its release did not measure them."""
+    is_unmeasured = job.promotion and job.promotion.unneeded_columns is msgspec.UNSET
+    if not is_unmeasured or job.format_version != RECORD_FORMAT_VERSION:
+        return None
+    record = archive.read_job(job)
+    return record if record.feature_spec.optional_columns else None
 
 
 def _list_unneeded_columns(

@@ -1,5 +1,4 @@
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from fedauc.protocol.operator_messages import Promotion
@@ -8,7 +7,6 @@ from tests.rounds.test_promotion import ROW_COUNTS
 from tests.rounds.test_promotion_alerts import FEATURES, run_job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 recorded no unneeded columns")
 def test_optional_column_that_the_model_of_0_3_did_not_need_is_checked():
     system, features = System(ROW_COUNTS), FEATURES * np.float32([1, 0.05])
     run_job(system, features=features, optional_columns=("b",))
