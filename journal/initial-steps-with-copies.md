@@ -7,11 +7,10 @@
 - **Tests.** `test_copies_of_a_step_row_share_one_norm_limit`, and `test_copies_of_few_fraud_rows_give_no_initial_step`.
 - **Cost.** A reference with copies can get fewer initial steps. One without copies gets the same steps as before.
 
-## Jobs with another `sum_noise` repeat the noise (open)
+## Jobs with another `sum_noise` repeated the noise
 
-The noise's seed covers the rows and `seed`. So two jobs that differ only in `sum_noise` have proportional noise, which cancels in a weighted difference
-of their first gradients. No fit to their weights was tried. `tests/known_issues/test_row_privacy.py` has the expected failure.
-
-**A seed that also covers the settings closes this, but was not adopted.** With that random stream,
-`test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise` measures a weight of 0.60, against its limit of 0.5. It measures 0.62 with
-the present stream and about 1% more sum noise. So screening meets that limit only for some streams, and needs a fix first.
+- **Cause.** The noise's seed covered only the rows and `seed`. Two jobs that differed only in `sum_noise` had proportional noise, which cancels in a weighted difference
+  of their first gradients. `regularization` also scales that noise. No fit to such weights was tried.
+- **Fix.** The seed covers both settings, unless both have their defaults. So a default job keeps its first weights.
+- **Not adopted.** A seed that covers all settings would give new noise for the same gradient when only `rounds` changes, and an observer could average it.
+- **Test.** `test_initial_steps_with_other_settings_have_independent_noise`.

@@ -10,10 +10,8 @@ from fedauc.algorithms.factory import create_model
 from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.local import compute_class_gradient
 from fedauc.training.settings import TrainingSettings
-from fedauc.training.sum_noise import SumNoise
 from testing.in_process import run_rounds
-from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
-from tests.training.test_initial_steps import create_consortium_with_holdout
+from tests.training.support import INPUT_WIDTH, create_consortium, draw_rows
 from tests.training.test_local import MODEL
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -46,15 +44,3 @@ def test_sums_of_30_jobs_do_not_identify_an_outlier_among_20_candidates():
                 model, broadcast, total, rows[1:], candidates, generator
             )
     assert errors.argmin() != 0
-
-
-@expect_failure(reason="the noise's seed covers the rows and `seed`, but no other setting")
-def test_initial_steps_with_another_sum_noise_do_not_repeat_the_noise(monkeypatch):
-    samples, consortium = [], create_consortium_with_holdout(4000)
-    monkeypatch.setattr(
-        SumNoise, "add_noise", lambda *arguments: samples.append(arguments[-1].random())
-    )
-    for sum_noise in (1, 2):
-        Job(consortium, TrainingSettings(sum_noise=sum_noise))
-    first, second = samples
-    assert first != second

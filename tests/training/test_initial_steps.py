@@ -85,6 +85,14 @@ def test_initial_steps_have_noise_that_members_cannot_reproduce(noisy_steps):
     assert_independent_noise(noisy_steps)
 
 
+@pytest.mark.parametrize("changes", [{"sum_noise": 2.0}, {"regularization": 0.9}])
+def test_initial_steps_with_other_settings_have_independent_noise(changes, noisy_steps):
+    consortium = create_consortium_with_holdout(4000)
+    for settings in SETTINGS, msgspec.structs.replace(SETTINGS, **changes):
+        Job(consortium, settings)
+    assert_independent_noise(noisy_steps)
+
+
 @pytest.mark.parametrize(("class_index", "value"), [(0, -30), (1, 30)])
 def test_copies_of_a_step_row_share_one_norm_limit(class_index, value, noisy_steps):
     """The copied row is misranked, and is the only one whose last input is not 0."""

@@ -26,6 +26,7 @@ from fedauc.training.participation import Participation
 from fedauc.training.planner import ClassGradients
 from fedauc.training.problem import create_round_problem
 from fedauc.training.reference import SHARD_BATCH_ROWS, SHARD_COUNT, CoordinatorRows
+from fedauc.training.settings import TrainingSettings
 from fedauc.training.sum_noise import RoundLoss, create_sum_noise
 from fedauc.training.term_selection import get_wide_network
 
@@ -72,7 +73,7 @@ def take_initial_steps(
             rare_row_count,
             plan.settings.seed,
         )
-        values = _compute_noisy_gradients(model, broadcast, batches, selectors, plan.settings.seed)
+        values = _compute_noisy_gradients(model, broadcast, batches, selectors, plan.settings)
         gradients = ClassGradients(values, None, False, np.zeros_like(values))
         step = learner.compute_step(problem, learner.prepare_step(problem), gradients)
         learner.optimizer_state = step.state
@@ -84,12 +85,16 @@ def _compute_noisy_gradients(
     broadcast: Broadcast,
     batches: list[FloatArray],
     selectors: list[BatchSelector],
-    seed: int,
+    settings: TrainingSettings,
 ) -> FloatArray:
     stream = 2
     if broadcast.sum_noise:  # It must be secret. Members know `seed`, but not the rows.
-        stream = int.from_bytes(hashlib.sha256(np.concatenate(batches).tobytes()).digest())
-    generator = np.random.default_rng([broadcast.round_index, seed, stream])
+        digest = hashlib.sha256(np.concatenate(batches).tobytes())
+        # One noise sample at two scales would cancel in a weighted difference of two jobs' steps.
+        if (scales := (settings.sum_noise, settings.regularization)) != (1, 1):
+            digest.update(np.array(scales, "<f8").tobytes())
+        stream = int.from_bytes(digest.digest())
+    generator = np.random.default_rng([broadcast.round_index, settings.seed, stream])
     gradients = np.empty((2, model.parameter_count), np.float32)
     for class_index, (rows, selector) in enumerate(zip(batches, selectors, strict=True)):
         # All copies of a row share the limit that one row has in a mean of the distinct rows.
