@@ -1,25 +1,24 @@
 """What quantized frequent rows cost an all-honest default job."""
 
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
 
-from tests.training.table_jobs import MAX_AUC_LOSS, draw_rows, measure_clipping_loss, run_job
-
-PRICE_COUNT = 40
+from tests.training.table_jobs import (
+    MAX_AUC_LOSS,
+    draw_price_rows,
+    draw_rows,
+    measure_clipping_loss,
+    run_job,
+)
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@expect_failure(reason="frequent rows of different prices have the same quantized row")
+@expect_failure(reason="the penalties and the norm limit count equal rows once")
 def test_clipping_costs_little_auc_with_fixed_prices(tmp_path):
-    price_shares = np.random.default_rng(0).dirichlet(np.full(PRICE_COUNT, 0.4), 2)
-
-    def draw_price_rows(generator, row_count, is_fraud, member_index):
-        prices = 0.99 + generator.choice(PRICE_COUNT, row_count, p=price_shares[int(is_fraud)])
-        return np.c_[prices, generator.random(row_count) < (0.6 if is_fraud else 0.3)]
-
     assert measure_clipping_loss(tmp_path, draw_price_rows) < MAX_AUC_LOSS
 
 
@@ -31,6 +30,7 @@ def test_honest_holders_of_bursts_that_the_reference_lacks_are_not_named(tmp_pat
             return np.vstack([rows, 1.5 * rows[:1].repeat(3400, axis=0)])
         return rows
 
-    for member_count in (10, 20):  # With 10, the result depends on the BLAS kernel.
-        results = run_job(tmp_path, draw_burst_rows, member_count)
+    # One job can pass by chance, depending on the BLAS kernel. The first failure ends the test.
+    for member_count, seed in product((20, 10), range(6)):
+        results = run_job(tmp_path / str(member_count), draw_burst_rows, member_count, seed=seed)
         assert not any(result.snapshot.findings for result in results)

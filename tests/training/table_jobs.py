@@ -9,7 +9,7 @@ from fedauc.training.settings import TrainingSettings
 from testing.in_process import load_consortium, run_rounds
 
 MAX_AUC_LOSS = 0.005
-MEMBER_COUNT, COLUMN_COUNT = 10, 6
+MEMBER_COUNT, COLUMN_COUNT, PRICE_COUNT = 10, 6, 40
 MEMBER_ROW_COUNTS, HOLDOUT_ROW_COUNTS = (550, 1500), (2000, 10_000)
 
 
@@ -22,9 +22,16 @@ def draw_rows(generator, row_count, is_fraud, member_index=None):
     return rows
 
 
+def draw_price_rows(generator, row_count, is_fraud, member_index=None):
+    """Return a fixed price and a flag. Each class has its own random shares of the prices."""
+    price_shares = np.random.default_rng(0).dirichlet(np.full(PRICE_COUNT, 0.4), 2)
+    prices = 0.99 + generator.choice(PRICE_COUNT, row_count, p=price_shares[int(is_fraud)])
+    return np.c_[prices, generator.random(row_count) < (0.6 if is_fraud else 0.3)]
+
+
 def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, **options):
     """`draw_class_rows` has the parameters of `draw_rows`. The held-out table has no member."""
-    (data_directory / "members").mkdir(exist_ok=True)
+    (data_directory / "members").mkdir(parents=True, exist_ok=True)
     for seed, index in enumerate([None, *range(member_count)]):
         generator = np.random.default_rng(seed)
         counts = HOLDOUT_ROW_COUNTS if index is None else MEMBER_ROW_COUNTS

@@ -1,5 +1,6 @@
 """A frequent row keeps its weight in a clipped sum, but only in the direction of its grid cell."""
 
+from dataclasses import replace
 from unittest.mock import Mock
 
 import numpy as np
@@ -7,13 +8,18 @@ import pytest
 
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
+from fedauc.training.batches import compute_class_overlap
 from fedauc.training.broadcast import decode_broadcast, encode_broadcast
-from fedauc.training.frequent_rows import FrequentRows, quantize_rows
+from fedauc.training.frequent_rows import FrequentRows, list_quantized_inputs, quantize_rows
 from fedauc.training.local import create_local_trainer
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.sum_noise import SumNoise
 from tests.training.support import INPUT_WIDTH, Job, create_consortium
-from tests.training.table_jobs import MAX_AUC_LOSS, draw_rows, measure_clipping_loss
+from tests.training.table_jobs import (
+    MAX_AUC_LOSS,
+    draw_rows,
+    measure_clipping_loss,
+)
 from tests.training.test_opened_sums import MODEL, repeat_rows
 
 CONSORTIUM = create_consortium([(300, 300)])
@@ -97,7 +103,34 @@ def test_only_a_value_with_a_set_level_indicator_is_not_rounded():
     )
     rows = np.float32([[0.3, 1, -1.3, 1, 0, 1], [1.3, 1, 0.3, 0, 1, 1], [0.6, 1, 0.8, 0, 0, 1]])
     expected = np.float32([[0, 1, -1.3, 1, 0, 1], [1, 1, 0.3, 0, 1, 1], [1, 1, 1, 0, 0, 1]])
-    assert quantize_rows(rows, (0, 2), spec).tolist() == expected.tolist()
+    assert quantize_rows(rows, [0, 2], spec).tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize(
+    ("row_count", "value_count", "expected"),
+    [(80, 40, [0]), (2000, 256, [0]), (2000, 257, [0, 1]), (50, 40, [0, 1]), (1, 1, [0, 1])],
+)
+def test_only_an_input_with_few_shared_values_is_not_quantized(row_count, value_count, expected):
+    rows = np.float32([[index, index % value_count] for index in range(row_count)])
+    assert list_quantized_inputs(rows, (0, 0, 1)) == expected
+
+
+def test_class_overlap_counts_the_copies_of_a_row_once():
+    fraud_rows = MEMBER_ROWS.positive[np.r_[:100, [0] * 900]].repeat(3, axis=0)
+    assert compute_class_overlap(fraud_rows, MEMBER_ROWS.negative) == 0
+    assert compute_class_overlap(fraud_rows, MEMBER_ROWS.positive[:25]) == 0.25
+
+
+@pytest.mark.parametrize("is_coarse", [False, True])
+def test_equal_rows_lower_the_input_noise_only_in_a_coarse_table(is_coarse):
+    consortium, deviations = CONSORTIUM, []
+    if is_coarse:
+        consortium = replace(consortium, holdout_features=np.sign(consortium.holdout_features))
+    for copy_count in (1, 8):
+        members = [repeat_rows(MEMBER_ROWS, copy_count)]
+        job = Job(replace(consortium, members=members), TrainingSettings(model=MODEL))
+        deviations.append(decode_broadcast(job.run_round().broadcast).noise.input_deviations.mean())
+    assert (deviations[1] < 0.8 * deviations[0]) == is_coarse
 
 
 def test_repeated_file_has_no_excess(job, monkeypatch):
@@ -112,3 +145,13 @@ def test_clipping_costs_little_auc_with_columns_of_small_counts(tmp_path):
         return (0.6 * np.exp(draw_rows(*arguments))).clip(max=8).astype(int)
 
     assert measure_clipping_loss(tmp_path, draw_count_rows) < MAX_AUC_LOSS
+
+
+def test_clipping_costs_little_auc_with_frequent_rows_at_adjacent_prices(tmp_path):
+    def draw_adjacent_rows(generator, row_count, is_fraud, member_index):
+        prices, fees = (generator.integers(count, size=row_count) for count in (40, 200))
+        rows = np.c_[0.99 + prices, 0.5 + fees]
+        rows[generator.random(row_count) < (0.4 if is_fraud else 0.1)] = 20.99 + is_fraud, 100.5
+        return rows
+
+    assert measure_clipping_loss(tmp_path, draw_adjacent_rows) < MAX_AUC_LOSS

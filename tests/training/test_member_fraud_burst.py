@@ -51,3 +51,7 @@ def measure_clipping_loss(
 
 def test_clipping_costs_little_auc_with_a_burst_that_the_reference_lacks():
     assert measure_clipping_loss() < MAX_CLIPPING_LOSS
+
+
+def test_clipping_costs_little_auc_with_a_burst_without_continuous_inputs():
+    assert measure_clipping_loss(continuous_inputs=()) < MAX_CLIPPING_LOSS

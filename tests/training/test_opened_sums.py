@@ -176,7 +176,7 @@ def test_extreme_scores_of_a_single_clipped_class_are_named(unit_rows, sign, is_
 
 @pytest.mark.parametrize(
     ("copy_count", "continuous_inputs", "has_quantized_term"),
-    [(900, (), False), (31, ALL_INPUTS, False), (32, ALL_INPUTS, True), (900, ALL_INPUTS, True)],
+    [(900, (), True), (31, ALL_INPUTS, False), (32, ALL_INPUTS, True), (900, ALL_INPUTS, True)],
 )
 def test_copies_of_a_row_are_clipped_together(
     copy_count, continuous_inputs, has_quantized_term, monkeypatch

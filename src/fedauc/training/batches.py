@@ -117,6 +117,19 @@ def find_equal_rows(rows: FloatArray, other_rows: FloatArray) -> NDArray[np.bool
     return is_equal
 
 
+def select_distinct_rows(rows: FloatArray) -> FloatArray:
+    return rows.take(np.unique(_assign_row_ids(rows)), axis=0)
+
+
+def compute_class_overlap(fraud_rows: FloatArray, legitimate_rows: FloatArray) -> float:
+    """Return the share of the distinct `fraud_rows` that occur in `legitimate_rows`.
+
+    It is near 1 if the columns are so coarse that independent transactions have equal rows.
+    A repeated file, a join or a burst does not raise it.
+    """
+    return float(find_equal_rows(select_distinct_rows(fraud_rows), legitimate_rows).mean())
+
+
 def _compute_checksums(rows: FloatArray) -> NDArray[np.uint64]:
     return np.asarray(rows.view(np.uint32).sum(axis=1, dtype=np.uint64))
 

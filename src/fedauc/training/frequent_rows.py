@@ -19,6 +19,7 @@ from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.training.broadcast import Broadcast
 
 QUANTIZATION_STEP = 1.0  # Continuous inputs are normal scores, so this is one standard deviation.
+MAX_DISCRETE_VALUE_COUNT = 256
 
 
 class FrequentRows(NamedTuple):
@@ -49,14 +50,29 @@ class FrequentRows(NamedTuple):
         return broadcast.noise.sum_gradients(model, weights, [batch], generator)[0][1]
 
 
+def list_quantized_inputs(distinct_rows: FloatArray, continuous_inputs: Sequence[int]) -> list[int]:
+    """Return `continuous_inputs` without the discrete ones, such as fixed prices.
+
+    A discrete input has few values, and most of `distinct_rows` share theirs with another row.
+    Its values act as categories, which one grid cell would merge.
+    """
+    inputs = []
+    for index in sorted(set(continuous_inputs)):
+        _, counts = np.unique(distinct_rows[:, index], return_counts=True)
+        unshared_count = np.count_nonzero(counts == 1)
+        if len(counts) > MAX_DISCRETE_VALUE_COUNT or 2 * unshared_count >= len(distinct_rows):
+            inputs.append(index)
+    return inputs
+
+
 def quantize_rows(
-    rows: FloatArray, continuous_inputs: Sequence[int], feature_spec: FeatureSpec | None
+    rows: FloatArray, inputs: list[int], feature_spec: FeatureSpec | None
 ) -> FloatArray:
-    """Round `continuous_inputs`, except where a level indicator of `feature_spec` is set.
+    """Round `inputs`, except where a level indicator of `feature_spec` is set.
 
     That indicator reveals the exact value, and a rounded value would contradict it.
     """
-    quantized, inputs, start = rows.copy(), list(continuous_inputs), 0
+    quantized, start = rows.copy(), 0
     quantized[:, inputs] = QUANTIZATION_STEP * np.rint(rows[:, inputs] / QUANTIZATION_STEP)
     for feature in feature_spec.features if feature_spec else ():
         if isinstance(feature, NumericFeature) and feature.levels:
