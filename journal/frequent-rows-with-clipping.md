@@ -11,7 +11,7 @@
   Generated coarse tables whose members have one distribution lost at most .003.
 - **Fix for coarse columns.** A batch loses weight only if it is shorter, relative to its request, than the weighted median batch. Neither one member nor a minority of the weight sets that limit.
   `labour` has .609, and .604 with `reference_fraction = 0` (seeds 101-105). Tests: `tests/training/test_coarse_columns.py` and `test_short_batches.py`.
-- **Still open.** A burst of which no member has over 32 copies, or in a table without continuous inputs: `tests/known_issues/test_clipped_bursts.py`.
+- **Still open.** A burst of which no member has over 32 copies: `tests/known_issues/test_clipped_bursts.py`.
 
 | AUC before the fix, mean (worst) of five seeds, in one process | Default | `sum_noise = 0` |
 |---|---|---|

@@ -48,3 +48,26 @@ the same chains *gained* .0058 and .0056, also .007 without the new pattern, and
 and away from the older held-out table. In small chains, 20% of unreported fraud caused no drift, so label noise is not the cause there.
 No small chain reproduced it, so the test shows only the mechanism: selection allows each job a loss of .002, and the first chain's validation AUC fell from .947 to .936.
 No new fix was tried: stopping that movement would give up the next day's gain.
+
+## Further attempts
+
+The consortia of `tests/training/rare_pattern.py`; mean recall of seeds 11-15. A cold start has .26 with 30 pattern rows, and .58 with 150. No variant was adopted.
+
+| Change of the warm start | Learned from 30 rows | From 150 | Kept without the holder |
+|---|---|---|---|
+| None; also selection of the newest accepted version | .05 | .56 | .32 |
+| 24 rounds instead of 10 | .08 | .51 | .32 |
+| Descent first | .05 | .56 | .31 |
+| No anchor | .06 | .48 | .03 |
+| No uncovered curvature | .05 | .57 | .31 |
+| A fifth of the least damping gain | .05 | .55 | .31 |
+| Ten times `L1_SMOOTHING` | .16 | .60 | .29 |
+| The last three together | .18 | .61 | .24 |
+| Synthetic rows in every job | .05 | .55 | .43 |
+| The same with a weight of 1 | .05 | .54 | .46 |
+| The parent is published if its validation AUC is higher, against drift | .03 | .24 | .38 |
+
+**The L1 penalty is the main cause of the slow learning.** Its reweighted ridge is largest at the weights that the parent has removed, which a new pattern needs.
+More smoothing also helped four warm starts on unchanged `synth` files: they ended at .9488 and .9489 instead of .9467 and .9458, from .9483 and .9479.
+But it forgets more, and neither goal of 90% is reached. Its effect on wide tables, the month data and the margins against hostile members was not measured.
+Synthetic rows in every job would also keep a revoked member's false pattern.
