@@ -30,6 +30,7 @@ _CREDENTIAL_PATTERNS = (
 _OPERATOR_PATTERNS = (
     *_CREDENTIAL_PATTERNS,
     *("operator.toml", "ca-key.pem", "dashboard-password", "roster.json", "roster.lock"),
+    "dashboard-ca.pem",
 )
 _REPLICA_PATTERNS = (
     *_CREDENTIAL_PATTERNS,
