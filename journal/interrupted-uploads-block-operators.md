@@ -1,0 +1,12 @@
+# Interrupted uploads make the leader refuse all operators
+
+**Found by** an independent model tester. It began when the call limit became one per connection.
+
+**Symptom.** Twelve concurrent submissions were killed, with 10 Mbit/s between the replicas. For 57 s, `status` reported no leader,
+and `revoke` failed with "more than 256 operator requests are in progress". With eight submissions, that lasted 17 s.
+
+**Cause.** Open connections can together exceed `MAX_CONCURRENT_CALLS`. Once they close, their calls count for every connection until the chunks commit.
+
+**Fix.** Open.
+
+**Test.** `tests/known_issues/test_interrupted_uploads.py`.

@@ -1,0 +1,21 @@
+"""See journal/revocation-confirmed-before-storage.md."""
+
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from fedauc.api import Cluster
+from fedauc.errors import FedaucError
+from fedauc.pki.revocation_list import lock_revocation_file, read_serials
+from tests.coordinator.live_cluster import run_cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`Revoke` waits for no file")
+def test_confirmed_revocation_is_in_the_files_of_a_majority(tmp_path):
+    with run_cluster(tmp_path) as cluster, ExitStack() as stack:
+        directories = list((cluster.directory / "replicas").iterdir())
+        for directory in directories:  # The lock delays the write, as a slow sync does.
+            stack.enter_context(lock_revocation_file(directory))
+        with Cluster(cluster.directory / "operator", 20) as client, suppress(FedaucError):
+            client.revoke([1000])
+            assert sum(1000 in read_serials(directory) for directory in directories) >= 2
