@@ -14,6 +14,7 @@ from fedauc.coordinator.peers import MESSAGE_PATH, Peers, Topic
 from fedauc.coordinator.revocations import RevocationExchange, serve_revocations
 from fedauc.deployment.config import load_operator_config
 from fedauc.errors import FedaucError
+from fedauc.pki.cutoffs import list_cutoff_serials
 from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import RevocationList, decode_serials
 from fedauc.protocol import operator_messages as api
@@ -27,7 +28,8 @@ def test_replica_without_a_majority_adds_no_serial(tmp_path):
     async def is_answered(config):
         connection = ClusterConnection(config, TIMEOUT_SECONDS)
         try:
-            await connection.call_replica(2, api.RefuseSerials([MEMBER_SERIAL]), NoneType)
+            request = api.RefuseSerials(list_cutoff_serials("replica", "0", 1000))
+            await connection.call_replica(2, request, NoneType)
         except FedaucError as error:
             return "no majority of the replicas sent a revocation list" in str(error)
         finally:
