@@ -23,13 +23,10 @@ def test_small_member_with_reversed_gradients_is_named(has_screener):
     assert named == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few rounds give evidence")
-def test_fraud_unit_with_extreme_scores_is_named_without_sum_noise():
-    consortium = create_consortium([(32, 0)] + [(100, 200)] * 20)
-    assert run_attack(consortium, report_extreme_scores, has_screener=True, sum_noise=0) == (
-        {0},
-        {0},
-    )
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="true scores have half of that mass")
+def test_fraud_unit_with_extreme_scores_is_named_if_the_classes_overlap():
+    consortium = create_overlapping_consortium((32, 0), overlap_interval=2)
+    assert run_attack(consortium, report_extreme_scores, has_screener=True, sum_noise=0)[0] == {0}
 
 
 @pytest.mark.xfail(

@@ -81,3 +81,17 @@ def test_holder_of_fraud_rows_that_score_as_legitimate_is_no_suspect(legitimate_
 def test_fraud_unit_with_extreme_scores_is_named():
     consortium = create_consortium([(32, 0)] + [(100, 200)] * 20)
     assert run_attack(consortium, report_extreme_scores) == ({0}, {0})
+
+
+def test_fraud_unit_with_extreme_scores_is_named_without_sum_noise():
+    consortium = create_consortium([(32, 0)] + [(100, 200)] * 20)
+    named, suspects = run_attack(consortium, report_extreme_scores, has_screener=True, sum_noise=0)
+    assert named == suspects == {0}
+
+
+@pytest.mark.parametrize("shift_factor", [2, 5])
+def test_fraud_unit_with_true_extreme_scores_is_not_named(shift_factor):
+    consortium = create_consortium([(32, 0)] + [(100, 200)] * 20)
+    unit, bank = consortium.members[:2]
+    unit.positive[:] += shift_factor * (bank.negative.mean(axis=0) - bank.positive.mean(axis=0))
+    assert not run_attack(consortium, keep_update, has_screener=True, sum_noise=0)[0]
