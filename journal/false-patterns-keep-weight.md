@@ -23,6 +23,11 @@ It moves the loss to honest jobs, because clipping gives false rows and hard tru
 | regional-noisy: AUC | .9608; .9636 | .9581; .9617 |
 | regional-noisy: lowest AUC of slow members' patterns that the reference lacks | .951; .907 | .925; .883 |
 
-**Not tried:** that threshold only for updates with overlapping scores and a higher loss than the reference in both classes.
+**Failed attempt:** that threshold only for updates with overlapping scores and a higher loss than the reference in both classes. On seeds 51001 to 51004,
+the mean hostile weight fell from .63 to .49, and the AUC rose by only .0003. Two honest jobs on regional-noisy were unchanged, one with 250 reference fraud rows and one with slow holders.
+But an honest holder of a pattern that the reference lacks can meet both conditions. Its mean weight fell from .54 to .18, it was named on four
+seeds instead of two, and one of those jobs lost .006 AUC.
+
+**Failed attempt:** [the exact discrepancy](hostile-member-limits.md) raised the hostile weight to .83.
 
 **Test.** `tests/known_issues/test_false_pattern_seeds.py` is an expected failure.

@@ -19,7 +19,9 @@ Its small term is now left out while its newest weight is at most half (`test_ex
 That costs nothing: in one group, it would lower every member alike.
 
 **Not fixed: a member that lies only in that class.** All members of the group have the same products, and a second group would have under 32 rows.
-Leaving out other members in each round could find it, but only if over 32 honest rows remain. That was not built.
+Leaving out other members in each round could find it, but only if over 32 honest rows remain.
+**Failed attempt:** while all of the group are suspects, keep a random subset of 32 rows or just over. With 20 members of three fraud rows, only 3 or 4 of about 16 sums lacked the liar.
+The AUC on seeds 51001-51004 went from .796, .882, .881 and .575 to .803, .859, .867 and .817.
 
 **Not fixed: a false histogram voids its group's scores.** Only the group's total is opened, and it is the same whichever member sent the negative count.
 Opening the members' own histograms would show scores of under 32 rows. Keeping the positive counts is worse than voiding: a member with one row can

@@ -1,0 +1,21 @@
+# A large set can exceed the margin with slow fraud holders, or in a short job (open)
+
+**Found by** an independent model tester, with `fedauc simulate` on regional-300 and seed 41004. Slow honest members held 31% of the fraud rows, and 15 hostile ones ran
+`targeted_false_fraud`, `count_inflation` and `fraud_batch_size@100`. One of four such runs lost .0171 against all honest, where the margin is .017. Four runs with another attack met it.
+In one process, the loss was .0175. It is now .0127, or .0152 without the false batch size. Those members' absence costs .0050.
+One new run of `fedauc simulate` ended at .9617, against .9543 to .9566 in the four earlier ones. No change was aimed at this case.
+
+**Cause.** Without the slow members, the fraud sum has under 32,000 rows, so its rows are clipped and it gets noise. [Screening is weaker in such sums](false-patterns-keep-weight.md).
+With `sum_noise = 0`, the attacked job has .9665 instead of .9586, and the hostile weight is .10 instead of .20. The noise protects the members' rows, so it stays.
+
+| Failed attempt | AUC under attack, seeds 41004; 51001 |
+|---|---|
+| Unchanged. All honest has .9713; .9732 | .9586; .9652 |
+| The high-loss threshold follows the clipping, for updates with overlapping scores and a higher loss in both classes. It [names honest members](false-patterns-keep-weight.md) | .9594; .9653 |
+| It follows the clipping for all updates, while `bias_ratio` exceeds 2 | .9560; .9636 |
+| [The exact discrepancy](hostile-member-limits.md) | .9573; .9648 |
+
+**Short jobs lose more.** With 300 members, 160,000 rows and 5,138 reference fraud rows, the same attack costs .0155 with `rounds = 12` and .0206 with `rounds = 6`.
+The latter job loses .0187 without slow members too.
+
+**Test.** `tests/known_issues/test_slow_holder_margin.py` has the job of six rounds as an expected failure.
