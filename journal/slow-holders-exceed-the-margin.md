@@ -16,6 +16,6 @@ With `sum_noise = 0`, the attacked job has .9665 instead of .9586, and the hosti
 | [The exact discrepancy](hostile-member-limits.md) | .9573; .9648 |
 
 **Short jobs lose more.** With 300 members, 160,000 rows and 5,138 reference fraud rows, the same attack costs .0155 with `rounds = 12` and .0206 with `rounds = 6`.
-The latter job loses .0187 without slow members too.
+The latter job loses .0187 without slow members too. After later changes to training, it loses .0178 with them.
 
 **Test.** `tests/known_issues/test_slow_holder_margin.py` has the job of six rounds as an expected failure.
