@@ -1,4 +1,4 @@
-# An unreadable last block stops a replica at every start (open)
+# An unreadable last block stopped a replica at every start
 
 **Found by** an independent model tester, with real processes.
 
@@ -8,6 +8,8 @@ Each start ends with `Input/output error; this replica stops`. With an immediate
 **Cause.** `LogStore.append_entry` avoids that block only after a read has failed. A start reads no synced entry,
 so the first append can precede the error of the scrub's read.
 
-**Fix to try.** Read the active segment's last byte when the store opens. `test_start_reads_no_synced_data` must then allow that byte.
+**Fix.** The store reads the active segment's last byte when it opens. With real processes, the follower now starts and repairs the block.
 
-**Test.** `tests/known_issues/test_unread_last_block.py`.
+**Cost.** A start reads one more block, and waits for its error if it is unreadable.
+
+**Tests.** The cases of `tests/replication/test_unreadable_block.py` with `is_scrubbed=False`.

@@ -38,6 +38,7 @@ def test_repeated_rounds_have_no_violation(monkeypatch):
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 68),
+        ("truncate-at-damage", "lacks committed entry", 851),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
         ("recover-elects-any-log", "lacks committed entry", 9),
@@ -73,7 +74,7 @@ def test_mutation_is_detected(name, expected_message, first_seed):
     """`first_seed` only saves the search, as long as its schedule still detects the mutation.
 
     Few random schedules detect `no-crash-vectors` and `truncate-at-damage`, so
-    tests/replication/test_recovery.py has a scripted schedule for each.
+    tests/replication/test_recovery.py also has a scripted schedule for each.
     """
     mutation = MUTATIONS[name]
     with mutation.patch_method():

@@ -5,6 +5,7 @@ import pytest
 from tests.replication.test_installation_renewals import check_old_machine_after_restores
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clocks order two restores")
-def test_machine_of_a_restore_with_a_fast_clock_stops_no_majority():
-    check_old_machine_after_restores(is_repeated=True, first_clock_offset_seconds=86_400)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two restores have no order")
+@pytest.mark.parametrize("offset_seconds", [0, 86_400])
+def test_machine_of_an_earlier_restore_stops_no_majority(offset_seconds):
+    check_old_machine_after_restores(is_repeated=True, first_clock_offset_seconds=offset_seconds)

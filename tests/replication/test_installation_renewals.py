@@ -60,9 +60,8 @@ def check_old_machine_after_restores(is_repeated, seed=0, first_clock_offset_sec
 
 
 @pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_one_machine_from_before_a_restore_stops_no_majority(is_repeated, seed):
-    check_old_machine_after_restores(is_repeated, seed)
+def test_one_machine_from_before_a_restore_stops_no_majority(seed):
+    check_old_machine_after_restores(is_repeated=False, seed=seed)
 
 
 @pytest.mark.parametrize("follows_override", [False, True])

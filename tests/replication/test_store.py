@@ -209,12 +209,14 @@ def test_append_to_a_vanished_segment_never_becomes_durable(entry_count, is_trun
     assert store.durable_index == entry_count
 
 
-def test_start_reads_no_synced_data():
+def test_start_reads_no_synced_data_but_the_last_byte():
     disk, _ = create_committed_disk()
     reads, read_file = [], disk.read
     disk.read = lambda *arguments: reads.append(arguments) or read_file(*arguments)
     open_store(disk)
-    assert {read_file(*read) for read in reads if read[0].endswith(".segment")} == {b""}
+    _, name = max(records.list_files_by_index(disk, ".segment"))
+    data_reads = [read for read in reads if read[0].endswith(".segment") and read_file(*read)]
+    assert data_reads == [(name, disk.get_size(name) - 1, 1)]
 
 
 def test_newer_format_is_refused():

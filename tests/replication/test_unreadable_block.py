@@ -102,6 +102,12 @@ def test_repair_replaces_the_unreadable_last_block_of_a_segment(tmp_path, monkey
     check_block_repair(tmp_path, monkeypatch, 0, lambda random, offsets: offsets[-1:])
 
 
+def scrub_entries(store):
+    for index in range(store.last_index, 0, -1):
+        store.scrub_entry(index)
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True])
 @pytest.mark.parametrize("is_synced", [False, True])
 @pytest.mark.parametrize(
     "file_name",
@@ -113,7 +119,7 @@ def test_repair_replaces_the_unreadable_last_block_of_a_segment(tmp_path, monkey
 )
 @pytest.mark.parametrize("block_position", [0.0, 0.5, 0.999])
 def test_log_opens_appends_and_is_repaired_with_any_unreadable_block(
-    tmp_path, monkeypatch, file_name, block_position, is_synced
+    tmp_path, monkeypatch, file_name, block_position, is_synced, is_scrubbed
 ):
     metadata, limits = records.create_metadata("test", 0, 3), StoreLimits(segment_entry_count=150)
     entries = [b"entry %d" % index for index in range(260)]
@@ -138,10 +144,12 @@ def test_log_opens_appends_and_is_repaired_with_any_unreadable_block(
     with lock_directory(tmp_path) as filesystem:
         try:
             store = LogStore(filesystem, metadata, limits)
-            for index in range(store.last_index, 0, -1):
-                store.scrub_entry(index)
+            if is_scrubbed:
+                scrub_entries(store)
             store.append_entry(1, entries[-1])
             flush_store(store)
+            if not is_scrubbed:
+                scrub_entries(store)
             for index, part in list(store.damaged_parts):
                 if store.needs_copy(index, part):
                     store.repair_part(index, part, entries[index - 1])
@@ -151,6 +159,27 @@ def test_log_opens_appends_and_is_repaired_with_any_unreadable_block(
     log = open_log_read_only(tmp_path)
     assert [data for _, _, data in log] == entries
     assert not (log.damage or bad_offsets or store.damaged_parts)
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+def test_first_append_avoids_an_unreadable_last_block(tmp_path, monkeypatch, is_scrubbed):
+    metadata = records.create_metadata("test", 0, 3)
+    with lock_directory(tmp_path) as filesystem:
+        store = LogStore(filesystem, metadata, StoreLimits())
+        store.append_entry(1, b"data" * BLOCK_BYTES)
+        flush_store(store)
+    size = (tmp_path / SEGMENT_NAME).stat().st_size
+    inject_bad_blocks(monkeypatch, tmp_path, {size - size % BLOCK_BYTES})
+    with lock_directory(tmp_path) as filesystem:
+        store = LogStore(filesystem, metadata, StoreLimits())
+        if is_scrubbed:
+            store.scrub_entry(1)
+        store.append_entry(1, b"next")
+        try:
+            flush_store(store)
+        except OSError as error:
+            raise AssertionError("the append wrote into the bad block") from error
+        assert store.durable_index == 2
 
 
 def test_replica_repairs_unreadable_blocks_from_its_peers(tmp_path, monkeypatch):

@@ -35,16 +35,6 @@ class Installation:
         self._metadata.installation_ids = frozenset(newest_ids.values())
         return self._metadata.installation_ids - known_ids
 
-    def is_conflicting(self, new_id: InstallationId) -> bool:
-        """Return whether the disk of `new_id` may have run as this replica after this disk.
-
-        It has not if this disk recovered after a later `fedauc recover` than that one knew of.
-        """
-        if new_id.replica_id != self._state.replica_id:
-            return False
-        is_obsolete = new_id.override_time < _get_override_time(self._get_own_ids())
-        return self._metadata.is_installation_pending or not is_obsolete
-
     def is_added_by_process(self, installation_id: InstallationId) -> bool:
         return installation_id.nonce == self._added_nonce
 

@@ -90,6 +90,9 @@ class LogStore:
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
         self._repair_batch_number = 0  # The batch that writes the newest repair.
 
+        if end_offset := records.get_end_offset(self._active_records):
+            # `append_entry` avoids an unreadable last block only after a read of it has failed.
+            filesystem.read(records.get_segment_name(self._first_indexes[-1]), end_offset - 1, 1)
         for index in damaged_indexes:
             self.scrub_entry(index)
         self.damaged_parts = dict.fromkeys(sorted(self.damaged_parts))
