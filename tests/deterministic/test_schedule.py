@@ -32,6 +32,14 @@ def test_repeated_rounds_have_no_violation(monkeypatch):
     assert spy.called
 
 
+def test_removal_of_crash_vectors_is_detected():
+    # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
+    # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
+    run_schedule(34673, "log")
+    with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
+        run_schedule(34673, "log")
+
+
 @pytest.mark.parametrize(
     ("name", "expected_message", "first_seed"),
     [
