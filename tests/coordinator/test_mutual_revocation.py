@@ -1,22 +1,18 @@
-"""The log orders an operator's requests with that operator's revocation."""
+"""The leader orders an operator's requests with that operator's revocation."""
 
 import asyncio
-from contextlib import closing
-from types import NoneType, SimpleNamespace
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
-from fedauc.client.connection import ClusterConnection
-from fedauc.deployment.config import load_operator_config
-from fedauc.deployment.provisioning import Applicant, enroll_applicants
-from fedauc.pki.certificates import Credentials
+from fedauc.coordinator.replica import Replica
+from fedauc.coordinator.revocations import RevocationExchange
 from fedauc.pki.cutoffs import list_cutoff_serials
 from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import read_serials
+from fedauc.pki.revocation_list import RevocationList, read_serials
 from fedauc.protocol import operator_messages as api
-from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.coordinator.test_delayed_requests import RecordingClient
 
 
@@ -46,17 +42,15 @@ def test_request_behind_the_uncommitted_revocation_of_its_operator_is_refused(la
     assert (state.revoked_serials, state.manual_promotions) == ({1001}, [])
 
 
-def test_only_serials_of_replicas_bypass_the_log(tmp_path):
-    async def refuse_serials(serials):
-        config = load_operator_config(cluster.directory / "operator")
-        with closing(ClusterConnection(config, TIMEOUT_SECONDS)) as connection:
-            await connection.call_replica(0, api.RefuseSerials(serials), NoneType)
-
-    with run_cluster(tmp_path, replica_count=1) as cluster:
-        enroll_applicants(cluster.directory, [Applicant("operator", "alice")])
-        serials = cluster.client.list_serials("operator", "alice")
-        serials.append(Credentials(cluster.directory / "operators" / "alice").identity.serial)
-        serials += cluster.client.list_serials("member", "member_0000")
-        replica_serials = list_cutoff_serials("replica", "0", 1000)
-        asyncio.run(refuse_serials(serials + replica_serials))
-        assert read_serials(cluster.directory / "replicas" / "0") == set(replica_serials)
+@pytest.mark.parametrize("role", ["follower", "candidate", "leader"])
+def test_only_the_leader_adds_serials_that_are_not_of_replicas(tmp_path, role):
+    revocations, replica = RevocationList(tmp_path), Mock()
+    replica.config.credentials.identity = Identity("replica", "0", 1, 0)
+    replica.log.get_status().role, replica._peers = role, SimpleNamespace(handlers={}, peer_ids=[])
+    replica._revocation_exchange = RevocationExchange(revocations, replica._peers)
+    replica_serials = [1, *list_cutoff_serials("replica", "0", 1000)]
+    serials = [*replica_serials, 1001, *list_cutoff_serials("operator", "alice", 1000)]
+    serials += list_cutoff_serials("member", "member_0000", 1000)
+    operator = Identity("operator", "admin", 1000, 0)
+    asyncio.run(Replica._refuse_serials(replica, serials, operator, "local"))
+    assert read_serials(tmp_path) == set(serials if role == "leader" else replica_serials)

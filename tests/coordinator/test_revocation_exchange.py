@@ -50,12 +50,9 @@ def test_replica_without_a_majority_adds_no_serial(tmp_path):
         assert wait_until(get_status).revoked_serials == []
 
 
-@pytest.mark.parametrize("later_majority", list(combinations(range(5), 3)))
-def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
-    connected_ids = {0, 1, 2}
-
+def create_exchanges(tmp_path, get_connected_ids):
     def send_message(sender_id, peer_id, data, topic):
-        if {sender_id, peer_id} <= connected_ids:
+        if {sender_id, peer_id} <= get_connected_ids():
             asyncio.get_running_loop().call_soon(peers[peer_id].handlers[topic], sender_id, data)
 
     peers = [
@@ -68,7 +65,13 @@ def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
         for id_ in range(5)
     ]
     lists = [RevocationList(tmp_path / str(id_)) for id_ in range(5)]
-    exchanges = list(map(RevocationExchange, lists, peers))
+    return lists, list(map(RevocationExchange, lists, peers))
+
+
+@pytest.mark.parametrize("later_majority", list(combinations(range(5), 3)))
+def test_every_majority_refuses_a_revoked_operator(tmp_path, later_majority):
+    connected_ids = {0, 1, 2}
+    lists, exchanges = create_exchanges(tmp_path, lambda: connected_ids)
 
     async def send_requests():
         nonlocal connected_ids

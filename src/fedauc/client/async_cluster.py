@@ -82,7 +82,7 @@ class AsyncCluster:
         return api.Enroll(self._connection.config.read_roster(), superseded_serials)
 
     async def revoke(self, serials: list[int]) -> None:
-        """Return once `serials` are revoked in the log, and at every replica that responds."""
+        """Return once the log, a majority's files and each responding replica have `serials`."""
         config = self._connection.config
         identity = config.credentials.identity
         own_serials = list_covering_serials(identity.role, identity.name, identity.issue_time_ms)

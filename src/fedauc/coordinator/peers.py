@@ -38,6 +38,7 @@ class Topic(enum.IntEnum):
     REVOCATION_QUERY = 5
     REVOCATION_REPLY = 6
     FORWARDED_HEALTH = 7  # The author's replica ID in one byte, then its `HEALTH` report.
+    REVOCATION_STORAGE_QUERY = 8  # Answered once the merged list is durable.
 
 
 class Peers:

@@ -7,7 +7,9 @@ sender's whole list.
 
 import asyncio
 import secrets
+from collections import deque
 from functools import partial
+from typing import Literal
 from weakref import WeakKeyDictionary
 
 from fedauc.client.connection import CONTROL_LIMITS, UnavailableError
@@ -17,6 +19,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.cutoffs import select_range_serials
 from fedauc.pki.identity import Identity
 from fedauc.pki.revocation_list import (
+    REVOCATION_FILE,
     RevocationList,
     RevocationReports,
     decode_serials,
@@ -27,6 +30,10 @@ from fedauc.transport.endpoints import Connection, maintain_connection
 
 REVOCATION_PATH = "/revocations"
 _NONCE_BYTES = 16  # A query and its replies are a nonce, followed by the unsent serials.
+_MAX_STORAGE_QUERIES = 1024  # Unanswered ones. The oldest is dropped, and its sender times out.
+
+# The replicas that must have stored their lists before a call returns.
+Durability = Literal["none", "local", "majority"]
 
 _sent_serials: WeakKeyDictionary[Connection, frozenset[int]] = WeakKeyDictionary()
 
@@ -34,39 +41,68 @@ _sent_serials: WeakKeyDictionary[Connection, frozenset[int]] = WeakKeyDictionary
 class RevocationExchange:
     def __init__(self, revocations: RevocationList, peers: Peers) -> None:
         self._revocations, self._peers = revocations, peers
-        self._replies: dict[bytes, asyncio.Queue[int]] = {}  # Peer IDs, by the query's nonce.
+        # Peer IDs, or None for this replica, by the query's nonce.
+        self._replies: dict[bytes, asyncio.Queue[int | None]] = {}
+        self._storage_queries: deque[tuple[int | None, bytes]] = deque(maxlen=_MAX_STORAGE_QUERIES)
+        self._storage_task: asyncio.Task[None] | None = None
         revocations.listeners.add(self._broadcast_list)
         peers.on_connect = self._send_list
         peers.handlers[Topic.REVOCATIONS] = self._merge_list
         peers.handlers[Topic.REVOCATION_QUERY] = self._answer_query
         peers.handlers[Topic.REVOCATION_REPLY] = self._handle_reply
+        peers.handlers[Topic.REVOCATION_STORAGE_QUERY] = self._handle_storage_query
 
-    async def add_operator_serials(self, serials: list[int] | None, operator: Identity) -> None:
-        """Merge lists with a majority, which may revoke `operator`; then store it with `serials`.
-
-        With `serials=None`, it does not wait for the file.
-        """
-        await self._exchange_with_majority()
+    async def add_operator_serials(
+        self, serials: list[int], operator: Identity, durability: Durability = "local"
+    ) -> None:
+        """Merge lists with a majority, which may revoke `operator`; then add `serials`."""
+        await self._query_majority(Topic.REVOCATION_QUERY)
         if operator.is_revoked(self._revocations.serials):
             raise FedaucError("this operator certificate is revoked")
-        if serials is not None:
-            self._revocations.add_serials(serials)
+        self._revocations.add_serials(serials)
+        if durability == "local":
             await self._revocations.flush_file()
+        elif durability == "majority":
+            await self._query_majority(Topic.REVOCATION_STORAGE_QUERY)
 
-    async def _exchange_with_majority(self) -> None:
+    async def _query_majority(self, topic: Topic) -> None:
         nonce, peer_ids = secrets.token_bytes(_NONCE_BYTES), self._peers.peer_ids
+        requires_storage = topic == Topic.REVOCATION_STORAGE_QUERY
         self._replies[nonce] = asyncio.Queue()
         try:
             for peer_id in peer_ids:
-                self._send_list(peer_id, Topic.REVOCATION_QUERY, nonce)
-            replying_ids: set[int] = set()
+                self._send_list(peer_id, topic, nonce)
+            replying_ids: set[int | None] = set()
+            if requires_storage:
+                self._enqueue_storage_query(None, nonce)
+            else:
+                replying_ids.add(None)
             async with asyncio.timeout(TIMEOUTS.short_silence_seconds):
-                while 2 * len(replying_ids) < len(peer_ids):
+                while 2 * len(replying_ids) <= len(peer_ids) + 1:
                     replying_ids.add(await self._replies[nonce].get())
         except TimeoutError:
-            raise UnavailableError("no majority of the replicas sent a revocation list") from None
+            action = f"wrote {REVOCATION_FILE}" if requires_storage else "sent a revocation list"
+            raise UnavailableError(f"no majority of the replicas {action}") from None
         finally:
             del self._replies[nonce]
+
+    def _handle_storage_query(self, peer_id: int, data: bytes) -> None:
+        self._merge_list(peer_id, data[_NONCE_BYTES:])
+        self._enqueue_storage_query(peer_id, data[:_NONCE_BYTES])
+
+    def _enqueue_storage_query(self, peer_id: int | None, nonce: bytes) -> None:
+        self._storage_queries.append((peer_id, nonce))
+        if self._storage_task is None or self._storage_task.done():
+            self._storage_task = asyncio.create_task(self._answer_storage_queries())
+
+    async def _answer_storage_queries(self) -> None:
+        await self._revocations.flush_file()
+        while self._storage_queries:
+            peer_id, nonce = self._storage_queries.popleft()
+            if peer_id is not None:
+                self._send_list(peer_id, Topic.REVOCATION_REPLY, nonce)
+            elif queue := self._replies.get(nonce):
+                queue.put_nowait(None)
 
     def _answer_query(self, peer_id: int, data: bytes) -> None:
         self._merge_list(peer_id, data[_NONCE_BYTES:])

@@ -195,7 +195,7 @@ class Revoke(Request, frozen=True):
 class RefuseSerials(Request, frozen=True):
     """Makes one replica store a majority's revocations, and those of `serials` that are replicas'.
 
-    So a leader cannot prevent its own revocation. Other serials take effect only with `Revoke`.
+    So a leader cannot prevent its own revocation. Only the leader adds the other serials.
     """
 
     serials: list[int]
