@@ -7,6 +7,9 @@ and `revoke` failed with "more than 256 operator requests are in progress". With
 
 **Cause.** Open connections can together exceed `MAX_CONCURRENT_CALLS`. Once they close, their calls count for every connection until the chunks commit.
 
-**Fix.** Open.
+**Fix.** A closed connection's calls count only against requests of the same type. In the original case, `status` shows the leader, and `revoke`
+is confirmed after 100 s, behind the chunks. `status` took 29.5 s, against 28.5 s before the limit became one per connection.
 
-**Test.** `tests/known_issues/test_interrupted_uploads.py`.
+**Cost.** Closed connections can leave 256 calls of each request type.
+
+**Test.** `tests/coordinator/test_interrupted_uploads.py`.

@@ -10,15 +10,18 @@ replicas therefore each accept one request, and the leader commits the union.
 
 The leader also checked the operator of a `Revoke` only against applied entries.
 
-**Fix.** `RefuseSerials` adds only the serials of replicas: their cutoffs, and the certificates of the connected ones. All others take effect
-through the log. The leader waits for its pending changes, and then checks the operator and proposes in one step. It limits a request's
-`read_index` to the entry at which it checked the operator. After the commit, the client makes each responding replica store a majority's list.
-With 10 ms between replicas, exactly one operator stayed valid in 6 of 6 trials, against 5 of 6 before.
+**Fix.** A follower adds only the serials of replicas: their cutoffs, and the certificates of the connected ones. Only the leader adds the others,
+in one step with its check of the operator. It limits a request's `read_index` to the entry at which it checked the operator.
+
+**Failed attempt.** Serials that took effect only with their log entry were also ordered across a failover, but
+[an upload delayed them by 41 s](revocation-behind-uploads.md).
 
 **Cost.** Without a leader, an unconfirmed revocation of a member, worker host or operator has no effect until it is repeated.
-At that delay, `Cluster.revoke` took 0.13 s instead of 0.08 s.
 
-**Limit.** A replica's revocation cannot wait for the log, because a stolen leader would never commit it. If it overlaps the revocation
+**Still open.** If a leader fails before its peers receive its list, the next one can accept the opposite revocation, and both apply once the lists merge.
+The authority can then enroll an operator again.
+
+A replica's revocation cannot wait for the leader, because a stolen one would never accept it. If it overlaps the revocation
 of its operator, its entry can be the later one. One that starts after that confirmation is refused.
 
-**Test.** `tests/coordinator/test_mutual_revocation.py`.
+**Tests.** `tests/coordinator/test_mutual_revocation.py`, and an expected failure in `tests/known_issues/test_operator_revocations.py`.

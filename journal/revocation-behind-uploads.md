@@ -7,6 +7,9 @@
 
 **Cause.** The serials take effect only when their entry is applied, and that entry follows all pending chunks.
 
-**Fix.** Open.
+**Fix.** The leader merges a majority's lists, and then checks the operator and adds the serials to its own list in one step. The list does not
+share the log's connection. The operator is now refused after 1.1 s, and cannot revoke the replica. The confirmation still waits for the entry: 44 s.
 
-**Test.** `tests/known_issues/test_interrupted_uploads.py`.
+**Cost.** Two operators can [revoke each other across a failover](operators-revoke-each-other.md).
+
+**Test.** `tests/coordinator/test_interrupted_uploads.py`. The expected failure had replaced the revocation list with a mock, so the test now uses the real one.
