@@ -5,5 +5,7 @@
 - **Cause:** `ForwardPass` strips the underscores from function names, so the casts `Tensor.float`, `.int` and `.bool` count as
   `__float__`, `__int__` and `__bool__`, which read values. The size check's `TracerWarning` then becomes an error.
   So it does after `new_tensor(2.0)`, `len` of a parameter, or indexing with a constant mask, which do not depend on the rows.
-- **Not fixed.** Distinguish the three casts before stripping the name, and count only operands that derive from the rows.
-- **Test:** `tests/known_issues/test_upgraded_modules.py`.
+- **Fix:** The three casts read no values, and only operands that derive from the rows count. Once the rows are written into
+  another tensor, all operands count, because its aliases are unknown.
+- **Cost:** The inspection keeps its one forward pass's intermediate tensors.
+- **Test:** `tests/client/test_upgraded_modules.py`.

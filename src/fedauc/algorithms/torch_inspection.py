@@ -6,6 +6,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
+_CAST_NAMES = {"bool", "int", "float"}  # Unlike `__float__`, `Tensor.float` returns a tensor.
 _CONVERSION_NAMES = {
     *("bool", "int", "index", "float", "complex", "len", "array", "contains", "format"),
     *("item", "tolist", "numpy", "equal", "allclose", "is_nonzero"),
@@ -21,7 +22,9 @@ class ForwardPass(TorchFunctionMode):
     """Runs `module` on `rows`, and records its operations."""
 
     def __init__(self, module: torch.nn.Module, rows: torch.Tensor) -> None:
-        self.has_read_values = False  # Of a tensor: in Python, or into another tensor's shape.
+        self.has_read_values = False  # Of the rows: in Python, or into another tensor's shape.
+        self._dependent_tensors = {id(rows): rows}  # Computed from the rows.
+        self._has_written_rows = False  # Into another tensor, whose aliases are unknown.
         self._view_versions: list[tuple[torch.Tensor, int]] = []
         with self:
             self.output: torch.Tensor = module(rows)
@@ -29,26 +32,40 @@ class ForwardPass(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         inputs = _list_tensors((args, kwargs))
+        versions = [item._version for item in inputs]
         result = func(*args, **(kwargs or {}))
-        function_name = getattr(func, "__name__", "").strip("_")
-        self.has_read_values |= _reads_values(function_name, inputs, result)
+        function_name = getattr(func, "__name__", "")
+        if function_name not in _CAST_NAMES:
+            read_tensors = _list_read_tensors(function_name.strip("_"), inputs, result)
+            self.has_read_values |= any(map(self._depends_on_rows, read_tensors))
+        if any(map(self._depends_on_rows, inputs)):
+            self._has_written_rows |= function_name == "__set__" or any(
+                item._version != version and not self._depends_on_rows(item)
+                for item, version in zip(inputs, versions, strict=True)
+            )
+            self._dependent_tensors.update((id(item), item) for item in _list_tensors(result))
         # A view of a function's temporary tensor, as `linear` returns, has no alias in the module.
         bases = [item if item._base is None else item._base for item in inputs]
         views = [item for item in _list_tensors(result) if any(item._base is b for b in bases)]
         self._view_versions += [(view, view._version) for view in views]
         return result
 
+    def _depends_on_rows(self, tensor: torch.Tensor) -> bool:
+        return self._has_written_rows or id(tensor) in self._dependent_tensors
+
 
 def _list_tensors(tree: Any) -> list[torch.Tensor]:
     return list(filter(torch.is_tensor, tree_leaves(tree)))
 
 
-def _reads_values(function_name: str, inputs: list[torch.Tensor], result: Any) -> bool:
+def _list_read_tensors(
+    function_name: str, inputs: list[torch.Tensor], result: Any
+) -> list[torch.Tensor]:
     match function_name:
         case "getitem":
-            return any(index.dtype in (torch.bool, torch.uint8) for index in inputs[1:])
+            return [index for index in inputs[1:] if index.dtype in (torch.bool, torch.uint8)]
         case "where":
-            return isinstance(result, tuple)  # With one argument, it returns indexes.
-        case "repeat_interleave":
-            return len(inputs) > 1
-    return bool(inputs) and function_name in _CONVERSION_NAMES | _DYNAMIC_SHAPE_NAMES
+            return inputs if isinstance(result, tuple) else []  # One argument gives indexes.
+        case "repeat_interleave" | "new_tensor":
+            return inputs[1:]
+    return inputs if function_name in _CONVERSION_NAMES | _DYNAMIC_SHAPE_NAMES else []

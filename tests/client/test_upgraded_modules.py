@@ -1,10 +1,11 @@
-"""PyTorch modules that an earlier release exported or warm-started, and this one refuses."""
+"""PyTorch modules that an earlier release exported or warm-started."""
 
 import pytest
 import torch
 from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.torch_inspection import ForwardPass
 from fedauc.api import FedaucError, JobSpec
 from fedauc.client.submission import resolve_warm_start
 from tests.client import test_modules
@@ -29,7 +30,6 @@ def assert_export_with_width_check(directory, monkeypatch, transform_units):
         raise AssertionError(f"the export was refused: {error}") from error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`float` is taken for `__float__`")
 @pytest.mark.parametrize("cast_name", ["float", "int", "bool"])
 def test_export_accepts_a_dtype_cast_beside_a_width_check(tmp_path, monkeypatch, cast_name):
     assert_export_with_width_check(
@@ -37,7 +37,6 @@ def test_export_accepts_a_dtype_cast_beside_a_width_check(tmp_path, monkeypatch,
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="constants are taken for row values")
 @pytest.mark.parametrize(
     "transform_units",
     [
@@ -51,7 +50,6 @@ def test_export_accepts_a_constant_beside_a_width_check(tmp_path, monkeypatch, t
     assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unused `hidden_sizes` is compared")
 def test_warm_start_accepts_the_model_table_of_a_module_of_0_1_0():
     # 0.1.0 stored its default `hidden_sizes` also with `module`.
     settings = ModelSettings(module=MODULE, hidden_sizes=(64, 64))
@@ -61,3 +59,22 @@ def test_warm_start_accepts_the_model_table_of_a_module_of_0_1_0():
     except FedaucError as error:
         raise AssertionError(f"the warm start was refused: {error}") from error
     assert spec.model == parent.model_settings
+
+
+@pytest.mark.parametrize(
+    "write_rows",
+    [
+        lambda buffer, rows: buffer.copy_(rows),
+        lambda buffer, rows: buffer[:1].add_(rows[:1]),
+        lambda buffer, rows: buffer.data.copy_(rows),
+        lambda buffer, rows: buffer.__setitem__(0, rows[0]),
+        lambda buffer, rows: setattr(buffer, "data", rows),
+        lambda buffer, rows: torch.neg(rows, out=buffer),
+    ],
+)
+def test_reading_a_buffer_that_received_the_rows_is_detected(write_rows):
+    def compute_scores(rows):
+        write_rows(buffer := torch.zeros(2, 4), rows)
+        return rows if buffer.sum() > 0 else -rows
+
+    assert ForwardPass(compute_scores, torch.zeros(2, 4)).has_read_values
