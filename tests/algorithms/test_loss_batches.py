@@ -29,7 +29,7 @@ def test_shared_forward_passes_give_each_batch_its_own_gradient(
     ]
     noise = Noise(compute_correlations(np.eye(INPUT_WIDTH)), np.zeros(INPUT_WIDTH, np.float32), 0)
     results = noise.sum_gradients(model, weights, batches, generator)
-    for (rows, table, row_weights, limits), result in zip(batches, results, strict=True):
+    for (rows, table, row_weights, limits, _), result in zip(batches, results, strict=True):
         jacobian = model.compute_jacobian(weights, rows)
         coefficients = row_weights * interpolate_table(table, jacobian.scores)
         expected = jacobian.sum_gradients(coefficients.clip(-limits, limits))
