@@ -17,5 +17,8 @@ With `sum_noise = 0`, the attacked job has .9665 instead of .9586, and the hosti
 
 **Short jobs lose more.** With 300 members, 160,000 rows and 5,138 reference fraud rows, the same attack costs .0155 with `rounds = 12` and .0206 with `rounds = 6`.
 The latter job loses .0187 without slow members too. After later changes to training, it loses .0178 with them.
+Those runs precede the [fix of clipping's bias](clipping-limit-exceeds-the-margin.md), which does not fix this. With it, the job of six rounds loses .0133 with seed 41004,
+but two of the seeds 41004-41045 exceed the margin: .0191 with 41018, and .0182. So the test also runs 41018, which lost .0180 before.
+The mean loss of the seeds 41010-41029 is .0106, and was .0104.
 
 **Test.** `tests/known_issues/test_slow_holder_margin.py` has the job of six rounds as an expected failure.

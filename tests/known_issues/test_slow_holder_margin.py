@@ -34,8 +34,9 @@ def test_short_job_with_slow_fraud_holders_meets_the_margin(tmp_path, monkeypatc
     )
     write_consortium(tmp_path, settings)
     experiment = attack_experiment.Experiment(tmp_path)
-    cell = Cell("regional", "pairwise-tail", 41004, "slow+rounds@6", "none", "")
-    with threadpool_limits(1):
-        honest = experiment.run_cell(cell)
-        attacked = experiment.run_cell(cell._replace(hostile_set="large-fraud", attack=ATTACK))
-    assert attacked["auc"] >= honest["auc"] - MARGIN
+    for seed in 41004, 41018:
+        cell = Cell("regional", "pairwise-tail", seed, "slow+rounds@6", "none", "")
+        with threadpool_limits(1):
+            honest = experiment.run_cell(cell)
+            attacked = experiment.run_cell(cell._replace(hostile_set="large-fraud", attack=ATTACK))
+        assert attacked["auc"] >= honest["auc"] - MARGIN
