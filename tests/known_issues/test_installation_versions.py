@@ -17,8 +17,8 @@ def expect_failure(*values, reason):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the process adopts unknown IDs")
-def test_old_processes_after_an_override_count_as_lost():
-    check_old_machines_are_lost(0, restarted_ids=())
+def test_old_processes_after_an_override_count_as_lost_if_their_clocks_stopped():
+    check_old_machines_are_lost(0, restarted_ids=(), outage="suspension")
 
 
 @pytest.mark.parametrize(

@@ -27,8 +27,8 @@ def restart_replica(cluster, replica_id):
     return machine
 
 
-def check_old_machines_are_lost(clock_offset_seconds, restarted_ids):
-    cluster = ScriptedCluster(3)
+def check_old_machines_are_lost(clock_offset_seconds, restarted_ids, seed=0, outage="pause"):
+    cluster = ScriptedCluster(3, seed)
     cluster.scheduler.run_for(2)
     backup = cluster.disks[0].copy_durable_contents()
     disable_invariant_checks(cluster)
@@ -36,6 +36,11 @@ def check_old_machines_are_lost(clock_offset_seconds, restarted_ids):
     for replica_id in restarted_ids:
         restart_replica(cluster, replica_id)
     cluster.stop_replica(0)
+    if outage == "partition":
+        cluster.isolate_replica(1)
+        cluster.scheduler.run_for(10)
+        cluster.intercept = None
+    pause_time = cluster.scheduler.now
     for replica_id in (1, 2):
         cluster.processes[replica_id].pause()
     cluster.scheduler.run_for(1)
@@ -47,6 +52,8 @@ def check_old_machines_are_lost(clock_offset_seconds, restarted_ids):
     cluster.scheduler.run_for(1)
     cluster.intercept = lambda *link: 0 if 0 in link[:2] else DROP
     for replica_id, machine in machines.items():
+        if outage != "pause":  # The process does not measure the pause.
+            machine.process.clock_offset_seconds = pause_time - cluster.scheduler.now
         switch_machine(cluster, replica_id, machine)
     cluster.scheduler.run_for(5)
     assert [cluster.processes[key].node.state.trust for key in machines] == [Trust.LOST] * 2
@@ -55,3 +62,10 @@ def check_old_machines_are_lost(clock_offset_seconds, restarted_ids):
 @pytest.mark.parametrize("clock_offset_seconds", [-3600, 0, 3600])
 def test_old_machines_count_as_lost_after_a_restore(clock_offset_seconds):
     check_old_machines_are_lost(clock_offset_seconds, restarted_ids=(1, 2))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("outage", ["pause", "partition"])
+@pytest.mark.parametrize("clock_offset_seconds", [0, 3600])
+def test_old_processes_after_an_override_count_as_lost(clock_offset_seconds, outage, seed):
+    check_old_machines_are_lost(clock_offset_seconds, (), seed, outage)

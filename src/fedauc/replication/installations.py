@@ -9,6 +9,7 @@ then lacks a version, as it may lack acknowledged entries, and counts as lost on
 
 from fedauc.replication.records import MIN_OVERRIDE_TERM_STEP, InstallationId
 from fedauc.replication.state import ReplicaState
+from fedauc.timeouts import TIMEOUTS
 
 # A step is random, so that two copies of a disk draw different versions. A disk with trusted
 # entries may have been replaced, so its steps are too small to exceed its replacement's version.
@@ -22,11 +23,23 @@ class Installation:
         self._metadata = state.metadata
         self._added_nonce: int | None = None  # A process adds at most one ID.
         self._is_starting = True
+        self._outage_seconds = 0.0
+        # Whether a restore may have replaced this process while it was paused or had no leader.
+        self.has_had_outage = False
 
     @property
     def has_trusted_entries(self) -> bool:
         """False for an empty or lost log, which adopts the IDs of its predecessors."""
         return self._state.store.last_index > 0 and not self._metadata.has_lost_data
+
+    def handle_tick(self, elapsed_seconds: float) -> None:
+        """Unlike `ReplicaState.now`, `elapsed_seconds` includes a pause of this process."""
+        if self._state.is_override_pending:
+            return
+        self._outage_seconds += elapsed_seconds
+        self.has_had_outage |= self._outage_seconds >= TIMEOUTS.stall_seconds
+        if self._state.leader_id is not None:
+            self._outage_seconds = 0.0
 
     def merge_ids(self, ids: frozenset[InstallationId]) -> frozenset[InstallationId]:
         """Return those of `ids` that were unknown, or known in a lower version."""
