@@ -1,6 +1,6 @@
-# Three open costs of equal rows
+# Costs of equal rows
 
-All jobs are honest and have default settings. `tests/known_issues/test_equal_row_quality.py` has one test for each case.
+All jobs are honest and have default settings. `tests/known_issues/test_equal_row_quality.py` has one test for each open case.
 "Before" means before [fixed prices stayed exact](rounded-frequent-rows.md#fixed-prices).
 
 ## The holder of a categorical burst is excluded
@@ -16,6 +16,14 @@ All jobs are honest and have default settings. `tests/known_issues/test_equal_ro
 - **Symptom.** The table has eight continuous columns. Each fraud row also occurs with label 0, and members repeat their fraud rows 30 times.
   In `fedauc simulate`, two seeds give an AUC of .655 and .636, against .676 and .662 before.
 - **Cause.** `compute_class_overlap` is 1, so the copies lower the input noise and dropout.
+- **Fix.** The overlap is 0 if the step rows have a continuous input. `tests/training/test_relabelled_rows.py` shows it.
+- **Cost.** A table with over 256 fixed prices keeps the higher input noise.
+
+## Hundreds of fixed prices
+
+- **Found by** an independent model tester.
+- **Symptom.** With 250 prices, three jobs reach .676, .690 and .666, against .682, .689 and .722 before. Two jobs of 0.3.0 reach .40 and .66.
+- **Cause.** Not traced.
 
 ## Frequent rows in one grid cell
 

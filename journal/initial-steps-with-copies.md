@@ -12,5 +12,7 @@
 - **Cause.** The noise's seed covered only the rows and `seed`. Two jobs that differed only in `sum_noise` had proportional noise, which cancels in a weighted difference
   of their first gradients. `regularization` also scales that noise. No fit to such weights was tried.
 - **Fix.** The seed covers both settings, unless both have their defaults. So a default job keeps its first weights.
+  With another random stream, `test_members_with_false_patterns_lose_most_of_their_weight_with_sum_noise` had measured a weight of 0.60, against its limit of 0.5.
+  Screening [meets that limit only for some streams](false-patterns-keep-weight.md).
 - **Not adopted.** A seed that covers all settings would give new noise for the same gradient when only `rounds` changes, and an observer could average it.
 - **Test.** `test_initial_steps_with_other_settings_have_independent_noise`.

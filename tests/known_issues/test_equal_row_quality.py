@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from fedauc.training.broadcast import decode_broadcast
+from tests.training import table_jobs
 from tests.training.table_jobs import MAX_AUC_LOSS, draw_rows, measure_clipping_loss, run_job
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -31,21 +31,12 @@ def test_honest_holder_of_a_categorical_burst_is_not_named(tmp_path):
             rows = rows[:20]
         return np.array(list("abcd"))[np.digitize(rows, [-1, 0.5, 1.5])]
 
-    assert not any(result.snapshot.findings for result in run_job(tmp_path, draw_categorical_rows))
+    for seed in range(8):  # One job can pass by chance. The first failure ends the test.
+        results = run_job(tmp_path, draw_categorical_rows, seed=seed)
+        assert not any(result.snapshot.findings for result in results)
 
 
-@expect_failure(reason="`compute_class_overlap` is 1 if each fraud row also has label 0")
-def test_copies_of_relabelled_continuous_rows_do_not_lower_the_input_noise(tmp_path):
-    def draw_relabelled_rows(copy_count, generator, row_count, is_fraud, member_index):
-        is_holdout = member_index is None
-        fraud_generator = np.random.default_rng([1, 1, 0 if is_holdout else member_index + 1])
-        fraud_rows = draw_rows(fraud_generator, 2000 if is_holdout else 60, True)
-        if is_fraud:
-            return fraud_rows.repeat(1 if is_holdout else copy_count, axis=0)
-        return np.vstack([draw_rows(generator, row_count, False), fraud_rows])
-
-    deviations = []
-    for copy_count in (1, 30):
-        result = run_job(tmp_path, partial(draw_relabelled_rows, copy_count), rounds=3)[-1]
-        deviations.append(decode_broadcast(result.snapshot.broadcast).noise.input_deviations.mean())
-    assert deviations[1] > 0.8 * deviations[0]
+@expect_failure(reason="not traced; the input noise may merge adjacent prices")
+def test_clipping_costs_little_auc_with_250_fixed_prices(tmp_path, monkeypatch):
+    monkeypatch.setattr(table_jobs, "PRICE_COUNT", 250)
+    assert measure_clipping_loss(tmp_path, table_jobs.draw_price_rows) < MAX_AUC_LOSS
