@@ -1,0 +1,13 @@
+# A member of a closed attempt is reported as missing
+
+**Found by** an independent tester of the rounds.
+
+**Symptom.** All members answered a job's first round, which was repeated. The leader and two members then stopped, and the job failed.
+Its report said that the two were "missing for the whole job", although the log lists their updates. Without the failover, they were `too_slow`.
+
+**Cause.** `MemberOutcomes.add_repetition` ignores the attempt's updates, and `propose_record` does not commit the pending
+data reports before a `RoundRepeated`.
+
+**Fix to try.** Set `has_connected` in `add_repetition`, and release the reports as before a version.
+
+**Test.** `tests/known_issues/test_state_across_epochs.py`.

@@ -1,0 +1,14 @@
+# A repeated round omits a slow member
+
+**Found by** an independent tester of the rounds.
+
+**Symptom.** In a job of 8 rounds, the upload of one of two fraud holders began to take 4 s. A prompt round stayed closed, and was
+repeated as a waiting round. That round closed after 6 s without the member, and its fraud sum was the other holder's gradient.
+With 9 rounds, or before closed rounds were repeated in a new epoch, the round waited 7 s and had both.
+
+**Cause.** The member first finishes its update for the closed attempt. That update used to expire, which restarted its timeout.
+Now it has the newest base version and an old key, so `Subscriptions.offer_updates` skips it, and the timer does not learn of it.
+
+**Fix to try.** Report an update of an earlier epoch as `report_refusal(name, None)` does. The bound of two timeouts remains.
+
+**Test.** `tests/known_issues/test_state_across_epochs.py`.
