@@ -7,28 +7,22 @@ from testing.in_process import run_rounds
 from tests.training.support import Job, create_consortium
 
 
-@pytest.fixture
-def single_repetition(monkeypatch):
-    """`run_rounds` omits repeated rounds. With this limit, it yields a second closed sum."""
-    monkeypatch.setattr("fedauc.training.schedule.MAX_REPEATED_ROUND_COUNT", 1)
-
-
-@pytest.mark.usefixtures("single_repetition")
 @pytest.mark.parametrize("has_ceilings", [True, False])
 def test_late_holders_do_not_leave_a_sum_to_one_member(monkeypatch, has_ceilings):
     if not has_ceilings:
         monkeypatch.setattr("testing.in_process.compute_row_ceilings", lambda _: None)
     consortium = create_consortium([(600, 200)] + [(150, 200)] * 3 + [(0, 200)] * 8)
-    results = list(run_rounds(consortium, TrainingSettings(rounds=8), slow_members={1, 2, 3}))
+    settings = TrainingSettings(rounds=8)
+    results = list(run_rounds(consortium, settings, slow_members={1, 2, 3}, includes_attempts=True))
     shares = [item.trace.opened.aggregate.coefficients[0, 0] for item in results]
-    assert max(shares) < 0.6 and all(shares)
+    assert max(shares) < 0.6 and all(shares[1:])
 
 
-@pytest.mark.usefixtures("single_repetition")
 def test_job_finishes_if_the_other_holders_never_report():
     consortium = create_consortium([(600, 200), (150, 200)] + [(0, 200)] * 4)
-    results = list(run_rounds(consortium, TrainingSettings(rounds=8), outages={1: range(8)}))
-    assert all(item.trace.step.state for item in results)
+    settings = TrainingSettings(rounds=8)
+    results = list(run_rounds(consortium, settings, outages={1: range(8)}, includes_attempts=True))
+    assert all(item.trace.step.state for item in results[1:])
 
 
 @pytest.mark.parametrize("fraud_counts", [(600, 0, 0), (600, 1, 20), (600, 300, 100)])
