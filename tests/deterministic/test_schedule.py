@@ -1,6 +1,8 @@
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedauc.rounds.records import RoundRepeated
 from testing.deterministic.mutations import MUTATIONS
@@ -23,13 +25,44 @@ def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
 
 
-def test_repeated_rounds_have_no_violation(monkeypatch):
+@pytest.fixture
+def frequent_closed_sums(monkeypatch):
     monkeypatch.setattr("fedauc.training.expected_rows.MIN_ESTIMATED_ROW_SHARE", 30)
     monkeypatch.setattr("fedauc.training.expected_rows.MIN_ROW_SHARE", 0.99)
+
+
+@pytest.mark.usefixtures("frequent_closed_sums")
+def test_repeated_rounds_have_no_violation(monkeypatch):
     monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", spy := Mock(wraps=RoundRepeated))
     for seed in range(16):
         run_schedule(seed, "training")
     assert spy.called
+
+
+@pytest.mark.usefixtures("frequent_closed_sums")
+@pytest.mark.parametrize(
+    ("field_name", "change_value", "expected_message"),
+    [
+        ("pool_size", lambda size: size + 5, "changes the pool"),
+        ("pool_mean_age", lambda age: age + 1, "changes the pool"),
+        ("weights", lambda data: (-np.frombuffer(data, "<f4")).tobytes(), "changes the weights"),
+        ("coefficients", lambda data: np.ones(len(data) // 4, "<f4").tobytes(), "no closed class"),
+        ("updates", lambda updates: [*updates[:-1], updates[0]], "two updates of one member"),
+    ],
+)
+def test_false_attempt_is_detected(monkeypatch, field_name, change_value, expected_message):
+    def change_field(struct):
+        return replace(struct, **{field_name: change_value(getattr(struct, field_name))})
+
+    def create_false_record(attempt):
+        if field_name == "updates":
+            return RoundRepeated(change_field(attempt))
+        return RoundRepeated(replace(attempt, snapshot=change_field(attempt.snapshot)))
+
+    monkeypatch.setattr("fedauc.rounds.leader.RoundRepeated", create_false_record)
+    with pytest.raises(ViolationError, match=expected_message):
+        for seed in range(16):
+            run_schedule(seed, "training")
 
 
 def test_removal_of_crash_vectors_is_detected():

@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.cli.progress import describe_job
 from fedauc.protocol.member_messages import compute_payload_digest
+from fedauc.rounds.records import RoundRepeated
 from fedauc.training.schedule import Phase, Schedule, ScheduleState
 from fedauc.training.settings import TrainingSettings
 from tests.rounds.harness import ManualMember, System
@@ -88,3 +89,17 @@ def test_member_outside_the_job_does_not_receive_the_repeated_model(system):
     system.send_updates()
     assert system.members[0].helper_key.repeated_model
     assert outsider.helper_key.repeated_model is None
+
+
+def test_attempt_of_a_new_leader_describes_the_pool_of_its_base_version():
+    system = System([(2000, 200), (150, 200), *[(0, 200)] * 4])
+    system.start_job(rounds=8)
+    system.send_updates()
+    system.restart()
+    for member in system.members:
+        member.connect()
+    system.send_updates([0, 2, 3, 4, 5])
+    system.run_until_idle(0.5)
+    expected = system.list_records()[0].snapshot
+    actual = system.list_records(RoundRepeated)[0].attempt.snapshot
+    assert (actual.pool_size, actual.pool_mean_age) == (expected.pool_size, expected.pool_mean_age)

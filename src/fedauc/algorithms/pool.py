@@ -69,8 +69,11 @@ class ScorePool:
         self.mean_age = 0.0
 
     def add_segment(self, version: int, segment: Segment) -> None:
-        """Add the entries of `version`, then remove expired entries and those past capacity."""
         self.segments[version] = segment
+        self.evict_entries(version)
+
+    def evict_entries(self, version: int) -> None:
+        """Remove the entries that are expired or past capacity at `version`, and count the rest."""
         self._live_counts, self.size, age_sum = {}, 0, 0
         for key, older in reversed(self.segments.items()):
             ages = version - older.groups["scoring_version"]

@@ -51,6 +51,7 @@ class _Job:
     member_names: dict[int, str]
     class_weights: ClassWeights
     payload_checker: PayloadChecker
+    snapshot: Snapshot  # Of the newest version, or of the job's start.
     active_members: set[int] = field(default_factory=set)  # Those that are not revoked.
     discarded_updates: set[Update] = field(default_factory=set)  # Of the repeated rounds.
     last_base_versions: dict[int, int] = field(default_factory=dict)
@@ -93,7 +94,7 @@ class LogChecker:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
                 self.promotions.add_version(self._index, record, job.spec, job.start_index)
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
-                self._check_round(job, record.attempt, is_repeated=True)
+                self._check_attempt(job, record.attempt)
             case VersionPromoted():
                 self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:
@@ -112,6 +113,7 @@ class LogChecker:
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
             PayloadChecker(record.spec, record.snapshot, self._violations),
+            record.snapshot,
         )
         self._update_membership()
         self._publish_model(record.snapshot)
@@ -162,6 +164,9 @@ class LogChecker:
             job.discarded_updates.update(record.updates)
         else:
             self._check_update_ids(job, record)
+        if len({update.member_index for update in record.updates}) < len(record.updates):
+            detail = "applies two updates of one member"
+            self._violations.add_violation("at-most-once", f"version {record.version} {detail}")
         self._check_numbers(record)
         self._check_roles(record, sent_updates)
         if len(sent_updates) == len(record.updates):
@@ -172,11 +177,23 @@ class LogChecker:
                 job.payload_checker.check_version(record, job.class_weights, payloads, is_repeated)
         return sent_updates
 
+    def _check_attempt(self, job: _Job, record: VersionCommitted) -> None:
+        self._check_round(job, record, is_repeated=True)
+        snapshot, prefix = record.snapshot, f"entry {self._index}: a repeated round"
+        if snapshot.pool_entries or _describe_pool(snapshot) != _describe_pool(job.snapshot):
+            self._violations.add_violation("score-pool", f"{prefix} changes the pool")
+        if snapshot.weights != job.snapshot.weights:
+            self._violations.add_violation("version-chain", f"{prefix} changes the weights")
+        value_count = len(snapshot.coefficients) // 4
+        coefficients = np.frombuffer(snapshot.coefficients, "<f4", value_count)
+        if coefficients[0::2].any() and coefficients[1::2].any():
+            self._violations.add_violation("coefficients", f"{prefix} has no closed class")
+
     def _check_version(self, job: _Job, record: VersionCommitted, digest: bytes) -> None:
         sent_updates = self._check_round(job, record, is_repeated=False)
         for sent in sent_updates:
             sent.is_logged = True
-        self._version, self._digest = record.version, digest
+        self._version, self._digest, job.snapshot = record.version, digest, record.snapshot
         last_send_time = max([sent.first_send_time for sent in sent_updates], default=-math.inf)
         self.versions[record.version] = Version(
             record.job_id, digest.hex(), record.metrics.auc, record.leader, last_send_time
@@ -192,9 +209,6 @@ class LogChecker:
                 self._violations.add_violation("at-most-once", f"version {record.version} {detail}")
             else:
                 job.last_base_versions[update.member_index] = update.base_version
-        if len({update.member_index for update in record.updates}) < len(record.updates):
-            detail = "applies two updates of one member"
-            self._violations.add_violation("at-most-once", f"version {record.version} {detail}")
 
     def _check_quorum(self, job: _Job, record: VersionCommitted) -> None:
         shortfall = job.class_weights.find_quorum_shortfall(
@@ -222,6 +236,10 @@ class LogChecker:
                 self._violations.add_violation(
                     "metrics", f"version {record.version}: {name} is not finite"
                 )
+
+
+def _describe_pool(snapshot: Snapshot) -> tuple[list[int], int, float]:
+    return snapshot.pool_versions, snapshot.pool_size, round(snapshot.pool_mean_age, 6)
 
 
 def _read_payloads(
