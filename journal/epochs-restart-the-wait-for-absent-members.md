@@ -14,6 +14,6 @@ from its election, but only if the log shows no other election since the newest 
 
 **Result.** The job finished after 10 s with revocations or worker restarts, and after 22 s with restarts of the leader.
 
-**Cost.** After a round's second election, a member that reconnects slowly can miss waiting rounds, as in 0.3.0.
+**Cost.** After a round's [fifth election](second-election-ends-the-wait.md), a member that reconnects slowly can miss waiting rounds, as in 0.3.0.
 
 **Test.** `tests/rounds/test_restarted_waits.py`.

@@ -8,6 +8,6 @@ Its report said that the two were "missing for the whole job", although the log 
 **Cause.** `MemberOutcomes.add_repetition` ignores the attempt's updates, and `propose_record` does not commit the pending
 data reports before a `RoundRepeated`.
 
-**Fix to try.** Set `has_connected` in `add_repetition`, and release the reports as before a version.
+**Fix.** `add_repetition` marks the attempt's members as connected and clears their declines. The pending reports precede a `RoundRepeated`.
 
-**Test.** `tests/known_issues/test_state_across_epochs.py`.
+**Test.** `tests/rounds/test_state_across_epochs.py`.

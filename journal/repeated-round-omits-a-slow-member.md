@@ -9,6 +9,9 @@ With 9 rounds, or before closed rounds were repeated in a new epoch, the round w
 **Cause.** The member first finishes its update for the closed attempt. That update used to expire, which restarted its timeout.
 Now it has the newest base version and an old key, so `Subscriptions.offer_updates` skips it, and the timer does not learn of it.
 
-**Fix to try.** Report an update of an earlier epoch as `report_refusal(name, None)` does. The bound of two timeouts remains.
+**Fix.** A repeated waiting round gives two timeouts to each connected member that the attempt lacks, which is the existing bound.
+Reporting the old update to the timer would miss a slow computation, because the member discards that update without sending it.
 
-**Test.** `tests/known_issues/test_state_across_epochs.py`.
+**Cost.** A connected, silent member delays a repeated waiting round by 12 s instead of 6 s.
+
+**Test.** `tests/rounds/test_state_across_epochs.py`.

@@ -7,7 +7,12 @@ It missed one of the three remaining waiting rounds in one run, and all of them 
 
 **Cause.** From a round's second election, `WorkerDirectory.start_term` gives members no time to reconnect, for the whole term.
 
-**Fix to try.** After later elections, still wait for the members that have an update in the job's newest version.
-Limit that by a count of elections, or a member that has just failed can stall the round.
+**Fix.** A round's first four elections restart the wait for each member with an update in the job, or for all before its first version.
+The newest version's members would be too few, because a prompt round omits the slow ones.
 
-**Test.** `tests/known_issues/test_state_across_epochs.py`.
+**Cost.** If a member fails during a job and elections are under 5 s apart, a waiting round commits after the fifth election instead of the second.
+
+**What remains.** After a fifth election, a reconnecting member can miss waiting rounds (`tests/known_issues/test_slow_reconnection.py`).
+A new leader cannot tell it from a failed member, so without a limit the round would never commit.
+
+**Test.** `tests/rounds/test_state_across_epochs.py`.

@@ -1,8 +1,9 @@
-"""A reconnection that takes longer than the default `connect_timeout_seconds`."""
+"""Reconnections for which a waiting round does not wait."""
 
 import pytest
 
 from tests.rounds.test_reconnection import open_second_round
+from tests.rounds.test_state_across_epochs import is_reconnection_awaited
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handshake counts as an absence")
@@ -10,3 +11,8 @@ def test_waiting_round_waits_for_a_reconnection_of_four_round_trips_of_two_secon
     system = open_second_round()
     system.run_until_idle(8)
     assert system.count_rounds() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count of elections is limited")
+def test_waiting_round_waits_for_a_reconnection_after_its_fifth_election():
+    assert is_reconnection_awaited(election_count=5, version_count=1)

@@ -130,6 +130,8 @@ class Coordinator:
         """Return the record's log index. It is committed once applied in the same serving term."""
         if isinstance(record, VersionCommitted | JobAborted):
             self._release_reports(record)
+        elif isinstance(record, RoundRepeated):
+            self._propose_reports()
         entry = encode_record(record)
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry

@@ -88,6 +88,9 @@ class MemberOutcomes:
 
     def add_repetition(self, record: RoundRepeated) -> None:
         self._is_waiting_round = record.attempt.snapshot.is_waiting_round
+        for update in record.attempt.updates:
+            member = self._members[update.member_index]
+            member.has_connected, member.decline_reason = True, None
         self._add_findings(record.attempt, record.attempt.version - 1)
 
     def _add_findings(self, record: VersionRecord, newest_version: int) -> None:

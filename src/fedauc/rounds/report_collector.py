@@ -1,6 +1,6 @@
 """Collects what members tell the leader about the running job, until it is in the log.
 
-The leader proposes the collected changes before each version and before a job's abort, so they add
+The leader proposes the collected changes before each version, repetition and abort, so they add
 no commit to a round. A member repeats its report and its decline to each new leader.
 
 The number of a member's recorded messages is bounded. The last two are reserved for its newest

@@ -110,6 +110,7 @@ class RoundProgress:
     tail_seconds: float = math.inf
     # The longest pause between answers that the speed of the members or of the link explains.
     expected_gap_seconds: float = 0.0
+    is_missing_from_attempt: Mask | None = None  # Set if the round repeats a closed attempt.
 
 
 def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress) -> float:
@@ -155,6 +156,9 @@ def compute_round_deadline(
         return deadline
     deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)
     max_deadline = progress.open_time + 2 * timeouts.slow_member_seconds
+    if (is_missing := progress.is_missing_from_attempt) is not None:
+        # These may first finish the attempt's model, and no `Refusal` reports when they do.
+        deadlines[is_missing] = deadlines[is_missing].clip(min=max_deadline)
     reconnect_deadlines = (times.disconnect_times + timeouts.connect_seconds).clip(max=max_deadline)
     reconnect_deadlines[deadlines == -math.inf] = -math.inf  # Too slow even if connected.
     reconnect_deadlines = np.maximum(reconnect_deadlines, timeouts.connect_deadline)
@@ -190,6 +194,11 @@ class RoundTimer:
         self._progress, self._delays = RoundProgress(now, is_waiting_round), []
         self._has_answered[:] = False
         self._send_models(~self.is_deferred, now)
+
+    def record_closed_attempt(self, member_indexes: list[int]) -> None:
+        """The open round repeats an attempt that had the updates of `member_indexes`."""
+        self._progress.is_missing_from_attempt = np.ones_like(self._has_answered)
+        self._progress.is_missing_from_attempt[member_indexes] = False
 
     def get_deferral_deadline(self) -> float:
         """Return when a round without a quorum must call `send_deferred_models`."""

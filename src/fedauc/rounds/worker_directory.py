@@ -41,6 +41,9 @@ from fedauc.rounds.worker_messages import (
     StageUpdates,
 )
 
+# This many elections per round restart the wait for a job's participants, and one for the others.
+MAX_AWAITED_ELECTION_COUNT = 4
+
 
 @dataclass
 class _Worker:
@@ -107,9 +110,11 @@ class WorkerDirectory:
         return self._disconnect_times.get(name, self._default_disconnect_time)
 
     def start_term(self) -> None:
-        """Only a round's first election restarts the wait for members, so that the wait ends."""
+        """Only a round's first elections restart the wait for members, so that the wait ends."""
         self._disconnect_times, now = {}, self._environment.get_monotonic_time()
         self._default_disconnect_time = now if self._election_count <= 1 else -math.inf
+        if self._election_count <= MAX_AWAITED_ELECTION_COUNT:
+            self._record_disconnections(self._list_participants())
 
     def create_read_callback(self, worker_index: int, read_id: int) -> Callable[[], None]:
         worker = self._workers[worker_index]
@@ -196,6 +201,13 @@ class WorkerDirectory:
         self.uncommitted_serials = self._known_serials - self._state.revoked_serials
         for worker in self._workers.values():
             worker.has_roster = False
+
+    def _list_participants(self) -> list[str]:
+        """Return the members with an update in the running job, or all before its first version."""
+        state, job = self._state, self._state.get_running_job()
+        updates = [item for item in state.accepted.values() if job and item.job_id == job.job_id]
+        members = [state.roster[update.member_index] for update in updates] or state.roster
+        return [member.name for member in members]
 
     def _record_disconnections(self, names: Iterable[str]) -> None:
         self._disconnect_times |= dict.fromkeys(names, self._environment.get_monotonic_time())
