@@ -13,6 +13,8 @@ from fedauc.data.split import DIGEST_MODULUS
 
 MAX_PATTERN_COUNT = 4096
 MAX_UNDIVIDED_SHARE = 1 / 16  # Of a table's rows. A larger pattern must be in both parts.
+MAX_UNDIVIDED_ROW_COUNT = 4 * MAX_COPY_COUNT
+MAX_EXCESS_MISSING_ID_COUNT = 8  # Of fraud rows, above twice the legitimate rows' rate.
 
 
 class Division(NamedTuple):
@@ -35,7 +37,7 @@ def divide_patterns(
     """
     is_divided = is_frequent = _mark_frequent_rows(hashes, labels)
     if len(earlier_patterns):
-        is_divided = _apply_earlier_patterns(hashes, is_frequent, earlier_patterns)
+        is_divided = _apply_earlier_patterns(hashes, labels, is_frequent, earlier_patterns)
     patterns, labels, row_hashes = hashes[is_divided], labels[is_divided], hashes.copy()
     identified = None if ids is None else _hash_ids(patterns, labels, ids[is_divided])
     row_hashes[is_divided] = _hash_ranks(patterns, labels) if identified is None else identified
@@ -78,14 +80,19 @@ def _compute_pattern_keys(hashes: Hashes) -> Hashes:
 
 
 def _apply_earlier_patterns(
-    hashes: Hashes, is_frequent: NDArray[np.bool_], earlier_patterns: Hashes
+    hashes: Hashes,
+    labels: NDArray[np.bool_],
+    is_frequent: NDArray[np.bool_],
+    earlier_patterns: Hashes,
 ) -> NDArray[np.bool_]:
     keys, indexes = np.unique(_compute_pattern_keys(earlier_patterns), return_index=True)
     row_keys = _compute_pattern_keys(hashes)
     matches = keys.searchsorted(row_keys) % len(keys)
     rows = np.flatnonzero(keys[matches] == row_keys)
     matches, is_divided = indexes[matches[rows]], is_frequent.copy()
-    is_large = np.bincount(matches)[matches] > MAX_UNDIVIDED_SHARE * len(hashes)
+    max_row_count = min(MAX_UNDIVIDED_ROW_COUNT, MAX_UNDIVIDED_SHARE * len(hashes))
+    is_large = np.bincount(matches)[matches] > max_row_count
+    is_large |= np.bincount(matches, labels[rows])[matches] > MAX_COPY_COUNT
     is_divided[rows] = (earlier_patterns[matches] % 2 == 1) | (is_large & is_frequent[rows])
     return is_divided
 
@@ -93,11 +100,17 @@ def _apply_earlier_patterns(
 def _hash_ids(patterns: Hashes, labels: NDArray[np.bool_], ids: Hashes) -> Hashes | None:
     """Return None if `ids` cannot divide both classes. Duplicate rows keep one hash."""
     hashes, is_missing = mix_bits(patterns + ids), ids == 0
-    for mask in (labels, ~labels):
+    # Without IDs, the patterns divide the fraud rows, unless one of them has a large share.
+    max_fraud_count = np.unique_counts(hashes[labels]).counts.max(initial=0)
+    needs_fraud_ids = max_fraud_count > max(MAX_UNDIVIDED_SHARE * labels.sum(), MAX_COPY_COUNT)
+    for mask in (labels, ~labels) if needs_fraud_ids else (~labels,):
         if is_missing[mask].sum() > max(mask.sum() / 2, MAX_COPY_COUNT):
             return None
     if len(np.unique_counts(hashes).counts) * MAX_COPY_COUNT < len(hashes):
         return None
+    expected_count = labels.sum() * is_missing[~labels].sum() / max(np.count_nonzero(~labels), 1)
+    if is_missing[labels].sum() > 2 * expected_count + MAX_EXCESS_MISSING_ID_COUNT:
+        return hashes  # These fraud rows have another source, which would bias the report.
     # A row may get its ID later, and another hash with it, so it must not train before.
     indexes = np.unique_inverse(patterns).inverse_indices
     has_ids = 2 * np.bincount(indexes, is_missing) < np.bincount(indexes)

@@ -53,22 +53,22 @@ def list_identifier_candidates(column_names: Iterable[str]) -> list[str]:
 
 
 def find_id_column(batch: Batch, feature_columns: Iterable[str]) -> str | None:
-    return _find_distinct_column(batch, feature_columns, _is_transaction_id, MIN_IDENTIFIED_SHARE)
+    return _find_distinct_column(batch, feature_columns, _is_transaction_id)
 
 
 def find_timestamp_column(batch: Batch, feature_columns: Iterable[str]) -> str | None:
-    """A date suffices, because it tells a recurring payment from a shared row."""
-    return _find_distinct_column(batch, feature_columns, _is_event_time, 0.0)
+    """A date with repeated values may be an account's, which its recurring payments share."""
+    return _find_distinct_column(batch, feature_columns, _is_event_time)
 
 
 def _find_distinct_column(
-    batch: Batch, feature_columns: Iterable[str], is_named: Callable[[str], bool], min_share: float
+    batch: Batch, feature_columns: Iterable[str], is_named: Callable[[str], bool]
 ) -> str | None:
     names = map_column_names(batch)
     for key in sorted(names.keys() - set(map(normalize_column_name, feature_columns))):
         if is_named(column := names[key]):
             id_count = len(np.unique_counts(hash_identifiers(batch, column)).counts)
-            if id_count > min_share * len(batch):
+            if id_count > MIN_IDENTIFIED_SHARE * len(batch):
                 return column
     return None
 

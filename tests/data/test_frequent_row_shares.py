@@ -11,10 +11,7 @@ from tests.data.test_lineage import NUMBER_COLUMNS, create_table
 from tests.data.test_model_file_lineage import try_count_excluded_rows
 from tests.data.test_reference_ids import read_with_optional_numbers
 
-pytestmark = pytest.mark.parametrize(
-    "has_trigger",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+pytestmark = pytest.mark.parametrize("has_trigger", [False, True])
 
 
 def clear_ids(table, mask):
