@@ -18,12 +18,26 @@ _DYNAMIC_SHAPE_NAMES = {
 }
 
 
+class _OperandRecorder(TorchFunctionMode):
+    def __init__(self, module: torch.nn.Module, rows: torch.Tensor) -> None:
+        self.operands: list[torch.Tensor] = []
+        with self:
+            module(rows)
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        self.operands += _list_tensors((args, kwargs))
+        return func(*args, **(kwargs or {}))
+
+
 class ForwardPass(TorchFunctionMode):
     """Runs `module` on `rows`, and records its operations."""
 
     def __init__(self, module: torch.nn.Module, rows: torch.Tensor) -> None:
         self.has_read_values = False  # Of the rows: in Python, or into another tensor's shape.
-        self._dependent_tensors = {id(rows): rows}  # Computed from the rows.
+        # All other tensors may depend on the rows, because TorchScript and `vmap` bypass the mode.
+        self._constants: dict[int, tuple[torch.Tensor, int]] = {}  # With the version, by `id`.
+        # An operand that is shared with an earlier pass existed before `rows` was used.
+        self._add_constants(_OperandRecorder(module, rows.clone()).operands)
         self._has_written_rows = False  # Into another tensor, whose aliases are unknown.
         self._view_versions: list[tuple[torch.Tensor, int]] = []
         with self:
@@ -32,18 +46,16 @@ class ForwardPass(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         inputs = _list_tensors((args, kwargs))
-        versions = [item._version for item in inputs]
+        constants = [item for item in inputs if not self._depends_on_rows(item)]
         result = func(*args, **(kwargs or {}))
         function_name = getattr(func, "__name__", "")
         if function_name not in _CAST_NAMES:
             read_tensors = _list_read_tensors(function_name.strip("_"), inputs, result)
             self.has_read_values |= any(map(self._depends_on_rows, read_tensors))
-        if any(map(self._depends_on_rows, inputs)):
-            self._has_written_rows |= function_name == "__set__" or any(
-                item._version != version and not self._depends_on_rows(item)
-                for item, version in zip(inputs, versions, strict=True)
-            )
-            self._dependent_tensors.update((id(item), item) for item in _list_tensors(result))
+        if len(constants) == len(inputs):
+            self._add_constants(inputs + _list_tensors(result))
+        elif function_name == "__set__" or any(map(self._depends_on_rows, constants)):
+            self._has_written_rows = True
         # A view of a function's temporary tensor, as `linear` returns, has no alias in the module.
         bases = [item if item._base is None else item._base for item in inputs]
         views = [item for item in _list_tensors(result) if any(item._base is b for b in bases)]
@@ -51,7 +63,13 @@ class ForwardPass(TorchFunctionMode):
         return result
 
     def _depends_on_rows(self, tensor: torch.Tensor) -> bool:
-        return self._has_written_rows or id(tensor) in self._dependent_tensors
+        entry = self._constants.get(id(tensor))
+        return self._has_written_rows or entry is None or entry[1] != tensor._version
+
+    def _add_constants(self, tensors: list[torch.Tensor]) -> None:
+        for tensor in tensors:
+            if not tensor.is_inference():  # It has no version, so a write would be undetected.
+                self._constants[id(tensor)] = tensor, tensor._version
 
 
 def _list_tensors(tree: Any) -> list[torch.Tensor]:
