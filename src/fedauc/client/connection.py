@@ -140,6 +140,7 @@ class ClusterConnection:
         and while the leader holds the request and sends entries to its followers.
         """
         reasons = dict.fromkeys(range(len(self.config.replicas)), "no response")
+        timeout_reasons = dict(reasons)  # While a request is unanswered.
         rejecting_replicas: set[int] = set()
         leader_id, leader_failed = self._leader_id, asyncio.Event()
         progress_time = time.monotonic()
@@ -159,6 +160,9 @@ class ClusterConnection:
             watcher = asyncio.create_task(watch_replication(replica_id))
             try:
                 return await self.call_replica(replica_id, request, result_type)
+            except UnavailableError as error:
+                timeout_reasons[replica_id] = f"no response (previous attempt: {error})"
+                raise
             finally:
                 watcher.cancel()
 
@@ -171,7 +175,7 @@ class ClusterConnection:
                 try:
                     if not is_leader:
                         await self._require_leadership(replica_id)
-                    is_leader, reasons[replica_id] = False, "no response"
+                    is_leader, reasons[replica_id] = False, timeout_reasons[replica_id]
                     result = await call_and_watch(replica_id)
                 except (UnavailableError, TransportError, ProtocolVersionError) as error:
                     reasons[replica_id] = str(error)
