@@ -2,16 +2,20 @@
 
 from contextlib import ExitStack, suppress
 
+import pytest
+
 from fedauc.api import Cluster
 from fedauc.errors import FedaucError
 from fedauc.pki.revocation_list import lock_revocation_file, read_serials
 from tests.coordinator.live_cluster import run_cluster
 
 
-def test_confirmed_revocation_is_in_the_files_of_a_majority(tmp_path):
+@pytest.mark.parametrize("locked_count", [2, 3])
+def test_confirmed_revocation_is_in_the_files_of_a_majority(tmp_path, locked_count):
     with run_cluster(tmp_path) as cluster, ExitStack() as stack:
         directories = list((cluster.directory / "replicas").iterdir())
-        for directory in directories:  # The lock delays the write, as a slow sync does.
+        # The lock delays the write, as a slow sync does.
+        for directory in directories[:locked_count]:
             stack.enter_context(lock_revocation_file(directory))
         with Cluster(cluster.directory / "operator", 20) as client, suppress(FedaucError):
             client.revoke([1000])
