@@ -13,3 +13,6 @@ counts as lost for any unknown ID of its own.
 It does not help if the discarded history had a `recover`, or after a restart.
 
 **Test.** `tests/known_issues/test_restore_after_replacement.py`.
+
+**Not adopted.** A process could keep adopting IDs without an `override_time` after an outage. That passed this case with three and five replicas,
+and 954 simulated schedules. It lets more old machines count as intact and had no independent check, so the wait stays.
