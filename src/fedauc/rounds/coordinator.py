@@ -97,6 +97,7 @@ class Coordinator:
         self._abort: JobAborted | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
         self._committed_version: VersionCommitted | None = None
+        self._repetition: RoundRepeated | None = None  # Until the next epoch starts.
         self._reads: list[tuple[int, Callable[[], None]]] = []
 
     def get_deadline(self) -> float:
@@ -278,7 +279,7 @@ class Coordinator:
 
     def _stop_rounds(self) -> None:
         self._close_leader()
-        self._committed_version, self._is_epoch_unused = None, False
+        self._committed_version, self._repetition, self._is_epoch_unused = None, None, False
         self._barrier_index = self._log.get_status().last_index
 
     def _close_leader(self) -> None:
@@ -310,6 +311,7 @@ class Coordinator:
             self._roles.end_job(record.job_id)
         if isinstance(record, RoundRepeated) and self._leader:
             self._stop_rounds()
+            self._repetition = record
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(self.state.applied_index, record.snapshot)
             self._committed_version = record
@@ -371,6 +373,9 @@ class Coordinator:
         )
         times = self._workers.get_disconnect_time, self._epochs.quorum_seconds
         leader.participation.restore_times(*times)
+        if self._repetition:
+            leader.participation.record_repetition(self._repetition)
+            self._repetition = None  # Later epochs have one timeout, so that the wait ends.
         leader.participation.add_subscribers(self._workers.list_subscribers())
         return leader
 

@@ -24,6 +24,7 @@ class _MemberHistory:
     name: str
     row_ceilings: tuple[int, int] | None
     has_connected: bool = False
+    has_discarded_update: bool = False  # In the closed attempt of a repeated round.
     report: DataReport | None = None
     decline_reason: str | None = None  # Cleared by a later update.
     declared_row_counts: tuple[int, int] | None = None  # Of the newest update.
@@ -91,6 +92,7 @@ class MemberOutcomes:
         for update in record.attempt.updates:
             member = self._members[update.member_index]
             member.has_connected, member.decline_reason = True, None
+            member.has_discarded_update = True
         self._add_findings(record.attempt, record.attempt.version - 1)
 
     def _add_findings(self, record: VersionRecord, newest_version: int) -> None:
@@ -161,6 +163,8 @@ class MemberOutcomes:
             if has_ended and not member.has_connected:
                 return "missing", "was missing for the whole job"
             if self._is_finished or is_overdue:
+                if member.has_discarded_update:
+                    return "stopped", "was too slow or disconnected after a round that was repeated"
                 return "too_slow", "was connected, but too slow for every waiting round"
             return "pending", ""
         row_counts, row_ceilings = member.row_counts or (0, 0), member.row_ceilings or (1, 1)

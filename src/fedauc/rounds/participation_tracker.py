@@ -10,7 +10,7 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum, join_names
-from fedauc.rounds.records import DecodedRecord, JobStarted, RoundRepeated
+from fedauc.rounds.records import JobStarted, RoundRepeated
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.timing import RoundTimer
 from fedauc.rounds.worker_messages import SendDeferredModels
@@ -108,8 +108,7 @@ class ParticipationTracker:
         self._progress_time = self._get_time()
         self._timer.open_round(is_waiting_round, self._progress_time)
 
-    def record_repetition(self, record: DecodedRecord | None) -> None:
-        assert isinstance(record, RoundRepeated)
+    def record_repetition(self, record: RoundRepeated) -> None:
         self._timer.record_closed_attempt([item.member_index for item in record.attempt.updates])
 
     def advance_round(self) -> float | None:
