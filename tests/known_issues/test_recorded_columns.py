@@ -1,0 +1,16 @@
+"""A member's record of a job lists a column that the member withheld."""
+
+import pytest
+
+from tests.member.support import WindowBank
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record has the job's columns")
+def test_recorded_columns_omit_a_withheld_column(tmp_path):
+    bank = WindowBank(tmp_path, day_count=1)
+    bank.fit_spec(ignore=("risk",))
+    bank.run_job()
+    bank.fit_spec(optional=("risk",))
+    if "consent:risk" not in bank.run_job():
+        pytest.fail("the column 'risk' is not withheld")
+    assert "risk" not in bank.checked.columns  # `SentRecord.add_report` writes this list.
