@@ -1,4 +1,4 @@
-"""Valid exports that the data checks leave out because of their row order."""
+"""Valid exports that the data checks leave out because of their row order or partitioning."""
 
 from pathlib import Path
 
@@ -67,3 +67,16 @@ def test_small_file_with_one_customers_payments_in_yen_is_used(bank):
 
     count_excluded_rows(bank, {"window": bank.draw_table(None, 1400, 2)})
     assert count_excluded_rows(bank, {"window": bank.draw_table(convert_to_yen, 1400, 2)}) == 0
+
+
+def test_channel_whose_fraud_always_resembles_its_legitimate_rows_is_used(bank):
+    def reverse_label_order(columns):
+        return {"label": columns["label"][::-1]}
+
+    tables = {}
+    for day in range(6):
+        tables[f"chip-{day}"] = bank.draw_table(reverse_label_order, 2000, 60)
+        tables[f"online-{day}"] = bank.draw_table(None, 2000, 120)
+        if day >= 4:
+            excluded_count = count_excluded_rows(bank, tables)
+    assert excluded_count == 0
