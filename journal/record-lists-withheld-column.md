@@ -4,5 +4,5 @@
 - **Symptom:** `columns` in a `report` line of `records/` is the same with and without consent to an optional column, as in 0.3.0.
   The line's `consent` finding is right, and the report has no statistic of that column.
 - **Cause:** `DataLoader.load_rows` puts `spec.column_names` in `CheckedRows.columns`, which only the record uses.
-- **Fix:** Open. Untried: remove `withheld_columns` from that list.
-- **Test:** `tests/known_issues/test_recorded_columns.py`.
+- **Fix:** That list omits `withheld_columns`, at no cost.
+- **Test:** `tests/member/test_recorded_columns.py`.

@@ -49,10 +49,14 @@ def profile_table(
     for batch in batches:
         sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
     statistics = profile_sample(sampler, spec)
-    for feature in spec.features:
-        if isinstance(feature, CategoricalFeature) and statistics.row_count:
-            key, value = normalize_column_name(feature.column), _find_mode(batches, feature)
-            statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
+    for feature in spec.features if statistics.row_count else ():
+        key = normalize_column_name(feature.column)
+        value = (
+            _find_mode(batches, feature)
+            if isinstance(feature, CategoricalFeature)
+            else _find_median(batches, feature.column)
+        )
+        statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
     has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 
@@ -169,6 +173,13 @@ def _compute_typical_numbers(cells: Values) -> list[float | None]:
         np.take_along_axis(cells, neighbors, axis=1).mean(axis=1, dtype=np.float64),
     )
     return [None if np.isnan(value) else value for value in values.tolist()]
+
+
+def _find_median(batches: Sequence[Batch], column: str) -> float | None:
+    """An invalid cell is no error here, because the job may not use `column`."""
+    with np.errstate(over="ignore"):
+        cells = np.concatenate([item.parse_numbers(column)[0] for item in batches], dtype="float32")
+    return _compute_typical_numbers(cells[None])[0]
 
 
 def _find_mode(batches: Sequence[Batch], feature: CategoricalFeature) -> str | float:

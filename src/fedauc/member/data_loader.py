@@ -184,8 +184,9 @@ class DataLoader:
             result.job, attempt_id=attempt_id, skipped_file_count=len(files.skipped_paths)
         )
         rows = remove_copies(rows, self._config.min_class_rows)
+        columns = [name for name in spec.column_names if name not in withheld_columns]
         return CheckedRows(
-            *(rows, job, findings, spec.column_names, consent.pin_job(label, spec)),
+            *(rows, job, findings, columns, consent.pin_job(label, spec)),
             *(replace(history, faults=result.faults), result.has_new_data, consent, statuses),
         )
 

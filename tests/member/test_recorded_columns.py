@@ -1,11 +1,10 @@
-"""A member's record of a job lists a column that the member withheld."""
+"""A member's record of a job omits a column that the member withheld."""
 
 import pytest
 
 from tests.member.support import WindowBank
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record has the job's columns")
 def test_recorded_columns_omit_a_withheld_column(tmp_path):
     bank = WindowBank(tmp_path, day_count=1)
     bank.fit_spec(ignore=("risk",))

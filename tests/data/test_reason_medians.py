@@ -1,4 +1,4 @@
-"""Reasons replace a column by the median of a sample, not that of the held-out table."""
+"""Reasons replace a column by the median of the whole held-out table."""
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +9,6 @@ from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median is that of 512 rows")
 def test_typical_values_are_within_one_percentile_of_the_median(tmp_path):
     generator = np.random.default_rng(0)
     columns = {f"x{index}": generator.lognormal(3, 1.2, 20_000) for index in range(8)}
