@@ -8,10 +8,10 @@ Before [the wait had two timeouts](repeated-round-omits-a-slow-member.md), the n
 
 **Cause.** Each `JobLeader` of a repeated round grants two timeouts from its own start, so no epoch under 12 s can close the round.
 
-**Fix.** Only the epoch that follows the attempt, in the same term, grants two timeouts.
+**Fix.** The two timeouts count from the attempt, and only under its leader.
 
 **Cost.** In a later epoch, a member that first finishes an older model can miss the round.
 
-**Open.** Epochs within one timeout still stall it, in the harness: `tests/known_issues/test_reopened_rounds.py`.
+**Open.** Epochs within one timeout still stall it, as worker restarts every 5 s did: `tests/known_issues/test_reopened_rounds.py`.
 
 **Test.** `tests/rounds/test_reopened_rounds.py`.

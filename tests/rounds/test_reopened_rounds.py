@@ -21,3 +21,16 @@ def test_repeated_round_with_a_silent_member_commits_between_epochs(epoch_second
         if system.get_status().job.last_version > 1:
             break
     assert system.get_status().job.last_version == 2
+
+
+def test_new_epoch_does_not_shorten_the_wait_of_a_repeated_round():
+    system, older_model = open_repeated_round()
+    member = system.members[1]
+    system.run_until_idle(1)
+    start_epoch(system, 1000)
+    system.run_until_idle(2.5)
+    member.session.submit_update(older_model, member.compute_update(older_model))
+    system.run_until_idle(4)
+    assert system.get_status().job.last_version == 1
+    system.send_updates([1])
+    assert system.list_participants()[-1] == list(range(6))

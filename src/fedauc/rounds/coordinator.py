@@ -97,7 +97,7 @@ class Coordinator:
         self._abort: JobAborted | None = None
         self._proposals: dict[int, tuple[Record, bytes]] = {}
         self._committed_version: VersionCommitted | None = None
-        self._repetition: RoundRepeated | None = None  # Until the next epoch starts.
+        self._repetition: tuple[RoundRepeated, float] | None = None  # And when it was applied.
         self._reads: list[tuple[int, Callable[[], None]]] = []
 
     def get_deadline(self) -> float:
@@ -279,7 +279,7 @@ class Coordinator:
 
     def _stop_rounds(self) -> None:
         self._close_leader()
-        self._committed_version, self._repetition, self._is_epoch_unused = None, None, False
+        self._committed_version, self._is_epoch_unused = None, False
         self._barrier_index = self._log.get_status().last_index
 
     def _close_leader(self) -> None:
@@ -306,12 +306,13 @@ class Coordinator:
         if isinstance(record, JobStarted | VersionCommitted):
             is_new = self.state.applied_index > self._startup_index
             self._advance_time = self._environment.get_monotonic_time() if is_new else None
+            self._repetition = None
         is_idle = self.state.get_running_job() is None
         if is_idle and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._roles.end_job(record.job_id)
         if isinstance(record, RoundRepeated) and self._leader:
             self._stop_rounds()
-            self._repetition = record
+            self._repetition = record, self._environment.get_monotonic_time()
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(self.state.applied_index, record.snapshot)
             self._committed_version = record
@@ -374,8 +375,7 @@ class Coordinator:
         times = self._workers.get_disconnect_time, self._epochs.quorum_seconds
         leader.participation.restore_times(*times)
         if self._repetition:
-            leader.participation.record_repetition(self._repetition)
-            self._repetition = None  # Later epochs have one timeout, so that the wait ends.
+            leader.participation.record_repetition(*self._repetition)
         leader.participation.add_subscribers(self._workers.list_subscribers())
         return leader
 

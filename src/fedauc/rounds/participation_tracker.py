@@ -108,8 +108,9 @@ class ParticipationTracker:
         self._progress_time = self._get_time()
         self._timer.open_round(is_waiting_round, self._progress_time)
 
-    def record_repetition(self, record: RoundRepeated) -> None:
-        self._timer.record_closed_attempt([item.member_index for item in record.attempt.updates])
+    def record_repetition(self, record: RoundRepeated, attempt_time: float) -> None:
+        member_indexes = [update.member_index for update in record.attempt.updates]
+        self._timer.record_closed_attempt(member_indexes, attempt_time)
 
     def advance_round(self) -> float | None:
         """Return when to call this next at the latest, or None if the round may close.

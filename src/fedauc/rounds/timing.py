@@ -111,6 +111,7 @@ class RoundProgress:
     # The longest pause between answers that the speed of the members or of the link explains.
     expected_gap_seconds: float = 0.0
     is_missing_from_attempt: Mask | None = None  # Set if the round repeats a closed attempt.
+    attempt_time: float = -math.inf  # When that attempt ended. New epochs do not change it.
 
 
 def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress) -> float:
@@ -158,7 +159,8 @@ def compute_round_deadline(
     max_deadline = progress.open_time + 2 * timeouts.slow_member_seconds
     if (is_missing := progress.is_missing_from_attempt) is not None:
         # These may first finish the attempt's model, and no `Refusal` reports when they do.
-        deadlines[is_missing] = deadlines[is_missing].clip(min=max_deadline)
+        min_deadline = progress.attempt_time + 2 * timeouts.slow_member_seconds
+        deadlines[is_missing] = deadlines[is_missing].clip(min=min_deadline)
     reconnect_deadlines = (times.disconnect_times + timeouts.connect_seconds).clip(max=max_deadline)
     reconnect_deadlines[deadlines == -math.inf] = -math.inf  # Too slow even if connected.
     reconnect_deadlines = np.maximum(reconnect_deadlines, timeouts.connect_deadline)
@@ -195,8 +197,9 @@ class RoundTimer:
         self._has_answered[:] = False
         self._send_models(~self.is_deferred, now)
 
-    def record_closed_attempt(self, member_indexes: list[int]) -> None:
+    def record_closed_attempt(self, member_indexes: list[int], attempt_time: float) -> None:
         """The open round repeats an attempt that had the updates of `member_indexes`."""
+        self._progress.attempt_time = attempt_time
         self._progress.is_missing_from_attempt = np.ones_like(self._has_answered)
         self._progress.is_missing_from_attempt[member_indexes] = False
 
