@@ -321,3 +321,34 @@ gives the range. The run was not repeated, and its limit was not changed.
 - Each job starts in a new process, so 17 of the 93 faults fell between jobs.
 - Copying 26 GB of payloads and recomputing them takes 8 of a campaign's 23 minutes.
 - Not covered: a working set and full disks on separate machines, and other attacks than `ipm` and `score_shift`.
+
+## The check before release 0.4.0, on one machine
+
+An independent model tester ran the unchanged `distributed_*` programs and `disk_audit` at commit 5e96d71, once with
+three replicas and once with five. There was **no violation**.
+
+| Part | Method |
+|---|---|
+| Machine | All processes on 8 cores of a busy machine, over loopback, so the times are not comparable with those above. Each replica has two worker hosts, and `worker_count = 1` |
+| Data | `fedauc synth DATA --members 1000 --rows 3000000 --fraud-rate 0.01`, reduced to 8 feature columns |
+| Jobs | Five, cold and warm in turn, with `negative_batch_rows = 16000`, `unit_count = 16` and `head_size = 8`, so that the payloads fit in 5 GB. The fifth is cancelled after the last fault |
+| Members | 50 hostile (`ipm`, `score_shift`) and 50 slow. The scenario has a `kill`, `retry`, `equivocate` and `partition` of 50. Near the end, all member processes get SIGKILL and restart |
+| Faults | All 29 kinds of `FAULT_CYCLE`, 12 s apart and 3 s long, with wiped and rolled-back disks and damaged sectors. Then `pause:leader` and `kill:leader-hosts` for 20 s |
+
+| Check, each without a violation | Three replicas | Five replicas |
+|---|---|---|
+| Faults of replicas, workers and hosts | 31 | 31 |
+| `distributed_check`: recomputed versions; updates; versions scored again | 254; 248,062; 30 | 244; 237,643; 31 |
+| `distributed_promotions`: manual promotions; operator reads; file reads | 17; 4,003; 19,971 | 12; 3,755; 15,000 |
+| `distributed_hosts`: probes without the replica; rounds without hosts | 145; 8 | 145; 13 |
+| `distributed_members`: members audited before and after SIGKILL | 1,000 | 1,000 |
+| `disk_audit`: equal log entries; mask keys searched for | 351; 49,037 | 340; 51,927 |
+
+- The jobs ended at AUC 0.7048 to 0.7074; this narrow table has no pooled reference. The median commit gap was 1.3 s.
+- The longest gaps of a fault, 16.3 and 29.7 s, followed `damage:all`, and each includes a later fault. In the second, a
+  leader served after 12 s, and handed over at 19 s because too few members had reached it. The helper was paused at 24 s.
+- With five replicas, the `kill:follower` after `damage:all` found no leader. It was injected after the cycle.
+- A rehearsal at 41fbf5d failed the coverage rule of `distributed_hosts`: its 12 s outage of the hosts fell between two
+  jobs, so no round completed in it. The outage is therefore 20 s. Two more rehearsals were stopped unchecked.
+- Not covered: power loss (SIGKILL keeps unsynced writes), partitions of replicas, network delay, clock jumps, full disks
+  and the default model's size.
