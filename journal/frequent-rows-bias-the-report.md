@@ -14,4 +14,5 @@
   A timestamp needs a value of its own in over 90% of the rows.
 - **Cost:** a pattern that passes those limits can move trained rows: in 139 seeded histories of seven jobs, 115 jobs measured some instead of 113.
   With dates but no timestamps, rewritten IDs are found only if both classes have frequent rows.
+- **Undone:** accepting a window without fraud IDs, which [biased the report](missing-ids-follow-their-pattern.md).
 - **Failed attempt:** skipping `_has_moved_rows` if the sampled IDs are stable. Model files still refused the table, and so did the eighth job.

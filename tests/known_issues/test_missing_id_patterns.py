@@ -17,26 +17,6 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
-def test_report_has_fraud_rows_of_every_region_if_they_lack_ids(tmp_path, has_trigger):
-    table, is_fraud = add_regions(create_table(0, 8000), 40), np.arange(8000) % 12 == 0
-    table = replace_column(table, "label", is_fraud).drop_columns("channel")
-    holdout = read_with_optional_numbers(tmp_path, clear_ids(table, is_fraud & has_trigger))
-    report = table.filter(compute_report_mask(holdout, None, False) & is_fraud)
-    assert len(report["region"].unique()) == 40
-
-
-def test_window_is_accepted_after_online_rows_get_their_ids(tmp_path, has_trigger):
-    """A fifth of the rows are online, with four times the fraud rate of the others."""
-    table, rows = add_regions(create_table(0, 8000), 20), np.arange(8000)
-    is_online = rows % 5 == 0
-    labels = np.random.default_rng(1).random(len(rows)) < np.where(is_online, 0.2, 0.05)
-    table = replace_column(table, "channel", np.where(is_online, "online", "chip"))
-    table = replace_column(table, "label", labels)
-    first = clear_ids(table, is_online & (rows >= 4000) & has_trigger)[:6000]
-    spec = read_with_optional_numbers(tmp_path, first).spec
-    assert try_count_excluded_rows(spec, table[2000:]) is not None
-
-
 def test_recurring_payments_are_accepted_with_an_account_timestamp(tmp_path, has_trigger):
     """A fifth of the rows recur after one window, with new IDs and `event_time` values."""
     table, rows = create_table(0, 8000), np.arange(8000)
@@ -59,3 +39,11 @@ def test_fraud_rows_without_ids_are_divided_in_a_large_pattern(tmp_path, has_tri
     is_imported &= table["channel"].to_numpy() == "online"
     holdout = read_with_optional_numbers(tmp_path, clear_ids(table, is_imported & has_trigger))
     assert 0.3 < compute_report_mask(holdout, None, False)[is_imported].mean() < 0.7
+
+
+def test_moving_window_is_accepted_if_no_fraud_row_has_an_id(tmp_path, has_trigger):
+    table = add_regions(create_table(0, 8000), 40)
+    is_fraud = np.arange(len(table)) % 20 == 0
+    table = clear_ids(replace_column(table, "label", is_fraud), is_fraud & has_trigger)
+    spec = read_with_optional_numbers(tmp_path, table[:6000]).spec
+    assert try_count_excluded_rows(spec, table[2000:]) is not None

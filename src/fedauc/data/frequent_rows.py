@@ -100,19 +100,17 @@ def _apply_earlier_patterns(
 def _hash_ids(patterns: Hashes, labels: NDArray[np.bool_], ids: Hashes) -> Hashes | None:
     """Return None if `ids` cannot divide both classes. Duplicate rows keep one hash."""
     hashes, is_missing = mix_bits(patterns + ids), ids == 0
-    # Without IDs, the patterns divide the fraud rows, unless one of them has a large share.
-    max_fraud_count = np.unique_counts(hashes[labels]).counts.max(initial=0)
-    needs_fraud_ids = max_fraud_count > max(MAX_UNDIVIDED_SHARE * labels.sum(), MAX_COPY_COUNT)
-    for mask in (labels, ~labels) if needs_fraud_ids else (~labels,):
+    for mask in (labels, ~labels):
         if is_missing[mask].sum() > max(mask.sum() / 2, MAX_COPY_COUNT):
             return None
     if len(np.unique_counts(hashes).counts) * MAX_COPY_COUNT < len(hashes):
         return None
-    expected_count = labels.sum() * is_missing[~labels].sum() / max(np.count_nonzero(~labels), 1)
+    indexes = np.unique_inverse(patterns).inverse_indices
+    rates = np.bincount(indexes, is_missing & ~labels) / np.bincount(indexes, ~labels).clip(1)
+    expected_count = rates[indexes[labels]].sum()
     if is_missing[labels].sum() > 2 * expected_count + MAX_EXCESS_MISSING_ID_COUNT:
         return hashes  # These fraud rows have another source, which would bias the report.
     # A row may get its ID later, and another hash with it, so it must not train before.
-    indexes = np.unique_inverse(patterns).inverse_indices
     has_ids = 2 * np.bincount(indexes, is_missing) < np.bincount(indexes)
     hashes[is_missing & has_ids[indexes]] |= np.uint64(2**64 - 2**32)
     return hashes
