@@ -5,3 +5,4 @@
 - **Cause:** `from_numpy` and `FloatTensor` bypass `TorchFunctionMode`, so their results had an unknown origin. `as_tensor` of a tensor counted as a read.
 - **Not fixed.**
 - **Test:** `tests/known_issues/test_module_sizes.py`.
+- **Not adopted:** `experiments/onnx_dispatch_inspection.patch` passes these cases. It refuses one more valid module, misses reads through DLPack, and had no independent check.

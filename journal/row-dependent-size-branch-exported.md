@@ -5,3 +5,4 @@
 - **Cause:** `ForwardPass` did not see the operators in TorchScript. It also missed `rows[:count]`, `topk(count)`, `one_hot` without `num_classes`, and operator overloads.
 - **Not fixed.**
 - **Test:** `tests/known_issues/test_module_sizes.py`.
+- **Not adopted:** `experiments/onnx_dispatch_inspection.patch` passes these cases. It refuses one more valid module, misses reads through DLPack, and had no independent check.
