@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from xxhash import xxh32_intdigest
 
 from fedauc.data.batch import Batch
+from fedauc.data.categories import compute_min_listed_rows
 from fedauc.data.column_statistics import (
     DISTINCT,
     EXTREME_MAGNITUDES,
@@ -179,7 +180,12 @@ def _find_median(batches: Sequence[Batch], column: str) -> float | None:
     """An invalid cell is no error here, because the job may not use `column`."""
     with np.errstate(over="ignore"):
         cells = np.concatenate([item.parse_numbers(column)[0] for item in batches], dtype="float32")
-    return _compute_typical_numbers(cells[None])[0]
+    values = cells[np.isfinite(cells)]
+    if len(values) < max(compute_min_listed_rows(len(cells)), 1):
+        return None  # Their median could quote a cell.
+    if 2 * len(values) < len(cells) and values.min() == values.max():
+        return None  # A flag that is mostly empty.
+    return _compute_typical_numbers(values[None])[0]
 
 
 def _find_mode(batches: Sequence[Batch], feature: CategoricalFeature) -> str | float:

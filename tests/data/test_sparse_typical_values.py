@@ -1,4 +1,4 @@
-"""The typical value of a nearly empty numeric column is one of its few cells."""
+"""The typical value of a nearly empty numeric column is none of its few cells."""
 
 import numpy as np
 import pyarrow as pa
@@ -23,12 +23,10 @@ def compute_typical_value(path, value, filled_count):
     return statistics.columns["sparse"].typical_value
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median ignores missing cells")
 def test_rare_flag_is_not_its_own_typical_value(tmp_path):
     assert compute_typical_value(tmp_path / "holdout.parquet", 1.0, filled_count=60) != 1.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all neighbors are the same cell")
 @pytest.mark.parametrize("filled_count", [1, 3])
 def test_typical_value_quotes_no_cell_of_under_five_rows(tmp_path, filled_count):
     value = compute_typical_value(tmp_path / "holdout.parquet", 10423.99, filled_count)
