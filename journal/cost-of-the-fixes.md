@@ -30,3 +30,24 @@ and not comparable with those above. No run had a violation or named a member.
 | f98aee6 | 16.3, 12.6, 18.0 | 28, 24, 29 | 170, 156, 172 | .9408, .9400, .9425 |
 
 The median job takes 1.7 times as long and 1.3 times the CPU time, for the same AUC.
+
+## Model quality
+
+An independent tester compared 74f4e04 with baf836b on 19 tables and five unused seeds. [results.md](../docs/results.md#release-040-against-030) has the
+command and every table. These medians lose over .002 AUC or a tenth of the recall:
+
+| Data | AUC difference | Recall at 0.1%: baf836b; 74f4e04 |
+|---|---|---|
+| covid | -.0163 | .009; .009 |
+| admissions | -.0089 | .027; .020 |
+| caravan | -.0082 | .000; .000 |
+
+Most of covid's loss comes from the [clipping limit](legitimate-clipping-limit.md), which raises hotels' recall. The other losses were not traced to a commit.
+On admissions and caravan, the AUC difference is smaller than that between either commit's median and worst seed. On seeds 701 to 705, an earlier build
+lost only .0012 on admissions, but also a third of the recall.
+
+The attack grid and the clean days in results.md also ran on 74f4e04. At c61a7db, covid, admissions, labour, pharmacies, crashes and hotels give identical figures;
+nothing else was repeated there.
+
+With `min-max` on regional-300, a small set's shared noise cut the recall at 0.1% from .195 to .117, and the AUC by .0019 (seed 52401 only).
+At baf836b, the recall went from .194 to .230, and the AUC fell by .0050.
