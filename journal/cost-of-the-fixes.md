@@ -31,6 +31,13 @@ and not comparable with those above. No run had a violation or named a member.
 
 The median job takes 1.7 times as long and 1.3 times the CPU time, for the same AUC.
 
+A later repetition had CPU waits of 3 to 176 s. Its quietest pair is the first.
+
+| Commit | Seconds to the last version | Versions | Seconds of the command; CPU seconds | Final AUC |
+|---|---|---|---|---|
+| baf836b | 6.5, 15.1, 14.1 | 23, 25, 26 | 13, 23, 26; 120, 163, 185 | .9409, .9393, .9425 |
+| 50d75b8 | 8.5, 18.3, 14.9 | 24, 24, 27 | 20, 40, 31; 148, 217, 214 | .9394, .9395, .9419 |
+
 ## Model quality
 
 An independent tester compared 74f4e04 with baf836b on 19 tables and five unused seeds. [results.md](../docs/results.md#release-040-against-030) has the
