@@ -16,18 +16,16 @@ from fedauc.data.spec import FeatureSettings
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
-ROUND_COUNT = 16  # A short job would repeat the round that the generous ceilings defer.
-
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with run_cluster(tmp_path_factory.mktemp("commands")) as cluster:
-        cluster.client.wait_for_job(cluster.submit_job("first", rounds=ROUND_COUNT).job_id)
+        cluster.client.wait_for_job(cluster.submit_job("first", rounds=5).job_id)
         yield cluster
 
 
 def test_repeated_request_id_starts_no_second_job(cluster):
-    assert cluster.submit_job("first", rounds=ROUND_COUNT).job_id == 1
+    assert cluster.submit_job("first", rounds=5).job_id == 1
 
 
 def test_second_job_is_refused_until_the_first_is_cancelled(cluster):
@@ -67,7 +65,7 @@ def test_job_status_gives_the_newest_version(cluster):
     assert f"AUC {expected.metrics.auc:.4f}" in cluster.run_command("job", "status", 1).stdout
 
 
-@pytest.mark.parametrize("version", [0, ROUND_COUNT + 1])
+@pytest.mark.parametrize("version", [0, 6])
 def test_summary_of_a_version_outside_the_job_is_refused(cluster, version):
     with pytest.raises(JobError, match=f"job 1 has no version {version}"):
         cluster.client.get_version_summary(1, version)
@@ -122,7 +120,7 @@ def test_invalid_job_file_gives_one_line(cluster, tmp_path, text, expected_messa
 
 def test_exported_version_has_the_recorded_auc(cluster, tmp_path):
     history = json.loads(cluster.run_command("history", "--job", 1, "--json").stdout)
-    assert [summary["version"] for summary in history] == [*range(1, ROUND_COUNT + 1)]
+    assert [summary["version"] for summary in history] == [1, 2, 3, 4, 5]
     path = tmp_path / "model.safetensors"
     assert cluster.run_command("export", "--version", 3, "--output", path).returncode == 0
     scores = predict_table(load_model(path), cluster.holdout)
@@ -152,7 +150,7 @@ def test_verify_finds_a_flipped_bit(cluster, tmp_path):
         shutil.rmtree(tmp_path / "copy", ignore_errors=True)
         shutil.copytree(cluster.directory / "replicas" / "0", tmp_path / "copy")
         result = json.loads(cluster.run_command("verify", tmp_path / "copy", "--json").stdout)
-        return result["version"] >= ROUND_COUNT and not result["problems"]
+        return result["version"] >= 5 and not result["problems"]
 
     wait_until(verify_copy)
     segment = min((tmp_path / "copy" / "log").glob("*.segment"))

@@ -22,7 +22,6 @@ class Runbook:
     def __init__(self, cluster, stack):
         self.cluster, self.client, self.stack = cluster, cluster.client, stack
         self.directories = sorted((cluster.directory / "replicas").iterdir())
-        self.version_count = 0  # Of all calls of `run_job`.
 
     def run_command(self, *arguments):
         result = self.cluster.run_command(*arguments)
@@ -59,8 +58,7 @@ class Runbook:
         job = self.cluster.submit_job(rounds=5, **SMALL_JOB)
         self.client.wait_for_job(job.job_id)
         digests = [summary.digest for summary in self.client.list_versions(job.job_id)]
-        assert len(digests) >= 5  # A deferred round is repeated.
-        self.version_count += len(digests)
+        assert len(digests) == 5
         return digests
 
     def wait_for_version(self, replica_ids, version):
@@ -127,7 +125,7 @@ def test_member_joins_a_running_job_once_its_file_exists(runbook, tmp_path, monk
 
 def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
     kept_digests = runbook.run_job()
-    runbook.wait_for_version(range(3), len(kept_digests))
+    runbook.wait_for_version(range(3), 5)
     shutil.copytree(runbook.directories[0], tmp_path / "backup")
     runbook.run_command("verify", tmp_path / "backup")
     runbook.client.revoke([1])  # An entry that the backup lacks.
@@ -141,10 +139,10 @@ def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
         runbook.run_command("recover", runbook.directories[replica_id], "--yes")
     for replica_id in (0, 1):
         runbook.start_replica(replica_id)
-    runbook.wait_for_version([0, 1], len(kept_digests))
+    runbook.wait_for_version([0, 1], 5)
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), runbook.version_count)
+    runbook.wait_for_version(range(3), 10)
     assert [summary.digest for summary in runbook.client.list_versions(1)] == kept_digests
 
 
@@ -156,7 +154,7 @@ def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runboo
     runbook.enroll_replacement(2)
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), runbook.version_count)
+    runbook.wait_for_version(range(3), 10)
 
     # The old machine returns under another address, while its replacement is down.
     config = load_replica_config(old_directory)
@@ -176,4 +174,4 @@ def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runboo
 
     runbook.start_replica(2)
     runbook.run_job()
-    runbook.wait_for_version(range(3), runbook.version_count)
+    runbook.wait_for_version(range(3), 15)

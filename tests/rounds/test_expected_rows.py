@@ -16,7 +16,8 @@ def test_false_row_count_of_an_earlier_job_costs_no_round():
     system.send_updates(range(1, 20))
     system.run_until_idle(600)
     job = system.get_status().job
-    assert (job.job_id, job.state, system.count_rounds()) == (2, "finished", 4)
+    assert (job.job_id, job.state, job.last_version) == (2, "finished", 3)
+    assert system.count_rounds() == 4
 
 
 def test_job_without_ceilings_continues_if_the_main_fraud_holder_is_late():

@@ -270,7 +270,7 @@ def test_members_with_bad_or_empty_files_do_not_stop_the_job(simulation):
     rewrite_table(paths[0], lambda table: table.drop_columns(column))
     rewrite_labels(paths[1], lambda labels: labels + 2)
     rewrite_table(paths[2], lambda table: table.slice(0, 0))
-    output = simulation.run(round_count=16)
+    output = simulation.run()
     report = simulation.read_report()
     declines = report["declined_members"]
     assert declines.keys() == {paths[0].stem, paths[1].stem}
@@ -279,7 +279,7 @@ def test_members_with_bad_or_empty_files_do_not_stop_the_job(simulation):
     assert set(report["missing_members"]) == declines.keys()
     statuses = {member["name"]: member["status"] for member in report["members"]}
     assert [statuses[path.stem] for path in paths[:3]] == ["declined", "declined", "participated"]
-    assert len(report["versions"]) == 16 and report["violations"] == []
+    assert len(report["versions"]) == 8 and report["violations"] == []
 
 
 def test_column_that_no_member_has_gives_one_message(simulation):
