@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from fedauc.arguments import reject_string_fields
 from fedauc.data.column_statistics import TableStatistics
+from fedauc.data.hash_filter import HashFilter
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
 from fedauc.data.split import Split
 from fedauc.data.value_digests import Value, ValueMatcher
@@ -165,6 +166,8 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     labels: LabelValues = LabelValues()
     statistics: TableStatistics | None = None  # Of the held-out table, for the data checks.
     split: Split | None = None
+    id_column: str | None = None  # The transaction ID. It is never a feature.
+    report_filter: HashFilter | None = None  # Only for a job's members: see `report_filter.py`.
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:

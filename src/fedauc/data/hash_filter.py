@@ -1,0 +1,38 @@
+"""A set of hashes that matches each of its members, and about 1% of all other hashes.
+
+It stores hash prefixes. Unlike Bloom filters of different sizes, two such filters of one set have
+nested false matches, so the filters of many jobs confirm a guess no better than one does.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+FALSE_MATCH_RATE = 0.01
+
+
+class HashFilter(msgspec.Struct, frozen=True):
+    prefix_bit_count: int
+    prefix_gaps: bytes  # uint32: the differences of the sorted prefixes, which compress well.
+
+    def __post_init__(self) -> None:
+        if (
+            not 1 <= self.prefix_bit_count <= 32
+            or not self.prefix_gaps
+            or len(self.prefix_gaps) % 4
+        ):
+            raise ValueError("prefix_bit_count must be from 1 to 32, and prefix_gaps hold uint32")
+
+    def match_hashes(self, hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        stored = np.frombuffer(self.prefix_gaps, "<u4").cumsum(dtype=np.uint64)
+        prefixes = hashes >> np.uint64(64 - self.prefix_bit_count)
+        return np.asarray(stored.take(stored.searchsorted(prefixes), mode="clip") == prefixes)
+
+
+def create_hash_filter(hashes: NDArray[np.uint64]) -> HashFilter:
+    """`hashes` must be uniformly distributed and not empty."""
+    bit_count = round(math.log2(len(hashes) / FALSE_MATCH_RATE))
+    prefixes = np.unique(hashes >> np.uint64(64 - bit_count)).astype(np.int64)
+    return HashFilter(bit_count, np.diff(prefixes, prepend=0).astype("<u4").tobytes())
