@@ -71,6 +71,19 @@ def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count
         assert np.linalg.norm(step - expected) < tolerance * np.linalg.norm(expected)
 
 
+def test_damping_does_not_fall_above_the_nominal_row_count():
+    dense = DenseProblem()
+    optimizer = gauss_newton.GaussNewton(
+        dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
+    )
+    state = optimizer.create_state(dense.weights, False)
+    few, nominal, many = (
+        optimizer.compute_diagonals(state, dense.problem._replace(rare_row_count=row_count))[0]
+        for row_count in (4000, 40_000, 1_200_000)
+    )
+    assert few > nominal == many
+
+
 def test_step_from_a_huge_gradient_stays_in_the_trust_region():
     dense = DenseProblem()
     optimizer = gauss_newton.GaussNewton(
