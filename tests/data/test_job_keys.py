@@ -143,3 +143,21 @@ def test_daily_warm_starts_do_not_grow_without_bound(tmp_path):
         spec = holdout.spec
         assert len(np.unique(holdout.features, axis=0)) == 30
         assert spec.input_width <= 30 + 384
+
+
+def test_ranges_reach_the_spec_and_survive_json(tmp_path):
+    spec = read_table(tmp_path, TABLE, "[ranges]\nAMOUNT = [0, inf]").spec
+    assert spec.ranges == {"amount": (0, spec_module.MAX_MAGNITUDE)}
+    assert msgspec.json.decode(msgspec.json.encode(spec), type=type(spec)).ranges == spec.ranges
+    assert read_table(tmp_path, TABLE, parent_spec=spec).spec.ranges == {}
+
+
+@pytest.mark.parametrize("bounds", ["[2, 1]", "[nan, 1]", "[1]"])
+def test_invalid_range_is_refused(bounds):
+    with pytest.raises(msgspec.ValidationError, match="ranges"):
+        msgspec.toml.decode(f"ranges.amount = {bounds}", type=FeatureSettings)
+
+
+def test_range_of_an_unknown_column_is_refused(tmp_path):
+    with pytest.raises(DataError, match="'amuont', which is not a numeric feature"):
+        read_table(tmp_path, TABLE, "ranges.amuont = [0, 1]")

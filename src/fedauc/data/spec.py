@@ -13,11 +13,12 @@ from itertools import accumulate, repeat
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 from numpy.typing import NDArray
 
 from fedauc.arguments import reject_string_fields
 from fedauc.data.column_statistics import TableStatistics
+from fedauc.data.errors import DataError
 from fedauc.data.hash_filter import HashFilter
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
 from fedauc.data.split import Split
@@ -128,6 +129,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
 
 
 Feature = NumericFeature | CategoricalFeature
+Ranges = dict[str, tuple[float, float]]  # The inclusive bounds of numeric features, by column.
 
 
 class LabelValues(msgspec.Struct, frozen=True, kw_only=True):
@@ -168,6 +170,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     split: Split | None = None
     id_column: str | None = None  # The transaction ID. It is never a feature.
     report_filter: HashFilter | None = None  # Only for a job's members: see `report_filter.py`.
+    ranges: Ranges = {}  # A member leaves out a file with a value outside its column's range.
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:
@@ -207,9 +210,11 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     spec: tuple[Feature, ...] = ()  # `[[features.spec]]` tables. If given, nothing is fitted.
     optional: tuple[str, ...] = ()
     labels: LabelValues = LabelValues()
+    ranges: Ranges = {}
 
     def __post_init__(self) -> None:
         reject_string_fields(self)
+        force_setattr(self, "ranges", _normalize_ranges(self.ranges))
         listed_columns = [*self.ignore, *self.numeric, *self.categorical]
         _require_distinct_columns(listed_columns)
         if self.spec:
@@ -225,7 +230,22 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     ) -> FeatureSpec:
         keys = set(map(normalize_column_name, self.optional))
         optional = tuple(f.column for f in features if normalize_column_name(f.column) in keys)
-        return FeatureSpec(tuple(features), ignored_columns, optional, self.labels)
+        ranges = self._select_ranges(features, ignored_columns)
+        return FeatureSpec(tuple(features), ignored_columns, optional, self.labels, ranges=ranges)
+
+    def _select_ranges(self, features: Sequence[Feature], ignored: dict[str, str]) -> Ranges:
+        """Return `ranges` under the features' column names, without the `ignored` columns."""
+        numeric = [feature.column for feature in features if isinstance(feature, NumericFeature)]
+        names, ranges = {normalize_column_name(name): name for name in numeric}, {}
+        for column, bounds in self.ranges.items():
+            if (key := normalize_column_name(column)) in names:
+                ranges[names[key]] = bounds
+            elif key not in map(normalize_column_name, ignored):
+                raise DataError(
+                    f"features.ranges lists {column!r}, which is not a numeric feature; "
+                    "correct the name, or list the column in features.numeric"
+                )
+        return ranges
 
     def find_conflict(self, spec: FeatureSpec, can_drop_columns: bool) -> str | None:
         """Return the setting that `spec`, which was fitted for an earlier job, does not satisfy."""
@@ -367,6 +387,18 @@ def _require_distinct_columns(column_names: list[str]) -> None:
         if key in keys:
             raise ValueError(f"column {name!r} is listed twice")
         keys.add(key)
+
+
+def _normalize_ranges(ranges: Ranges) -> Ranges:
+    """Replace infinite bounds, which JSON cannot hold, by the limits of float32."""
+    _require_distinct_columns(list(ranges))
+    for column, (low, high) in ranges.items():
+        if not low <= high:
+            raise ValueError(f"ranges.{column} must be [minimum, maximum], not [{low}, {high}]")
+    return {
+        column: tuple(np.clip(np.array(bounds, float), -MAX_MAGNITUDE, MAX_MAGNITUDE).tolist())
+        for column, bounds in ranges.items()
+    }
 
 
 def _is_bounded(values: Sequence[float], limit: float) -> bool:
