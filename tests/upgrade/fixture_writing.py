@@ -70,8 +70,20 @@ def create_deployment(directory, stack):
 
 
 @contextmanager
-def run_deployment(root, member_source, last_version):
-    """Yield a client. After `last_version`, only one member answers, so the round stays open."""
+def run_replicas(root):
+    with ExitStack() as stack:
+        for directory in sorted((root / "deployment/replicas").iterdir()):
+            config = load_replica_config(directory)
+            config.worker_count = 1
+            save_config(config)
+            command = [sys.executable, "-m", "fedauc", "coordinator", directory]
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            stack.callback(process.terminate)
+        yield stack.enter_context(Cluster(root / "deployment/operator"))
+
+
+def start_members(root, member_source, last_version):
+    """After `last_version`, only one member answers, so the round stays open."""
 
     class StallingMember(Member):
         def answer_model(self):
@@ -87,17 +99,16 @@ def run_deployment(root, member_source, last_version):
     async def run_members():
         await asyncio.gather(*map(run_member, MEMBER_NAMES))
 
+    threading.Thread(target=uvloop.run, args=[run_members()], daemon=True).start()
+
+
+@contextmanager
+def run_deployment(root, member_source, last_version):
+    """Yield a client of a new deployment."""
     with ExitStack() as stack:
         create_deployment(root / "deployment", stack)
-        for directory in sorted((root / "deployment/replicas").iterdir()):
-            config = load_replica_config(directory)
-            config.worker_count = 1
-            save_config(config)
-            command = [sys.executable, "-m", "fedauc", "coordinator", directory]
-            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-            stack.callback(process.terminate)
-        threading.Thread(target=uvloop.run, args=[run_members()], daemon=True).start()
-        yield stack.enter_context(Cluster(root / "deployment/operator"))
+        start_members(root, member_source, last_version)
+        yield stack.enter_context(run_replicas(root))
 
 
 def write_outputs(root, cluster, last_version):

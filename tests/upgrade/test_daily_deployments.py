@@ -1,4 +1,4 @@
-"""Runs this release on deployments that 0.2.0 and 0.3.0 wrote. See write_fixture_0_2_0.py."""
+"""Runs this release on deployments that 0.2.0 to 0.4.0 wrote. See write_fixture_0_2_0.py."""
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +18,8 @@ from tests.upgrade.write_fixture_0_2_0 import (
     write_day,
 )
 
-JOB_FORMAT_VERSIONS = {"0.2.0": (2, 3), "0.3.0": (3, 4)}  # Of log records and the trainer's state.
+# Of log records and the trainer's state.
+JOB_FORMAT_VERSIONS = {"0.2.0": (2, 3), "0.3.0": (3, 4), "0.4.0": (3, 4)}
 
 
 @pytest.fixture(scope="module", params=list(JOB_FORMAT_VERSIONS))
@@ -126,7 +127,8 @@ def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(c
     )
 
 
-def test_job_that_was_running_under_0_3_0_finishes(tmp_path):
-    with support.run_fixture(support.extract_fixture("0.3.0", tmp_path)) as client:
+@pytest.mark.parametrize("old_release", ["0.3.0", "0.4.0"])
+def test_resumable_job_that_was_running_finishes(old_release, tmp_path):
+    with support.run_fixture(support.extract_fixture(old_release, tmp_path)) as client:
         job = client.get_job_status(3).job
     assert (job.state, job.last_version, job.promotion.is_promoted) == ("finished", 66, True)

@@ -45,20 +45,24 @@ def write_day(root, day):
         write_table(root / path, columns | {"merchant": [f"shop {i}" for i in merchants]})
 
 
+def run_job(root, cluster, job_id, prepare_last_job=lambda root: None):
+    write_day(root, job_id)
+    path = root / f"job-{job_id}.toml"
+    path.write_text(JOB_FILE.format(round_count=ROUND_COUNTS[job_id - 1]))
+    if job_id == len(ROUND_COUNTS):
+        cluster.promote_version(ROLLBACK_VERSION)
+        prepare_last_job(root)
+    cluster.submit_job(path, f"request-{job_id}")
+    if job_id < len(ROUND_COUNTS):
+        assert cluster.wait_for_job(job_id).promotion.is_promoted
+
+
 def write_fixture(release, record_format_version, prepare_last_job=lambda root: None):
     with create_fixture(release, record_format_version) as root:
         write_day(root, 1)
         with run_deployment(root, "data/members/{name}", LAST_VERSION) as cluster:
-            for job_id, round_count in enumerate(ROUND_COUNTS, 1):
-                write_day(root, job_id)
-                path = root / f"job-{job_id}.toml"
-                path.write_text(JOB_FILE.format(round_count=round_count))
-                if job_id == len(ROUND_COUNTS):
-                    cluster.promote_version(ROLLBACK_VERSION)
-                    prepare_last_job(root)
-                cluster.submit_job(path, f"request-{job_id}")
-                if job_id < len(ROUND_COUNTS):
-                    assert cluster.wait_for_job(job_id).promotion.is_promoted
+            for job_id in range(1, len(ROUND_COUNTS) + 1):
+                run_job(root, cluster, job_id, prepare_last_job)
             write_outputs(root, cluster, LAST_VERSION)
 
 
