@@ -11,6 +11,7 @@ import pyarrow as pa
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.kept_types import cast_values, find_common_type
 from fedauc.data.batch import Batch
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.selection import select_features
@@ -34,6 +35,7 @@ class PredictionInput:
         kept_columns: Sequence[str] = (),
         other_columns: Sequence[str] = (),
         optional_columns: Sequence[str] = (),
+        csv: CsvSettings = UNDECLARED,
     ) -> None:
         self._encoder = Encoder(spec)
         self._tables: Sequence[Table]
@@ -41,7 +43,7 @@ class PredictionInput:
             self.path, self._tables = "table", [MemoryTable(table)]
             names = table.column_names
         else:
-            dataset = Dataset(table, spec.column_names)
+            dataset = Dataset(table, spec.column_names, csv)
             self.path, self._tables = str(table), dataset.tables
             names = dataset.list_columns()
             if dataset.skipped_paths:

@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 
 from fedauc.data.batch import UNPARSED_COLUMN, Batch, DecimalMark, LineParser, convert_to_plain_type
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.csv_layout import CsvLayout, detect_layout
 from fedauc.data.csv_reading import read_csv_batches, sample_numbers
 from fedauc.data.errors import DataError
@@ -183,18 +184,20 @@ class CsvTable(Table):
 class Dataset:
     """The files of a file, directory or glob, read in the order of their paths."""
 
-    def __init__(self, source: str | Path, expected_columns: Collection[str]) -> None:
+    def __init__(
+        self, source: str | Path, expected_columns: Collection[str], csv: CsvSettings = UNDECLARED
+    ) -> None:
         """`expected_columns` identifies the header of a CSV file."""
         self.source = source
         self.paths, self.skipped_paths, _ = list_source_files(source)
         if not self.paths:
             raise create_empty_source_error(source)
-        self._expected_columns = expected_columns
+        self._expected_columns, self.csv = expected_columns, csv
 
     @cached_property
     def tables(self) -> list[Table]:
         """The files that may have rows."""
-        tables = (open_table(path, self._expected_columns) for path in self.paths)
+        tables = (open_table(path, self._expected_columns, self.csv) for path in self.paths)
         return [table for table in tables if table.row_count != 0]
 
     def list_columns(self) -> list[str]:
@@ -212,7 +215,9 @@ class Dataset:
         return merge_small_batches(batches) if len(self.paths) > 1 else batches
 
 
-def open_table(path: Path, expected_columns: Collection[str]) -> Table:
+def open_table(
+    path: Path, expected_columns: Collection[str], csv: CsvSettings = UNDECLARED
+) -> Table:
     """`expected_columns` identifies the header of a CSV file."""
     with report_read_errors(str(path)):
         if (file_format := detect_format(path)) is None:
