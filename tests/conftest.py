@@ -28,3 +28,14 @@ def fix_partition_seeds(tmp_path_factory):
             lambda data: xxh3_64_intdigest(prefix.sub(b"", data)),
         )
         yield
+
+
+@pytest.fixture(scope="module")
+def s3_url(tmp_path_factory):
+    """An archive URL on a running S3 server, with the format field `prefix`."""
+    from testing import s3_server
+
+    if not s3_server.PROGRAM:
+        pytest.skip("SeaweedFS's `weed` is not on PATH")
+    with s3_server.run_s3_server(tmp_path_factory.mktemp("s3")) as url:
+        yield url

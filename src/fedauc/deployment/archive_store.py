@@ -1,0 +1,220 @@
+"""An archive's objects are created once, and read as absent only from an initialized archive.
+
+    identity                 the cluster ID and a random token, written by `initialize`
+    entries/0000000000000001 one object for each log index
+
+The token shows that all replicas reach the same store, and its absence shows a wrong URL or a
+missing mount. A URL becomes part of a generation's record, so credentials come only from the
+environment, and are removed from every error.
+"""
+
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, Protocol
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+from fedauc.errors import FedaucError
+from fedauc.files import sync_path
+
+IDENTITY_NAME, ENTRY_DIRECTORY = "identity", "entries"
+CREDENTIAL_VARIABLES = {
+    "access_key_id": "AWS_ACCESS_KEY_ID",
+    "secret_access_key": "AWS_SECRET_ACCESS_KEY",
+    "session_token": "AWS_SESSION_TOKEN",
+}
+REQUEST_TIMEOUT = timedelta(seconds=60)
+MAX_ERROR_LENGTH = 400
+_URL_FORMS = "file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]"
+
+
+class ArchiveStoreError(FedaucError):
+    """The archive's URL is invalid, or its store has failed."""
+
+
+class _Backend(Protocol):
+    def create_layout(self) -> None: ...
+
+    def create_object(self, name: str, content: bytes) -> bool: ...
+
+    def read_object(self, name: str) -> bytes:
+        """Raise `FileNotFoundError` if the object is absent, as does `stat_object`."""
+
+    def stat_object(self, name: str) -> object: ...
+
+
+class ArchiveStore:
+    """All calls block."""
+
+    def __init__(self, url: str) -> None:
+        self.url = normalize_archive_url(url)
+        parts = urlsplit(self.url)
+        self._backend: _Backend
+        if parts.scheme == "file":
+            self._backend = _DirectoryBackend(Path(unquote(parts.path)))
+        else:
+            with self._convert_errors():
+                self._backend = _S3Backend(self.url)
+
+    def initialize(self, cluster_id: str) -> str:
+        """Create the archive unless it exists, and return `read_token`."""
+        with self._convert_errors():
+            self._backend.create_layout()
+            identity = f"{cluster_id} {secrets.token_hex(16)}\n".encode()
+            self._backend.create_object(IDENTITY_NAME, identity)
+            if self._backend.create_object(IDENTITY_NAME, identity):
+                raise OSError("the store ignores If-None-Match, so it would overwrite entries")
+        return self.read_token(cluster_id)
+
+    def read_token(self, cluster_id: str) -> str:
+        """Return the archive's random token, or raise unless it belongs to `cluster_id`."""
+        owner_id, _, token = self._read_identity().decode(errors="replace").strip().partition(" ")
+        if owner_id != cluster_id:
+            raise ArchiveStoreError(
+                f"archive {self.url} belongs to cluster {owner_id[:32]!r}, not to {cluster_id!r}"
+            )
+        return token
+
+    def create_object(self, index: int, content: bytes) -> bool:
+        """Store `content` atomically and durably. Return False if `index` has an object."""
+        with self._convert_errors():
+            return self._backend.create_object(_format_name(index), content)
+
+    def read_object(self, index: int) -> bytes | None:
+        with self._convert_errors():
+            try:
+                return self._backend.read_object(_format_name(index))
+            except FileNotFoundError:
+                self._read_identity()
+                return None
+
+    def has_object(self, index: int) -> bool:
+        with self._convert_errors():
+            try:
+                self._backend.stat_object(_format_name(index))
+            except FileNotFoundError:
+                self._read_identity()
+                return False
+        return True
+
+    def _read_identity(self) -> bytes:
+        with self._convert_errors():
+            try:
+                return self._backend.read_object(IDENTITY_NAME)
+            except FileNotFoundError:
+                raise OSError(
+                    f"it has no object {IDENTITY_NAME!r}; check the URL and any mount"
+                ) from None
+
+    @contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except ArchiveStoreError:
+            raise
+        except Exception as error:  # obstore raises both built-in exceptions and its own.
+            # A server's response can repeat the request's credentials.
+            text = " ".join(str(error).partition("\n\nDebug source")[0].split())
+            for variable in CREDENTIAL_VARIABLES.values():
+                text = text.replace(os.environ.get(variable) or variable, variable)
+            raise ArchiveStoreError(f"archive {self.url}: {text[:MAX_ERROR_LENGTH]}") from None
+
+
+def normalize_archive_url(text: str) -> str:
+    """Return the URL of `text`, which may be an absolute path. No error repeats `text`."""
+    if text.startswith("/"):
+        return Path(text).as_uri()
+    try:
+        url = urlsplit(text)
+        options = dict(parse_qsl(url.query, keep_blank_values=True, strict_parsing=True))
+        endpoint = urlsplit(options.get("endpoint", "https://default"))
+    except ValueError:
+        raise ArchiveStoreError(f"the archive URL must have the form {_URL_FORMS}") from None
+    if "@" in url.netloc + endpoint.netloc or endpoint.query or {*options} - {"endpoint", "region"}:
+        raise ArchiveStoreError(
+            "the archive URL may hold no credentials, and no option but endpoint and region; set "
+            "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment"
+        )
+    is_directory = url.scheme == "file" and url.path.startswith("/") and not (url.netloc or options)
+    has_endpoint = endpoint.scheme in ("http", "https") and endpoint.netloc
+    is_bucket = url.scheme == "s3" and url.netloc and ":" not in url.netloc and has_endpoint
+    if url.fragment or not (is_directory or is_bucket):
+        raise ArchiveStoreError(f"the archive URL must have the form {_URL_FORMS}")
+    return Path(unquote(url.path)).as_uri() if is_directory else text
+
+
+def _format_name(index: int) -> str:
+    return f"{ENTRY_DIRECTORY}/{index:016d}"
+
+
+class _DirectoryBackend:
+    """obstore's `LocalStore` is not used, because it does not sync its files."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def create_layout(self) -> None:
+        for path in (self._directory, self._directory / ENTRY_DIRECTORY):
+            path.mkdir(mode=0o770, exist_ok=True)
+            sync_path(path.parent)
+
+    def create_object(self, name: str, content: bytes) -> bool:
+        path = self._directory / name
+        temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
+        try:
+            temporary_path.write_bytes(content)
+            sync_path(temporary_path)
+            path.hardlink_to(temporary_path)
+            return True
+        except FileExistsError:
+            return False
+        finally:
+            temporary_path.unlink(missing_ok=True)
+            sync_path(path.parent)  # Also for an object whose creator failed before this step.
+
+    def read_object(self, name: str) -> bytes:
+        return (self._directory / name).read_bytes()
+
+    def stat_object(self, name: str) -> object:
+        return (self._directory / name).stat()
+
+
+class _S3Backend:
+    def __init__(self, url: str) -> None:
+        from obstore.store import S3Store
+
+        parts = urlsplit(url)
+        options: dict[str, Any] = dict(parse_qsl(parts.query))
+        for key, variable in CREDENTIAL_VARIABLES.items():
+            if value := os.environ.get(variable):
+                options[key] = value
+            elif key != "session_token":
+                raise OSError(f"the environment variable {variable} is not set")
+        self._store = S3Store(
+            parts.netloc,
+            prefix=unquote(parts.path).strip("/") or None,
+            client_options={"allow_http": True, "timeout": REQUEST_TIMEOUT},
+            retry_config={"max_retries": 2, "retry_timeout": REQUEST_TIMEOUT},
+            **options,
+        )
+
+    def create_layout(self) -> None:
+        """A prefix needs no creation."""
+
+    def create_object(self, name: str, content: bytes) -> bool:
+        from obstore.exceptions import AlreadyExistsError
+
+        try:
+            self._store.put(name, content, mode="create")
+        except AlreadyExistsError:
+            return False
+        return True
+
+    def read_object(self, name: str) -> bytes:
+        return self._store.get(name).bytes().to_bytes()
+
+    def stat_object(self, name: str) -> object:
+        return self._store.head(name)
