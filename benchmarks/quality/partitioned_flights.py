@@ -33,7 +33,8 @@ def main() -> None:
         "holdout": pq.read_table(holdout_path),
     }
     with ExitStack() as stack:
-        deployment, job = Deployment(directory, stack), 'holdout = "holdout"\n'
+        deployment = Deployment(directory, stack)
+        job = 'holdout = "holdout"\nhas_immutable_rows = true\n'
         for airport in AIRPORTS:
             deployment.run_script(f"fedauc enroll consortium {(name := airport.lower())}")
             deployment.start_member(name, directory / f"flights/origin={airport}")

@@ -66,7 +66,12 @@ async def run_cases(directory: Path, arguments: argparse.Namespace) -> None:
             )
             pq.write_table(table, path)
             parent = None if is_first or index % 2 else first.last_version
-            spec = JobSpec(holdout=str(path), warm_start_version=parent, promote=not is_first)
+            spec = JobSpec(
+                holdout=str(path),
+                warm_start_version=parent,
+                has_immutable_rows=True,
+                promote=not is_first,
+            )
             try:
                 job = await run_job(client, spec)
                 assert job.promotion is not None

@@ -25,14 +25,14 @@ def write_table(path, seed):
 def test_table_overwritten_with_equal_metadata_gets_no_wrong_digest(tmp_path, monkeypatch):
     write_table(holdout := tmp_path / "holdout.parquet", seed=0)
     expected_digest = hashlib.sha256(holdout.read_bytes()).hexdigest()
-    read_job_holdout = job_upload.read_job_holdout
+    read_job_table = job_upload.read_job_table
 
     def read_and_overwrite_table(*arguments):
-        table = read_job_holdout(*arguments)
+        table = read_job_table(*arguments)
         write_table(holdout, seed=1)
         return table
 
-    monkeypatch.setattr(job_upload, "read_job_holdout", read_and_overwrite_table)
+    monkeypatch.setattr(job_upload, "read_job_table", read_and_overwrite_table)
     with run_cluster(tmp_path, replica_count=1) as cluster:
         try:
             job = cluster.client.submit_job(JobSpec(holdout=str(holdout)))

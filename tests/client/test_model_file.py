@@ -21,7 +21,6 @@ from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data import csv_parsing, tables
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
-from fedauc.data.split import FrequentRowSketch, IdentifierSketch, Sketch, TableSketch
 from tests.data.models import create_trained_model, run_onnx
 from tests.data.support import create_table, fit_holdout, write_parquet
 
@@ -45,20 +44,10 @@ def model(holdout):
 
 
 def remove_private_digests(model):
-    """Clear only the fields that a file may reduce. See test_public_sketches.py for those."""
+    """Clear only the fields that a file omits."""
     replace, spec = msgspec.structs.replace, model.feature_spec
-    tables = tuple(
-        replace(
-            table,
-            classes=tuple(replace(item, keys=(), tags=()) for item in table.classes),
-            identifiers=tuple(
-                replace(item, digests=b"", cell_bits=tuple(dict(item.cell_bits)), modulus=0)
-                for item in table.identifiers
-            ),
-        )
-        for table in spec.split.tables
-    )
-    return replace(model, feature_spec=replace(spec, split=replace(spec.split, tables=tables)))
+    split = replace(spec.split, trained_row_hashes=b"")
+    return replace(model, feature_spec=replace(spec, split=split, report_filter=None))
 
 
 def assert_round_trip(path, model, allowed_modules=()):
@@ -67,19 +56,6 @@ def assert_round_trip(path, model, allowed_modules=()):
     assert remove_private_digests(loaded) == remove_private_digests(model)
     save_model(loaded, path, allowed_modules)
     assert load_model(path) == loaded
-
-
-def test_file_keeps_every_other_field_of_a_table_sketch(tmp_path, model):
-    replace, spec = msgspec.structs.replace, model.feature_spec
-    sketches = (Sketch(("amount",), (1, 2)),)
-    identifier = IdentifierSketch("created_at", True, bytes(5), (("amount", b"\0"),), hours=(1, 2))
-    frequent = FrequentRowSketch(True, ("amount",), "time", (), bytes(5), 1)
-    table = TableSketch(
-        spec.split.tables[0].classes, True, bytes(5), sketches, (0,), (identifier,), frequent
-    )
-    assert all(msgspec.structs.astuple(table))
-    split = replace(spec.split, sketches=sketches, tables=(table, *spec.split.tables))
-    assert_round_trip(tmp_path / "model", replace(model, feature_spec=replace(spec, split=split)))
 
 
 def test_file_round_trips_and_its_named_tensors_give_the_scores(tmp_path, model, holdout):

@@ -18,15 +18,15 @@ def test_job_records_the_digest_of_the_table_that_it_has_read(tmp_path, monkeypa
     for path in (holdout, replacement):
         columns = {"amount": generator.standard_normal(2000), "label": np.arange(2000) % 10 == 0}
         pq.write_table(pa.table(columns), path)
-    read_job_holdout = job_upload.read_job_holdout
+    read_job_table = job_upload.read_job_table
 
     def read_and_replace_table(*arguments):
-        table = read_job_holdout(*arguments)
+        table = read_job_table(*arguments)
         if replacement.exists():
             replacement.replace(holdout)
         return table
 
-    monkeypatch.setattr(job_upload, "read_job_holdout", read_and_replace_table)
+    monkeypatch.setattr(job_upload, "read_job_table", read_and_replace_table)
     with run_cluster(tmp_path, replica_count=1) as cluster:
         message = ""
         try:

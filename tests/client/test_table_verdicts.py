@@ -78,7 +78,7 @@ def list_verdicts(models, table, directory):
     pq.write_table(table, path := directory / "holdout.parquet")
     verdicts = []
     for parent, promoted in (None, models[0]), *zip(models, models, strict=True):
-        spec = JobSpec(holdout=str(path), model=promoted.model_settings)
+        spec = JobSpec(holdout=str(path), model=promoted.model_settings, has_immutable_rows=True)
         try:
             verdicts.append(check_job(spec, parent, promoted).has_fault)
         except FedaucError:

@@ -12,12 +12,11 @@ from tests.data.support import write_parquet
 
 
 def test_table_of_over_1024_numeric_columns_has_squares(tmp_path):
-    numbers, announced_specs = np.random.default_rng(0).normal(size=(1025, 60)), []
+    numbers = np.random.default_rng(0).normal(size=(1025, 60))
     table = {f"x{index}": values for index, values in enumerate(numbers)}
     path = write_parquet(tmp_path / "holdout.parquet", table | {"label": np.arange(60) % 2})
-    spec = read_job_holdout(JobSpec(holdout=str(path)), None, announced_specs.append).spec
+    spec = read_job_holdout(JobSpec(holdout=str(path)), None).spec
     assert np.sum(create_spec_model(ModelSettings(), spec).term_orders == 1) == 1025
-    assert [item.features for item in announced_specs] == [spec.features]
 
 
 @pytest.mark.parametrize(

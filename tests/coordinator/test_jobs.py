@@ -19,7 +19,7 @@ from fedauc import __version__
 from fedauc.api import Cluster, FedaucError, JobError, JobSpec, load_model
 from fedauc.client.connection import ClusterConnection
 from fedauc.client.job_upload import JobUpload
-from fedauc.client.submission import read_job_holdout
+from fedauc.client.submission import read_job_table
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.pki.identity import Enrollment
@@ -96,9 +96,9 @@ def test_repeated_request_id_does_not_depend_on_the_promoted_model(cluster, tmp_
 def test_submission_uses_a_version_that_is_promoted_meanwhile(cluster, monkeypatch):
     def read_after_rollback(*arguments):
         cluster.client.promote_version(3)
-        return read_job_holdout(*arguments)
+        return read_job_table(*arguments)
 
-    monkeypatch.setattr("fedauc.client.job_upload.read_job_holdout", read_after_rollback)
+    monkeypatch.setattr("fedauc.client.job_upload.read_job_table", read_after_rollback)
     with ThreadPoolExecutor() as executor:
         result = executor.submit(run_job, cluster, warm_start_version="latest")
     assert result.exception() is None
@@ -227,6 +227,7 @@ def test_promoted_model_is_paired_with_the_new_one_row_by_row(cluster, first_job
         cluster,
         holdout=tmp_path / "holdout.parquet",
         warm_start_version="latest",
+        has_immutable_rows=True,
         learning_rate=1e-9,
     )
     assert "legitimate rows are distinct; training did not improve" in job.promotion.reason

@@ -35,6 +35,7 @@ def run_job(cluster, table, is_warm):
     pq.write_table(table, path := cluster.directory / "holdout.parquet")
     spec = JobSpec(
         holdout=path,
+        has_immutable_rows=True,
         model={"hidden_sizes": [16]},
         negative_batch_rows=8000,
         rounds=3 if is_warm else 10,

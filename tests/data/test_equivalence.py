@@ -194,8 +194,12 @@ def test_every_reader_gives_the_same_result(tmp_path_factory, reference, random)
 
     holdout = read_holdout(source, "label", FeatureSettings())
     assert normalize_features(holdout.spec) == normalize_features(expected.spec)
-    for field in ("features", "labels", "row_hashes"):
+    for field in ("features", "labels"):
         np.testing.assert_array_equal(getattr(holdout, field), getattr(expected, field)[order])
+    # If `trace_id` is a timestamp, its day replaces the high half of each hash.
+    hash_type = np.uint32 if holdout.spec.split.rules[0].time_column else np.uint64
+    hashes, expected_hashes = (item.row_hashes.astype(hash_type) for item in (holdout, expected))
+    np.testing.assert_array_equal(hashes, expected_hashes[order])
 
     rows = load_member_rows(source, expected.spec, "label", (len(ROWS), len(ROWS)), 0)
     for sample, mask in ((rows.positive, expected.labels), (rows.negative, ~expected.labels)):

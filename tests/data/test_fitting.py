@@ -37,7 +37,8 @@ def test_labels_do_not_affect_the_spec_or_the_features(tmp_path):
     original = fit_holdout(tmp_path, TABLE)
     labels = TABLE["label"].take(INDEXES)
     permuted = fit_holdout(tmp_path, TABLE.drop_columns("label").append_column("label", labels))
-    assert replace(permuted.spec, split=None) == replace(original.spec, split=None)
+    row_fields = {"split": None, "report_filter": None}
+    assert replace(permuted.spec, **row_fields) == replace(original.spec, **row_fields)
     np.testing.assert_array_equal(permuted.features, original.features)
 
 

@@ -107,7 +107,8 @@ def test_split_column_of_any_type_gives_one_hash_per_value(tmp_path, converters)
     for convert in converters:
         values = [None, *map(convert, range(1, 30))] * 10
         table = replace_column(TABLE, "group", values)
-        results.add(tuple(read_table(tmp_path, table, split_column="Group").row_hashes.tolist()))
+        holdout = read_table(tmp_path, table, split_column="Group", has_immutable_rows=True)
+        results.add(tuple(holdout.row_hashes.tolist()))
     (hashes,) = results
     assert hashes[1:30] == hashes[31:60]
     assert len(set(hashes)) == 29 + 10  # A row without a value is hashed by its features.

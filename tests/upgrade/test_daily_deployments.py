@@ -102,17 +102,30 @@ def test_exported_version_and_old_model_file_give_the_same_scores(cluster, root,
     support.assert_version_exports(cluster, root, version)
 
 
-def test_warm_start_with_another_split_reports_no_trained_row(cluster, root):
-    spec, parent = load_job_spec(root / "job-1.toml"), cluster.get_model(LAST_VERSION)
+def test_job_with_another_split_starts_cold_and_reports_no_trained_row(cluster, root):
+    spec = replace(load_job_spec(root / "job-1.toml"), has_immutable_rows=True)
+    parent = cluster.get_model(LAST_VERSION)
     is_trained = ~compute_report_mask(read_job_holdout(spec, parent), None, False)
-    holdout = read_job_holdout(replace(spec, reference_fraction=0.1), parent)
+    holdout = read_job_holdout(replace(spec, reference_fraction=0.1), parent, promoted=parent)
+    assert "larger reference_fraction" in holdout.warm_start_error
     assert is_trained.any() and not (is_trained & compute_report_mask(holdout, 0.1, False)).any()
+
+
+@pytest.mark.parametrize(("day", "expected"), [(1, ROLLBACK_VERSION), (4, None)])
+def test_old_job_file_starts_warm_only_on_the_promoted_versions_table(
+    cluster, root, tmp_path, day, expected
+):
+    write_day(tmp_path, day)
+    holdout = str(tmp_path / "data/holdout.parquet")
+    spec = replace(load_job_spec(root / "job-1.toml"), holdout=holdout)
+    assert cluster.check_job(spec).parent_version == expected
 
 
 def test_daily_job_continues_from_the_promoted_version_and_reaches_the_members(cluster, root):
     holdout = (root / "data/holdout.parquet").read_bytes()
     write_day(root, 4)
-    job = cluster.wait_for_job(cluster.submit_job(root / "job-1.toml").job_id)
+    spec = replace(load_job_spec(root / "job-1.toml"), has_immutable_rows=True)
+    job = cluster.wait_for_job(cluster.submit_job(spec).job_id)
     (root / "data/holdout.parquet").write_bytes(holdout)
 
     assert (job.parent_version, job.promotion.is_promoted) == (ROLLBACK_VERSION, True)

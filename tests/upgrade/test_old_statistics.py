@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from fedauc.api import load_model, predict_table
 from fedauc.data.spec import NumericFeature
+from testing.split_tables import create_table, read_table
 from tests.client.support import create_basis_model
 from tests.data.support import replace_column
-from tests.data.test_lineage import TABLE, read_table
 from tests.upgrade.support import extract_fixture
+
+TABLE = create_table(0)
 
 
 @pytest.mark.parametrize("changes", [{}, {"quantiles": b""}])

@@ -23,7 +23,7 @@ from fedauc.api import Cluster, predict_table
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import FeatureSettings
 from fedauc.training.holdout import compute_report_mask
-from testing.card_tables import create_card_day
+from testing.card_tables import ID_COLUMN, create_card_day
 
 DAY_COUNT = 7
 MAX_AUC_ERROR = 1e-4
@@ -38,7 +38,8 @@ def write_day(deployment: Deployment, day: int, window_days: int) -> None:
     table = pa.concat_tables(create_card_day(0, day + i, *row_counts) for i in range(window_days))
     pq.write_table(table, path := deployment.directory / "holdout.parquet")
     # A first job's split: with unchanged settings, no earlier model may alter it.
-    is_report = compute_report_mask(read_holdout(path, "label", FeatureSettings()), None, False)
+    holdout = read_holdout(path, "label", FeatureSettings(), id_column=ID_COLUMN)
+    is_report = compute_report_mask(holdout, None, False)
     pq.write_table(table.filter(is_report), deployment.directory / "report.parquet")
 
 

@@ -70,11 +70,12 @@ class Week:
         deployment.wait_for_members()
         return bad_bank
 
-    def run_member_section(self, heading: str, name: str) -> None:
+    def run_member_section(self, heading: str, name: str, **variables: object) -> None:
         self.deployment.run_section(
             heading,
             MEMBER_DIRECTORY=self.deployment.get_member_directory(name),
             DATA=self.deployment.get_data_path(name),
+            **variables,
         )
 
     def run_job(self, request_name: str, next_day: NextDay) -> dict:
@@ -161,7 +162,9 @@ def main() -> None:
         print(json.dumps(cold), flush=True)
         versions = {"OLD_VERSION": warm["version"], "NEW_VERSION": cold["version"]}
         week.deployment.run_section("Roll back", **versions)
-        week.run_member_section("At a bank", next(iter(week.deployment.members)))
+        pq.write_table(next_day.table, later_path := week.deployment.directory / "later.parquet")
+        name = next(iter(week.deployment.members))
+        week.run_member_section("At a bank", name, LATER_DATA=later_path)
 
 
 if __name__ == "__main__":

@@ -99,7 +99,14 @@ def _compute_design_effect(
         return 1.0
     terms = np.concatenate([(rows - rows.mean()) / len(rows) for rows in classes])
     sums = np.bincount(np.unique(cluster_ids, return_inverse=True)[1], terms)
-    return max(float(sums @ sums) / (float(terms @ terms) or 1), 1.0)
+    if not 0 < (degrees := len(sums) - 1) < len(terms) - 1:
+        return 1.0
+    # Few clusters, such as a week's days, need Bessel's correction and Student's quantile. This is
+    # the Cornish-Fisher series of that quantile's ratio to the normal one.
+    square = NORMAL_QUANTILE**2
+    ratio = 1 + (square + 1) / (4 * degrees) + (5 * square**2 + 16 * square + 3) / (96 * degrees**2)
+    variance = float(sums @ sums) * len(sums) / degrees * ratio**2
+    return max(variance / (float(terms @ terms) or 1), 1.0)
 
 
 def _compute_standard_error(classes: tuple[Placements, Placements]) -> float:

@@ -11,7 +11,7 @@ from fedauc.cli.options import JsonOutput, open_cluster, print_json, print_table
 from fedauc.errors import FedaucError
 
 if TYPE_CHECKING:
-    from fedauc.client.evaluation import Evaluation
+    from fedauc.client.evaluation import Comparison, Evaluation
     from fedauc.client.model_file import TrainedModel
 
 ModelArgument = Annotated[
@@ -23,10 +23,12 @@ OptionalOperator = Annotated[
     Path | None,
     typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory, for a version number."),
 ]
-AllRows = Annotated[
-    bool, typer.Option("--all-rows", help="Include held-out rows on which a model has trained.")
-]
+AllRows = Annotated[bool, typer.Option("--all-rows", help="Print only the result for all rows.")]
 MAX_PRINTED_RATE = 0.05
+MEMBER_ROWS_WARNING = (
+    "warning: members train on their own files whatever the split rule selects, so each result is "
+    "optimistic if a member's file held these rows during the training; use later rows"
+)
 
 
 def show_evaluation(
@@ -48,7 +50,14 @@ def show_evaluation(
     if json_output:
         print_json(evaluation)
         return
-    _print_metrics({"model": evaluation})
+    for result in filter(None, [evaluation.all_rows, evaluation]):
+        _print_metrics({"model": result}, is_untrained=bool(result.all_rows))
+        _print_thresholds(result)
+        print()
+    _print_limits("" if evaluation.all_rows else evaluation.note)
+
+
+def _print_thresholds(evaluation: "Evaluation") -> None:
     rows: list[list[object]] = [
         [
             f"{100 * outcome.stated_false_positive_rate:g}%",
@@ -83,7 +92,14 @@ def show_comparison(
     if json_output:
         print_json(comparison)
         return
-    _print_metrics({"first": comparison.first, "second": comparison.second})
+    for result in filter(None, [comparison.all_rows, comparison]):
+        _print_metrics({"first": result.first, "second": result.second}, bool(result.all_rows))
+        _print_difference(result)
+        print()
+    _print_limits("" if comparison.all_rows else comparison.first.note)
+
+
+def _print_difference(comparison: "Comparison") -> None:
     difference, better = comparison.auc_difference, comparison.better_model
     print(
         f"\nAUC of the second minus the first: {difference.value:+.4f} "
@@ -103,11 +119,22 @@ def _resolve_model(name: str, operator: Path | None) -> "TrainedModel":
         return cluster.get_model(int(name))
 
 
-def _print_metrics(evaluations: dict[str, "Evaluation"]) -> None:
-    counts = next(iter(evaluations.values()))
-    print(f"{counts.fraud_row_count:,} fraud and {counts.legitimate_row_count:,} legitimate rows")
-    if counts.excluded_row_count:
-        print(f"{counts.excluded_row_count:,} rows are left out: a model may have trained on them")
+def _print_limits(selection_error: str) -> None:
+    if selection_error:
+        print(f"Rows that the split rule never trains on: no result, because {selection_error}")
+    print(MEMBER_ROWS_WARNING)
+
+
+def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> None:
+    first = next(iter(evaluations.values()))
+    print(
+        f"{'Rows that the split rule never trains on' if is_untrained else 'All rows'}: "
+        f"{first.fraud_row_count:,} fraud and {first.legitimate_row_count:,} legitimate rows"
+    )
+    if is_untrained:
+        print(
+            "; ".join(filter(None, [f"{first.excluded_row_count:,} rows are left out", first.note]))
+        )
     rows: list[list[object]] = [
         [
             name,

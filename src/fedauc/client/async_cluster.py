@@ -31,7 +31,7 @@ from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
-from fedauc.protocol.stored_model import StoredModel
+from fedauc.protocol.stored_model import StoredModel, create_member_spec
 from fedauc.timeouts import TIMEOUTS
 
 if TYPE_CHECKING:
@@ -187,8 +187,8 @@ class AsyncCluster:
 
     async def get_model(self, version: int | None = None) -> TrainedModel:
         """`version=None` selects the newest version; `Cluster` resolves the promoted one."""
-        stored = await self._call_leader(api.GetModel(version), StoredModel)
-        return TrainedModel(**msgspec.structs.asdict(stored))
+        model = await self._fetch_logged_model(version)
+        return msgspec.structs.replace(model, feature_spec=create_member_spec(model.feature_spec))
 
     async def iterate_records(self, first_index: int = 1) -> AsyncIterator[bytes]:
         """Yield the committed log entries, for an audit."""
@@ -233,10 +233,15 @@ class AsyncCluster:
     ) -> tuple[TrainedModel | None, TrainedModel | None]:
         """Return the parent of the warm start, and the promoted model."""
         promoted_version, version = await self.get_promoted_version(), spec.warm_start_version
-        promoted = await self.get_model(promoted_version) if promoted_version else None
+        promoted = await self._fetch_logged_model(promoted_version) if promoted_version else None
         if version == "latest" or version == promoted_version:
             return promoted, promoted
-        return await self.get_model(version) if version else None, promoted
+        return await self._fetch_logged_model(version) if version else None, promoted
+
+    async def _fetch_logged_model(self, version: int | None) -> TrainedModel:
+        """Its spec has the job's row hashes, against which a submission checks its table."""
+        stored = await self._call_leader(api.GetModel(version), StoredModel)
+        return TrainedModel(**msgspec.structs.asdict(stored))
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         return await self._connection.call_leader(_validate_request(request), result_type)

@@ -19,6 +19,7 @@ from fedauc.client.holdout_checks import (
 )
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.errors import DataError
+from fedauc.data.holdout_split import SplitHoldout
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError, escape_text
@@ -38,7 +39,7 @@ class ScoredBaseline(NamedTuple):
     findings: list[DataFinding]
 
 
-def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ScoredBaseline:
+def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) -> ScoredBaseline:
     """`holdout` must have been read with `model` as the promoted one."""
     findings: list[DataFinding] = []
     error = holdout.baseline_error
@@ -59,7 +60,12 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> Scor
     ]
     digests = list(map(compute_digest, chunks))
     thresholds = model.metrics.thresholds if model.metrics else []
-    baseline = Baseline(model.version, digests, has_alert_threshold=has_alert_threshold(thresholds))
+    baseline = Baseline(
+        model.version,
+        digests,
+        has_alert_threshold=has_alert_threshold(thresholds),
+        caveat=holdout.baseline_caveat,
+    )
     return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
 
 

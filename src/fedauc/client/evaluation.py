@@ -1,13 +1,16 @@
-"""Measures one model, or compares two, on the rows of a labelled table that trained neither."""
+"""Measures models on all rows of a table, and on those that their split rules never train on.
 
-from collections.abc import Collection
+No table is refused for its history, and nothing is inferred about it.
+"""
+
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
 from fedauc.algorithms.comparison import (
     ClassScores,
@@ -23,10 +26,12 @@ from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
-from fedauc.data.lineage import LineageError, RowTracer
-from fedauc.data.released_split import get_split
+from fedauc.data.row_hashes import Hashes, Mask, hash_rows
 from fedauc.data.spec import LabelValues, normalize_column_name
-from fedauc.data.split import DEFAULT_REFERENCE_FRACTION, Split
+from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
+from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
+
+UNCHANGED_VALUES_NOTE = "this assumes that no row's values have changed since the training"
 
 
 class ThresholdOutcome(msgspec.Struct, frozen=True):
@@ -39,6 +44,8 @@ class ThresholdOutcome(msgspec.Struct, frozen=True):
 
 
 class Evaluation(msgspec.Struct, frozen=True):
+    """Of the untrained rows if `all_rows` is set. Otherwise it is itself that of all rows."""
+
     version: int
     fraud_row_count: int
     legitimate_row_count: int
@@ -46,14 +53,19 @@ class Evaluation(msgspec.Struct, frozen=True):
     # Both are None unless the table has both classes.
     auc: Estimate | None
     metrics: Metrics | None
-    excluded_row_count: int = 0  # Held-out rows on which a model may have trained.
+    excluded_row_count: int = 0  # The rows that a model's split rule selects for training.
+    note: str = ""  # What the selection of untrained rows assumes, or why there is none.
+    all_rows: "Evaluation | None" = None
 
 
 class Comparison(msgspec.Struct, frozen=True):
+    """Of the untrained rows if `all_rows` is set. Otherwise it is itself that of all rows."""
+
     first: Evaluation
     second: Evaluation
     auc_difference: Estimate  # The second model's AUC minus the first's.
     better_model: Literal["first", "second"] | None  # None if the interval contains 0.
+    all_rows: "Comparison | None" = None
 
 
 def evaluate_model(
@@ -64,12 +76,15 @@ def evaluate_model(
     label: str | None = None,
     all_rows: bool = False,
 ) -> Evaluation:
-    """`label` defaults to the model's label column. `all_rows` includes its reference rows."""
-    label_values = model.feature_spec.labels
-    (scores,), excluded_count, cluster_ids = _score_classes(
-        [model], table, allowed_modules, label or model.label, label_values, all_rows
+    """`label` defaults to the model's label column. `all_rows` returns only that result."""
+    rows = _score_rows(
+        model, table, allowed_modules, label or model.label, model.feature_spec.labels
     )
-    return _evaluate_scores(model, scores, excluded_count, cluster_ids)
+    is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
+    complete = _evaluate_rows(rows, np.ones_like(rows.labels), rows.group_ids)
+    if is_untrained is None:
+        return replace(complete, note=note)
+    return replace(_evaluate_rows(rows, is_untrained, rows.group_ids), note=note, all_rows=complete)
 
 
 def compare_models(
@@ -88,59 +103,50 @@ def compare_models(
             "select one with --label"
         )
     label_values = max(second, first, key=lambda model: model.version).feature_spec.labels
-    (first_scores, second_scores), excluded_count, cluster_ids = _score_classes(
-        [first, second], table, allowed_modules, label or first.label, label_values, all_rows
+    first_rows, second_rows = (
+        _score_rows(model, table, allowed_modules, label or first.label, label_values)
+        for model in (first, second)
     )
-    if not all(row_counts := list(map(len, first_scores))):
+    labels = first_rows.labels
+    if labels.all() or not labels.any():
         raise DataError(
-            f"the table has {row_counts[0]} fraud and {row_counts[1]} legitimate rows; "
+            f"the table has {labels.sum()} fraud and {(~labels).sum()} legitimate rows; "
             "AUC needs both classes"
         )
-    difference = compare_auc(first_scores, second_scores, cluster_ids)
-    return Comparison(
-        _evaluate_scores(first, first_scores, excluded_count, cluster_ids),
-        _evaluate_scores(second, second_scores, excluded_count, cluster_ids),
-        difference,
-        "second" if difference.low > 0 else "first" if difference.high < 0 else None,
+    is_untrained, note = (
+        (None, "") if all_rows else _select_untrained_rows([first_rows, second_rows])
     )
-
-
-def _score_classes(
-    models: list[TrainedModel],
-    table: str | Path | pa.Table,
-    allowed_modules: Collection[str],
-    label: str,
-    label_values: LabelValues,
-    all_rows: bool,
-) -> tuple[list[ClassScores], int, ClusterIds | None]:
-    """Return each model's scores of the same rows, the count of the rows left out, and clusters.
-
-    Rows with the same value in a `split_column` form a cluster.
-    """
-    results = [
-        _score_rows(model, table, allowed_modules, label, label_values, all_rows)
-        for model in models
-    ]
-    labels = results[0].labels
-    is_kept = np.ones_like(labels)
-    for model, result in zip(models, results, strict=True):
-        try:
-            is_kept &= ~result.tracer.find_trained_rows(result.split)[0]
-        except LineageError as error:
-            reason = f"version {model.version}: {error}; --all-rows measures on them too"
-            raise DataError(reason) from error
-    scores = [(r.scores[is_kept & labels], r.scores[is_kept & ~labels]) for r in results]
-    hashes = (h for r in results for rule, h in r.tracer.row_hashes.items() if rule.split_column)
-    if (cluster_ids := next(hashes, None)) is not None:
-        cluster_ids = np.r_[cluster_ids[is_kept & labels], cluster_ids[is_kept & ~labels]]
-    return scores, int(np.count_nonzero(~is_kept)), cluster_ids
+    if is_untrained is not None and len(np.unique(labels[is_untrained])) < 2:
+        is_untrained, note = None, "the split rules select all rows of a class"
+    if is_untrained is None:
+        return _compare_rows(first_rows, second_rows, np.ones_like(labels), note)
+    complete = _compare_rows(first_rows, second_rows, np.ones_like(labels), "")
+    return replace(_compare_rows(first_rows, second_rows, is_untrained, note), all_rows=complete)
 
 
 class _ScoredRows(NamedTuple):
+    model: TrainedModel
     scores: FloatArray
-    labels: NDArray[np.bool_]
-    split: Split
-    tracer: RowTracer
+    labels: Mask
+    column_names: Sequence[str]
+    hashes: dict[SplitRule, Hashes]
+
+    @property
+    def group_ids(self) -> Hashes | None:
+        """Each row's day or `split_column` value. A row without one is its own group."""
+        for rule, hashes in self.hashes.items():
+            if (rule.split_column or rule.time_column) and hashes.any():
+                ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
+                return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
+        return None
+
+    def select_scores(self, is_kept: Mask) -> ClassScores:
+        return self.scores[is_kept & self.labels], self.scores[is_kept & ~self.labels]
+
+    def select_groups(self, is_kept: Mask, group_ids: Hashes | None) -> ClusterIds | None:
+        if group_ids is None:
+            return None
+        return np.concatenate([group_ids[is_kept & mask] for mask in (self.labels, ~self.labels)])
 
 
 def _score_rows(
@@ -149,30 +155,65 @@ def _score_rows(
     allowed_modules: Collection[str],
     label: str,
     label_values: LabelValues,
-    all_rows: bool,
 ) -> _ScoredRows:
-    split = get_split(model.feature_spec, None, DEFAULT_REFERENCE_FRACTION)
-    if all_rows:  # No row is excluded, so only the rules that identify clusters are needed.
-        split = Split(tuple(rule for rule in split.rules if rule.split_column))
-    columns = split.list_columns(), split.list_identifier_columns()
-    source = PredictionInput(table, model.feature_spec, [label], *columns)
-    scorer, tracer = Scorer(model, allowed_modules), RowTracer([split], source.column_names)
-    scores, labels, hashes = [np.empty(0, np.float32)], [np.empty(0, np.bool_)], []
-    label_reader = LabelReader(label, label_values)
+    spec = model.feature_spec
+    hashes = {rule: [np.empty(0, np.uint64)] for rule in (spec.split.rules if spec.split else ())}
+    columns = [name for rule in hashes for name in rule.list_columns()]
+    source = PredictionInput(table, spec, [label], columns, optional_columns=columns)
+    scorer, label_reader = Scorer(model, allowed_modules), LabelReader(label, label_values)
+    scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
     for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):
         labelled_batch, batch_labels = label_reader.select_rows(batch)
         scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
         labels.append(batch_labels)
-        hashes.append(tracer.hash_batch(labelled_batch, batch_labels))
+        for rule, parts in hashes.items():
+            try:
+                parts.append(hash_rows(labelled_batch, rule, source.column_names))
+            except DataError:  # The type cannot hold a key, so these rows count as trained.
+                parts.append(np.full(len(labelled_batch), UNUSED_ROW_HASH, np.uint64))
     label_reader.check_spellings()
-    tracer.set_hashes(hashes, np.concatenate(labels))
-    excluded_split = Split() if all_rows else split
-    return _ScoredRows(np.concatenate(scores), np.concatenate(labels), excluded_split, tracer)
+    return _ScoredRows(
+        model,
+        np.concatenate(scores),
+        np.concatenate(labels),
+        source.column_names,
+        {rule: np.concatenate(parts) for rule, parts in hashes.items()},
+    )
 
 
-def _evaluate_scores(
-    model: TrainedModel, scores: ClassScores, excluded_count: int, cluster_ids: ClusterIds | None
-) -> Evaluation:
+def _select_untrained_rows(results: list[_ScoredRows]) -> tuple[Mask | None, str]:
+    """Return the rows that no model's rule selects, if they are known, and `Evaluation.note`."""
+    is_untrained, note = np.ones_like(results[0].labels), ""
+    for rows in results:
+        try:
+            split = get_stored_split(rows.model.feature_spec, rows.column_names)
+        except RowIdentityError as error:
+            return None, f"version {rows.model.version} {error}"
+        is_untrained &= ~mark_trained_rows(split, rows.hashes.__getitem__, rows.labels)
+        if not all(rule.id_column or rule.split_column for rule in split.list_selecting_rules()):
+            note = UNCHANGED_VALUES_NOTE
+    return is_untrained, note
+
+
+def _compare_rows(first: _ScoredRows, second: _ScoredRows, is_kept: Mask, note: str) -> Comparison:
+    if (group_ids := second.group_ids) is None:
+        group_ids = first.group_ids
+    difference = compare_auc(
+        first.select_scores(is_kept),
+        second.select_scores(is_kept),
+        first.select_groups(is_kept, group_ids),
+    )
+    return Comparison(
+        replace(_evaluate_rows(first, is_kept, group_ids), note=note),
+        replace(_evaluate_rows(second, is_kept, group_ids), note=note),
+        difference,
+        "second" if difference.low > 0 else "first" if difference.high < 0 else None,
+    )
+
+
+def _evaluate_rows(scored: _ScoredRows, is_kept: Mask, group_ids: Hashes | None) -> Evaluation:
+    model, scores = scored.model, scored.select_scores(is_kept)
+    cluster_ids = scored.select_groups(is_kept, group_ids)
     outcomes = [
         ThresholdOutcome(
             threshold.false_positive_rate,
@@ -189,5 +230,5 @@ def _evaluate_scores(
         outcomes,
         estimate_auc(*scores, cluster_ids) if has_both_classes else None,
         compute_metrics(*scores) if has_both_classes else None,
-        excluded_count,
+        int(np.count_nonzero(~is_kept)),
     )

@@ -6,10 +6,11 @@ from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.baseline import score_baseline
 from fedauc.client.holdout_checks import list_copy_findings
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.submission import check_chunk_count, read_job_holdout, resolve_warm_start
+from fedauc.client.submission import check_chunk_count, read_job_table, resolve_warm_start
 from fedauc.data.spec import FeatureSpec
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobFileError, JobSpec
+from fedauc.protocol.stored_model import create_member_spec
 from fedauc.training.holdout import encode_table
 
 
@@ -30,7 +31,7 @@ def check_job(
         raise JobFileError(
             f"warm_start_version={spec.warm_start_version} needs the cluster; pass --operator"
         )
-    holdout = read_job_holdout(spec, parent, promoted=promoted)
+    holdout, parent, split_findings = read_job_table(spec, parent, promoted)
     check_chunk_count(spec, holdout)
     encode_table(holdout, spec.reference_fraction)  # Checks the report and the reference rows.
     if not (settings := resolve_warm_start(spec, parent).model).module:
@@ -39,11 +40,11 @@ def check_job(
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
     findings += list_copy_findings(holdout)
     return JobCheck(
-        feature_spec=holdout.spec,
+        feature_spec=create_member_spec(holdout.spec),
         row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),
         parent_version=parent.version if parent else None,
         promoted_version=promoted.version if promoted else None,
-        findings=findings,
+        findings=split_findings + findings,
         comparison_error=error,
         has_fault=bool(error) or any(finding.is_fault for finding in findings),
     )

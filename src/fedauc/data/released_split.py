@@ -9,4 +9,5 @@ def get_split(spec: FeatureSpec, split_column: str | None, reference_fraction: f
     if spec.split or spec.statistics is None:
         return spec.split or Split()
     constant = tuple(name for name, reason in spec.ignored_columns.items() if reason == "constant")
-    return Split((SplitRule(tuple(spec.column_names), split_column, reference_fraction, constant),))
+    columns = tuple(spec.column_names)
+    return Split((SplitRule(columns, split_column, reference_fraction, constant_columns=constant),))

@@ -1,13 +1,11 @@
-"""Hashes the rows of the held-out table, to split it in the same way in every job.
+"""A row's hash depends only on its key, so a rule puts the row in the same part in every job.
 
-A hash depends on the values of a row and the names of their columns. It does not depend on the
-label, the file format, the spelling of a value, the other rows or the order of the columns.
+The hash does not depend on the file format, the spelling of a value or the order of the columns.
 Changing it would move rows that trained a stored model into the rows that evaluate that model.
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -15,79 +13,107 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batch import Batch
+from fedauc.data.days import MISSING_DAY, read_days
+from fedauc.data.row_ids import hash_ids
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
-from fedauc.data.split import RowKey, SplitRule
+from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
 
-# A column identifies rows if more than this share has a value of its own.
-MIN_IDENTIFIED_SHARE = 0.9
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
-# A key keeps three digits of a number, so that it survives an export with fewer decimals.
-KEY_IGNORED_BIT_COUNT = 14
 
 Hashes = NDArray[np.uint64]
+Mask = NDArray[np.bool_]
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[ t]([\d:.]+)(?:z|\+00:?0*)?")
 
 
-def hash_rows(batch: Batch, rule: SplitRule) -> Hashes:
-    """Hash `split_column`, or `columns` in the rows that have no value in `split_column`."""
-    if rule.split_column is None:
-        return _hash_features(batch, rule)
-    hashes = hash_split_values(batch, rule.split_column)
-    if len(missing_rows := np.flatnonzero(hashes == 0)):
-        hashes[missing_rows] = _hash_features(batch.take_rows(missing_rows), rule)
+def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> Hashes:
+    """Return one hash per row. Its high half selects the part, and identifies the row's group.
+
+    The key is the first that a row has of `split_column`, `id_column` and `columns`. With a
+    `time_column`, the high half is the day's. A row without a key gets `UNUSED_ROW_HASH`.
+    """
+    hashes, names = np.full(len(batch), UNUSED_ROW_HASH, np.uint64), map_column_names(batch)
+    if rule.key_column and exclude_columns([rule.key_column], table_columns):
+        return hashes
+    if rule.split_column:
+        hashes = hash_split_values(batch, names[normalize_column_name(rule.split_column)])
+    if (is_missing := hashes == UNUSED_ROW_HASH).any():
+        if rule.id_column and not exclude_columns([rule.id_column], table_columns):
+            id_hashes = hash_ids(batch, names[normalize_column_name(rule.id_column)])
+            hashes[is_missing] = id_hashes[is_missing]
+        elif not exclude_columns(rule.list_columns(), table_columns):
+            totals = _hash_constants(batch, rule) + sum_cell_hashes(batch, rule.columns)
+            hashes[is_missing] = mix_bits(totals)[is_missing]
+    if rule.time_column:
+        days = read_days(batch, names[normalize_column_name(rule.time_column)])
+        # Reversed bits spread consecutive days evenly: at a fraction of 0.5, the days alternate.
+        return combine_hashes(_reverse_bits(days).astype(np.uint64) << np.uint64(32), hashes)
     return hashes
 
 
-def hash_split_values(batch: Batch, split_column: str | None) -> Hashes:
+def combine_hashes(day_hashes: Hashes, row_hashes: Hashes) -> Hashes:
+    """Return the high halves of `day_hashes` with the low halves of `row_hashes`."""
+    days = day_hashes >> np.uint64(32)
+    hashes = days << np.uint64(32) | row_hashes.astype(np.uint32)
+    return np.where(days == MISSING_DAY, np.uint64(UNUSED_ROW_HASH), hashes)
+
+
+def decode_days(hashes: Hashes) -> NDArray[np.int32]:
+    """Return each row's day from its hash under a rule with a `time_column`."""
+    return _reverse_bits(hashes >> np.uint64(32)).astype(np.int32)
+
+
+def mark_frequent_rows(hashes: Hashes) -> Mask:
+    ordered = np.sort(hashes)
+    frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]
+    return np.isin(hashes, np.unique(frequent))
+
+
+def divide_equal_rows(hashes: Hashes, labels: Mask, rule: SplitRule) -> Hashes:
+    """Without a key column, give each of many equal rows a hash by its occurrence index.
+
+    They are different transactions, and both parts need their share of them. Equal fraud rows that
+    equal no legitimate row are copies. If most fraud rows are, as after a faulty join, all are.
+    """
+    if rule.key_column or not (is_frequent := mark_frequent_rows(hashes)).any():
+        return hashes
+    is_divided = np.isin(hashes, np.unique(hashes[is_frequent & ~labels]))
+    if 2 * len(np.unique(hashes[is_frequent & ~is_divided])) > len(np.unique(hashes[labels])):
+        return hashes
+    divided, hashes = mix_bits(hashes[is_divided] + labels[is_divided]), hashes.copy()
+    order = np.argsort(divided, kind="stable")
+    ranks = np.arange(len(divided)) - np.searchsorted(divided[order], divided[order])
+    # Multiples of the golden ratio fill the range evenly, which stratifies the split.
+    divided[order] += ranks.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    hashes[is_divided] = divided
+    return hashes
+
+
+def hash_split_values(batch: Batch, column: str) -> Hashes:
     """Return 0 for a row without a value."""
-    if split_column is None:
-        return np.zeros(len(batch), np.uint64)
-    name = map_column_names(batch)[normalize_column_name(split_column)]
-    spellings, indexes = batch.read_categories(name)
+    spellings, indexes = batch.read_categories(column)
     return np.fromiter(map(hash_text, spellings), np.uint64)[indexes]
 
 
-def hash_whole_rows(batch: Batch, rule: SplitRule, row_hashes: Hashes) -> Hashes:
-    """Hash all of the rule's columns. `row_hashes` is the result of `hash_rows`."""
-    return row_hashes + _hash_features(batch, rule) if rule.split_column else row_hashes
-
-
-def compute_tags(hashes: Hashes, identifier_hashes: Hashes) -> NDArray[np.uint16]:
-    """Bind the hashes of rows or keys to the rows' identifiers."""
-    return mix_bits(hashes + identifier_hashes).astype("<u2")
-
-
-def hash_keys(batch: Batch, keys: Sequence[RowKey]) -> list[Hashes]:
-    """A salted key has its own cell hashes. The difference of two others depends on few cells."""
-    split_hashes = {name: hash_split_values(batch, name) for name in {k.split_column for k in keys}}
-    totals = [split_hashes[key.split_column].copy() for key in keys]
-    names, totals_by_column = map_column_names(batch), defaultdict(list)
-    for key, total in zip(keys, totals, strict=True):
-        salt = compute_key_salt(key) if key.is_salted else None
-        for column in key.columns:
-            totals_by_column[names[normalize_column_name(column)]].append((total, salt))
-    for column, column_totals in totals_by_column.items():
-        hashes = hash_cells(batch, column, KEY_IGNORED_BIT_COUNT)
-        for total, salt in column_totals:
-            total += hashes if salt is None else mix_bits(hashes ^ salt)
-    return [mix_bits(t) if key.is_salted else t for key, t in zip(keys, totals, strict=True)]
-
-
-def hash_salted_key(cell_hashes: Hashes, split_hashes: Hashes, key: RowKey) -> Hashes:
-    """Return the result of `hash_keys` from `cell_hashes`, which has one row per column."""
-    totals = mix_bits(cell_hashes ^ compute_key_salt(key)).sum(axis=0)
-    return mix_bits(totals + split_hashes if key.split_column else totals)
-
-
-def compute_key_salt(key: RowKey) -> np.uint64:
-    names = sorted(map(normalize_column_name, key.columns))
-    return np.uint64(xxh3_64_intdigest("\0".join([*names, "1" * bool(key.split_column)]).encode()))
+def exclude_columns(columns: Iterable[str], table_columns: Iterable[str]) -> list[str]:
+    """Return the first spelling of each of `columns` that is not in `table_columns`."""
+    names = {normalize_column_name(name): "" for name in table_columns}
+    for name in columns:
+        names.setdefault(normalize_column_name(name), name)
+    return list(filter(None, names.values()))
 
 
 def map_column_names(batch: Batch) -> dict[str, str]:
     """Return the batch's column names by their normalized form."""
     return {normalize_column_name(name): name for name in batch.cells.column_names}
+
+
+def sum_cell_hashes(batch: Batch, columns: Iterable[str]) -> Hashes:
+    """A column that `batch` lacks counts as empty."""
+    names, totals = map_column_names(batch), np.zeros(len(batch), np.uint64)
+    for key in names.keys() & set(map(normalize_column_name, columns)):
+        totals += hash_cells(batch, names[key])
+    return totals
 
 
 def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
@@ -103,22 +129,6 @@ def hash_cells(batch: Batch, column: str, ignored_bit_count: int = 0) -> Hashes:
         is_present |= is_text
     cells ^= np.uint64(xxh3_64_intdigest(normalize_column_name(column).encode()))
     return np.asarray(mix_bits(cells) * is_present)
-
-
-def hash_constants(batch: Batch, rule: SplitRule) -> Hashes:
-    names, totals = map_column_names(batch), np.full(len(batch), rule.constant_hash, np.uint64)
-    for column in rule.constant_columns:
-        name = names[normalize_column_name(column)]
-        if batch.parse_numbers(name)[1] is None:
-            totals += hash_cells(batch, name)
-    return totals
-
-
-def _hash_features(batch: Batch, rule: SplitRule) -> Hashes:
-    names, totals = map_column_names(batch), hash_constants(batch, rule)
-    for column in rule.columns:
-        totals += hash_cells(batch, names[normalize_column_name(column)])
-    return mix_bits(totals)
 
 
 @lru_cache(maxsize=1 << 15)  # Each batch has most of the merchants again.
@@ -137,3 +147,17 @@ def mix_bits(values: Hashes) -> Hashes:
         values *= np.uint64(multiplier)
     values ^= values >> np.uint64(31)
     return values
+
+
+def _hash_constants(batch: Batch, rule: SplitRule) -> Hashes:
+    names, totals = map_column_names(batch), np.full(len(batch), rule.constant_hash, np.uint64)
+    for column in rule.constant_columns:
+        name = names[normalize_column_name(column)]
+        if batch.parse_numbers(name)[1] is None:
+            totals += hash_cells(batch, name)
+    return totals
+
+
+def _reverse_bits(values: NDArray[np.integer]) -> NDArray[np.uint32]:
+    bits = np.unpackbits(values.astype("<u4").view(np.uint8), bitorder="little")
+    return np.packbits(bits).view(">u4").astype(np.uint32)

@@ -41,6 +41,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     id_column: Name | None = None  # The transaction ID, in every table. It is never a feature.
     has_immutable_rows: bool = False  # Declares that a held-out row's values never change.
     split_column: Name | None = None  # Rows with the same value are in the same held-out part.
+    time_column: Name | None = None  # Rows of one day are in the same part. Default: inferred.
     warm_start_version: (
         Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | Literal["latest"] | None
     ) = None

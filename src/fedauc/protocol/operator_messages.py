@@ -220,6 +220,7 @@ class Baseline(msgspec.Struct, frozen=True):
     chunk_digests: list[bytes] = []
     error: str = ""  # Why that version cannot score the table.
     has_alert_threshold: bool = False
+    caveat: str = ""  # Why its AUC on these rows is only an upper bound, after "version N".
 
 
 class AnnounceJob(Request, frozen=True):

@@ -4,7 +4,6 @@ import msgspec
 
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
-from fedauc.data.public_sketches import create_public_sketch
 from fedauc.data.spec import FeatureSpec
 
 
@@ -19,8 +18,8 @@ class StoredModel(msgspec.Struct, frozen=True):
 
 
 def create_member_spec(spec: FeatureSpec) -> FeatureSpec:
-    """Return the spec for members and model files, without digests that enumeration inverts."""
-    if not (spec.split and spec.split.tables):
-        return spec
-    tables = tuple(map(create_public_sketch, spec.split.tables))
-    return msgspec.structs.replace(spec, split=msgspec.structs.replace(spec.split, tables=tables))
+    """Return the spec of a model: without the row hashes, which only its job needs."""
+    split = spec.split and msgspec.structs.replace(
+        spec.split, file_digest="", trained_row_hashes=b""
+    )
+    return msgspec.structs.replace(spec, split=split, report_filter=None)

@@ -198,11 +198,13 @@ class ArchiveCopy(Archive):
 
 
 def _restore_split(job: JobDescription) -> FeatureSpec:
-    """A job of record format 2 has its split only in its settings."""
+    """Before fedauc 0.5, only the job had the table's digest, and in format 2 also the rule."""
     spec, settings = job.feature_spec, job.settings
-    if job.format_version != 2:
-        return spec
-    fraction = resolve_reference_fraction(
-        settings["reference_fraction"], bool(settings["reference"])
-    )
-    return msgspec.structs.replace(spec, split=get_split(spec, settings["split_column"], fraction))
+    split = spec.split
+    if job.format_version == 2:
+        has_reference = bool(settings["reference"])
+        fraction = resolve_reference_fraction(settings["reference_fraction"], has_reference)
+        split = get_split(spec, settings["split_column"], fraction)
+    if split and not split.table_digest:
+        split = msgspec.structs.replace(split, file_digest=job.table_digests.get("holdout", ""))
+    return msgspec.structs.replace(spec, split=split)

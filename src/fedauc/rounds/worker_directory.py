@@ -246,7 +246,7 @@ class WorkerDirectory:
             job.attempt_id,
             job.name,
             record.spec.label,
-            record.feature_spec,
+            msgspec.structs.replace(record.feature_spec, split=None),  # Members receive it.
             record.plan,
             record.members,
         )

@@ -83,6 +83,7 @@ def _compute_masks(
     if separate is None:
         return is_report, is_reference
     is_new = ~np.isin(separate.row_hashes, holdout.row_hashes[is_report])
+    is_new &= separate.row_hashes != UNUSED_ROW_HASH
     if not is_new.any():
         raise TrainingError(
             "every row of `reference` is also a held-out row, or shares its `split_column` value "

@@ -1,0 +1,66 @@
+"""A timestamp has one calendar day, the one that it spells, whichever type and format hold it."""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedauc.data.batch import Batch, convert_to_plain_type
+from fedauc.data.spec import normalize_column_name
+
+MISSING_DAY = 0
+
+_TIME_NAME = re.compile(r"time(stamp)?(_utc)?$|date$|(^|_)(ts|dt|at|epoch|booked|posted)$")
+_MUTABLE_TIME_NAME = re.compile(
+    r"updat|modif|export|extract|load|ingest|insert|etl|snapshot|label|last"
+)
+# `03/04/2026` has two readings, so it is not a date here.
+_DATE_PATTERNS = (
+    r"^\s*(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)(?:\D|$)",
+    r"^\s*(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})(?:\D|$)",
+    r"^\s*(?P<year>20\d\d)(?P<month>\d\d)(?P<day>\d\d)(?:\d{6})?(?:\D|$)",
+)
+_UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
+_SECONDS_PER_DAY = 86_400
+
+
+def is_named_as_time(column: str) -> bool:
+    return bool(_TIME_NAME.search(normalize_column_name(column)))
+
+
+def is_named_as_mutable(column: str) -> bool:
+    """Match `updated_at`, whose value may differ in a row's next export."""
+    return bool(_MUTABLE_TIME_NAME.search(normalize_column_name(column)))
+
+
+def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
+    """Return each row's day since 1970, or `MISSING_DAY` if its cell is not a date."""
+    values = convert_to_plain_type(batch.get_column(column))
+    if isinstance(values, pa.DictionaryArray):
+        values = values.dictionary_decode()
+    try:
+        if isinstance(values, pa.TimestampArray | pa.Date32Array | pa.Date64Array):
+            return _count_days(values)
+        texts = values.cast(pa.string())
+    except pa.ArrowException:  # The type has no text form, or its time zone is unknown.
+        return np.full(len(batch), MISSING_DAY, np.int32)
+    days = np.full(len(batch), MISSING_DAY, np.int32)
+    for pattern in _DATE_PATTERNS:
+        rows = np.flatnonzero(days == MISSING_DAY)
+        matches = pc.extract_regex(texts.take(rows), pattern)
+        fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
+        dates = pc.binary_join_element_wise(*fields, "-")
+        days[rows] = _count_days(pc.strptime(dates, "%Y-%m-%d", "s", error_is_null=True))
+    if len(rows := np.flatnonzero(days == MISSING_DAY)):
+        numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
+        for unit in (1, 1e3, 1e6, 1e9):
+            is_time = (low * unit <= numbers) & (numbers < high * unit)
+            days[rows[is_time]] = numbers[is_time] // (unit * _SECONDS_PER_DAY)
+    return days
+
+
+def _count_days(times: pa.Array) -> NDArray[np.int32]:
+    days = times.cast(pa.date32(), safe=False).cast(pa.int32())
+    return np.asarray(days.fill_null(MISSING_DAY))

@@ -1,0 +1,41 @@
+"""Warm starts on replica processes, with and without a declared row identity."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import FedaucError, JobSpec
+from testing.card_tables import ID_COLUMN
+from testing.split_tables import renumber_rows, scale_columns, write_table
+from tests.coordinator.live_cluster import run_cluster
+
+
+def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds(tmp_path):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        client, table = cluster.client, renumber_rows(pq.read_table(cluster.holdout), 0)
+        for index, path in enumerate(sorted(tmp_path.glob("data/members/*.parquet")), 1):
+            write_table(path, renumber_rows(pq.read_table(path), index * 10**7))
+
+        def run_job(rows, warm_start_version="latest", **settings):
+            """Return whether the job started warm, and its findings of a cold start."""
+            path = write_table(tmp_path / "daily.parquet", rows)
+            settings |= {"rounds": 1, "promote": False, "warm_start_version": warm_start_version}
+            client.wait_for_job(client.submit_job(JobSpec(holdout=path, **settings)).job_id)
+            report = client.get_job_report()
+            client.promote_version(report.job.last_version)
+            texts = [item.text for item in report.table_findings if item.kind == "cold_start"]
+            return report.job.parent_version is not None, "".join(texts)
+
+        changed = scale_columns(table, ["amount"])
+        assert run_job(table) == (False, "")
+        assert run_job(table) == (True, "")
+        cause = "version 2 has no row identity; set id_column, split_column or has_immutable_rows"
+        with pytest.raises(FedaucError, match=cause):
+            run_job(changed, warm_start_version=2)
+        assert run_job(changed) == (False, f"started cold: {cause}")
+        assert run_job(table, id_column=ID_COLUMN) == (
+            False,
+            "started cold: version 3 has no id_column",
+        )
+        assert run_job(changed, id_column=ID_COLUMN) == (True, "")
+        is_warm, text = run_job(renumber_rows(changed, 10**6), id_column=ID_COLUMN)
+        assert not is_warm and "version 5 trained on" in text

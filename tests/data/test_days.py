@@ -1,0 +1,45 @@
+from datetime import UTC, datetime
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedauc.data.batch import Batch
+from fedauc.data.days import MISSING_DAY, read_days
+
+SECONDS = np.random.default_rng(0).integers(1_600_000_000, 1_900_000_000, 300)
+FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%S+02:00", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]
+
+
+def read_column(values):
+    return read_days(Batch("table", pa.table({"time": values}), np.arange(len(values))), "time")
+
+
+def format_times(pattern):
+    return [datetime.fromtimestamp(value, UTC).strftime(pattern) for value in SECONDS.tolist()]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        SECONDS.astype("M8[s]"),
+        SECONDS.astype("M8[s]").astype("M8[D]"),
+        pa.array(SECONDS * 10**9, pa.timestamp("ns", "UTC")),
+        pa.array(SECONDS - 7200, pa.timestamp("s", "+02:00")),
+        *map(format_times, FORMATS),
+        pa.array(format_times("%Y-%m-%d")).dictionary_encode(),
+        list(map(int, format_times("%Y%m%d%H%M%S"))),
+        SECONDS,
+        SECONDS + 0.5,
+        (SECONDS * 1000).astype(str),
+    ],
+)
+def test_every_spelling_gives_the_same_day(values):
+    assert read_column(values).tolist() == (SECONDS // 86_400).tolist()
+
+
+@pytest.mark.parametrize(
+    "values", [[None], ["", "03/04/2026", "2026-13-01", "12:30"], [17], [[1]], [b"\xff"], [True]]
+)
+def test_other_cells_have_no_day(values):
+    assert set(read_column(values)) == {MISSING_DAY}
