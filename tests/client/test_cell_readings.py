@@ -9,7 +9,7 @@ from fedauc.api import export_onnx, predict_table
 from fedauc.data.errors import DataError
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
-from fedauc.data.value_digests import hash_value, truncate_hash
+from testing.category_tables import compute_digests
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout
 
@@ -40,7 +40,7 @@ def test_hidden_value_matches_its_upper_case(tmp_path, convert_case):
 
 
 def test_warm_start_keeps_digests_of_unfolded_texts(tmp_path):
-    digests = tuple(truncate_hash(hash_value(text), 24) for text in SHOPS)
+    digests = compute_digests(SHOPS, 24)
     parent = FeatureSpec((CategoricalFeature("merchant", digests),))
     table = pa.table({"merchant": SHOPS * 6, "label": np.arange(6 * len(SHOPS)) % 7 == 0})
     pq.write_table(table, path := tmp_path / "holdout.parquet")

@@ -8,7 +8,7 @@ import pytest
 from fedauc.api import export_onnx, predict_table
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
-from fedauc.data.value_digests import hash_value, truncate_hash
+from testing.category_tables import compute_digests
 from tests.client.support import create_basis_model, run_onnx_outputs
 
 
@@ -40,7 +40,7 @@ def test_both_spellings_get_one_score(tmp_path, code_count, holdout_index, publi
 @pytest.mark.parametrize("is_hidden", [False, True])
 def test_spec_that_stored_java_spellings_keeps_its_values(tmp_path, is_hidden):
     _, cells = draw_codes(40)
-    values = [truncate_hash(hash_value(cell), 20) if is_hidden else cell for cell in cells]
+    values = compute_digests(cells, 20) if is_hidden else cells
     parent = FeatureSpec((CategoricalFeature("merchant_id", tuple(values)),))
-    for spec in parent, fit_spec(tmp_path, cells, parent_spec=parent):
+    for spec in parent, fit_spec(tmp_path, cells, ("merchant_id",) * (not is_hidden), parent):
         assert list(map(spec.features[0].get_matcher().find_index, cells)) == list(range(40))

@@ -17,9 +17,9 @@ from fedauc.api import export_onnx, load_model, predict_table, save_model
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.errors import FedaucError
+from testing.category_tables import create_shop_table, list_shops
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import write_parquet
-from tests.data.test_inherited_features import create_shop_table, list_shops
 
 MODULE = f"{__name__}:create_network"
 KNOTS = (-5.0, 0.0, 5.0)
@@ -156,18 +156,16 @@ def test_row_norms_are_right_if_a_layer_has_no_gradient(install_network, names, 
     np.testing.assert_allclose(metric.compute_row_norms(model, weights, rows), expected, rtol=0.18)
 
 
-def test_warm_start_hides_and_lists_values_without_moving_them(tmp_path):
+def test_warm_start_removes_rare_texts_without_moving_other_values(tmp_path):
     names = list_shops(300)
-    table = create_shop_table(names)
-    path = write_parquet(tmp_path / "holdout.parquet", table)
-    absent_names = [f"Shop {index}" for index in range(300, 600)]
-    feature = CategoricalFeature("merchant", ("Mall", *names[:9]), (*names[9:300], *absent_names))
+    path = write_parquet(tmp_path / "holdout.parquet", create_shop_table(names + ["Hall"] * 100))
+    feature = CategoricalFeature("merchant", (*names[:9], "Mall"), (*names[9:300], "Hall"))
     model = create_basis_model(FeatureSpec((feature,)), module=MODULE)
+    table = create_shop_table(["Mall", "Hall", "unseen"])
     expected = predict_table(model, table, [MODULE])
-    for public in (), ("merchant",), ():
+    for public in ("merchant",), (), ():
         spec = read_holdout(path, "label", FeatureSettings(public=public), model.feature_spec).spec
         assert repr(spec.features).count("Shop") == 300 * len(public)
-        assert bool(spec.features[0].get_matcher().indexes_by_digest) != bool(public)
         weights = transfer_weights(model.model_settings, model.feature_spec, spec, model.weights)
         model = replace(model, feature_spec=spec, weights=weights)
         np.testing.assert_array_equal(predict_table(model, table, [MODULE]), expected)
@@ -220,7 +218,7 @@ def test_module_with_a_positive_parameter_is_accepted_and_checked(install_networ
     assert not errors[0] and "different scores for equal weights" in errors[1]
 
 
-def test_public_warm_start_keeps_the_weight_of_a_digest_that_two_texts_match(tmp_path):
+def test_public_warm_start_keeps_the_weights_of_buckets(tmp_path):
     names = list_shops(300)
     path = write_parquet(tmp_path / "first.parquet", create_shop_table(names))
     model = create_basis_model(read_holdout(path, "label", FeatureSettings()).spec, module=MODULE)

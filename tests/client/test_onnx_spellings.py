@@ -1,16 +1,19 @@
 """An ONNX graph reads padded, mixed-case and decimal spellings as `predict` does."""
 
 import random
+from unicodedata import normalize
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from onnx.reference import ReferenceEvaluator
 
-from fedauc.api import export_onnx, predict_table
+from fedauc.api import FedaucError, export_onnx, predict_table
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.data.spellings import LEADING_CHARACTERS, TRAILING_CHARACTERS
-from fedauc.data.value_digests import hash_value
-from tests.client.support import run_onnx_outputs
+from fedauc.data.value_matching import KeyRules, ValueMatcher
+from testing.category_tables import compute_digests
+from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.client.test_cell_readings import fit_model
 
 NAMES = "Café Straße", "Пятёрочка", "Ωμέγας", "McDonald\u2019s", "Łódź-Żabka", "Shop Inc."
@@ -80,12 +83,52 @@ def test_onnx_matches_any_count_of_leading_zeros_and_groups(tmp_path, codes, is_
 
 
 def test_decimal_zero_has_the_hash_of_zero():
-    assert hash_value("0E-10") == hash_value("0")
+    hash_text = ValueMatcher((), 0, KeyRules()).hash_text
+    assert hash_text("0E-10") == hash_text("0")
 
 
-def test_public_graph_scores_listed_values_in_the_reference_evaluator(tmp_path):
-    column, values = COLUMNS[0]
+@pytest.mark.parametrize("has_rules", [False, True])
+def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules):
+    parts = [*"0000123456789--..,,  'eE+ß*\uff15\u2212aê\u0301\u0323\0", "e+", "E7", "e+1", "NA"]
+    generator = random.Random(0)
+    cells = ["".join(generator.choices(parts, k=generator.randrange(8))) for _ in range(10_000)]
+    cells += ["1.0082099E7", "1e+16", "1e+99", "9" * 300, "x" * 300, "1,000.50", "ß" * 6, "1e-05"]
+    feature = CategoricalFeature(
+        "code",
+        ("5", "", "Straße", "0.00001", "*"),
+        ("12", *compute_digests(["7", "a"], 4), *compute_digests(["8"], 6)),
+        NumericFeature("code", (-1e3, 0.0, 1e3, 1e9), (-1.0, 0.0, 1.0, 2.0)),
+        has_long_codes=has_rules,
+        folds_sharp_s=has_rules,
+        bucket_count=1024,
+    )
+    table = pa.table({"code": [normalize(form, c) for c in cells for form in ("NFC", "NFD")]})
+    model = create_basis_model(FeatureSpec((feature,)))
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, table)
+
+
+@pytest.mark.parametrize(
+    ("column", "values", "is_public", "text"),
+    [
+        ("merchant", [f"Café Straße {index}" for index in range(200)], True, "\uff23afé Straße 99"),
+        ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
+        ("mcc", list(range(5400, 5440)), True, "\uff15411"),
+    ],
+)
+def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_public, text):
+    model = fit_model(tmp_path, column, values, public=(column,) * is_public)
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({column: [text]}))
+
+
+def test_standard_operators_are_refused_for_a_column_with_buckets(tmp_path):
+    with pytest.raises(FedaucError, match=r"column 'mcc'.*features\.public"):
+        export_onnx(fit_model(tmp_path, *COLUMNS[1]), tmp_path / "m.onnx", standard_operators=True)
+
+
+@pytest.mark.parametrize(("column", "values"), COLUMNS[:2])
+def test_public_graph_scores_listed_values_in_the_reference_evaluator(tmp_path, column, values):
     model = fit_model(tmp_path, column, values, public=(column,))
-    export_onnx(model, path := tmp_path / "model.onnx")
-    (actual,) = ReferenceEvaluator(str(path)).run(None, {column: np.array(values, object)})
-    np.testing.assert_allclose(actual, predict_table(model, pa.table({column: values})), atol=1e-5)
+    export_onnx(model, path := tmp_path / "model.onnx", standard_operators=True)
+    cells = [*map(str, values), "", "unseen", "5000"]
+    (actual,) = ReferenceEvaluator(str(path)).run(None, {column: np.array(cells, object)})
+    np.testing.assert_allclose(actual, predict_table(model, pa.table({column: cells})), atol=1e-5)

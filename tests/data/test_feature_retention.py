@@ -7,7 +7,7 @@ import pytest
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import predict_table
 from fedauc.data.holdout import read_holdout
-from fedauc.data.spec import FeatureSettings, map_input_indexes, map_lookup_indexes
+from fedauc.data.spec import FeatureSettings, list_source_inputs, list_source_lookups
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout, write_parquet
 
@@ -16,7 +16,10 @@ from tests.data.support import fit_holdout, write_parquet
 def test_every_value_of_many_categorical_columns_has_a_weight(tmp_path, value_count):
     values = [f"v{index % value_count}" for index in range(1000)]
     table = {f"kind_{index}": values for index in range(8)} | {"label": np.arange(1000) % 2}
-    assert len(np.unique(fit_holdout(tmp_path, table).features, axis=0)) == value_count
+    features = fit_holdout(tmp_path, table, public=tuple(table)[:-1]).features
+    assert len(np.unique(features, axis=0)) == value_count
+    # Some rare values share a bucket.
+    assert len(np.unique(fit_holdout(tmp_path, table).features, axis=0)) > 0.95 * value_count
 
 
 def test_warm_start_keeps_the_weights_of_a_column_that_shrinks(tmp_path):
@@ -29,8 +32,9 @@ def test_warm_start_keeps_the_weights_of_a_column_that_shrinks(tmp_path):
         }
         path = write_parquet(tmp_path / "day.parquet", table)
         specs.append(read_holdout(path, "label", FeatureSettings(), parent_spec=specs[-1]).spec)
-    assert -1 not in map_input_indexes(*specs[1:])
-    assert map_lookup_indexes(*specs[1:]).count(-1) <= 1
+    assert set(list_source_inputs(*specs[1:])) >= set(range(specs[1].input_width))
+    position_count = sum(size for _, size in specs[1].list_lookup_inputs())
+    assert set(list_source_lookups(*specs[1:])) == set(range(position_count))
 
 
 @pytest.mark.parametrize("column", ["median_income_zip", "distinct_mcc", "households_zip"])

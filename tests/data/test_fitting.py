@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedauc.data import categories, fitting
+from fedauc.data import fitting
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
@@ -101,17 +101,6 @@ def test_settings_override_the_inference(tmp_path):
 def test_damaged_numeric_column_is_rejected_instead_of_ignored(tmp_path, values):
     with pytest.raises(DataError, match="row 1, column 'fee': expected a number"):
         fit_column(tmp_path, "fee", values)
-
-
-def test_rare_categories_are_not_in_the_spec_and_the_count_is_limited(tmp_path, monkeypatch):
-    values = ["private"] * (fitting.MIN_CATEGORY_ROWS - 1) + [f"shop{i % 150}" for i in INDEXES]
-    feature = fit_column(tmp_path, "shop", values[:ROW_COUNT])
-    assert (len(feature.categories), len(feature.lookup_values)) == (16, 150 - 16)
-    feature = fit_column(tmp_path, "shop", values[:4] + ["a", "b"] * 998)
-    assert feature.categories == ("a", "b")
-    monkeypatch.setattr(categories, "MAX_CATEGORIES", 30)
-    feature = fit_column(tmp_path, "shop", [f"shop{i % 99}" for i in INDEXES])
-    assert (len(feature.categories), len(feature.lookup_values)) == (30 - 4 - 3, 99 - 23)
 
 
 def test_heavy_tail_is_encoded_close_to_a_standard_normal(tmp_path):

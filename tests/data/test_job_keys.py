@@ -11,7 +11,7 @@ from fedauc.data import spec as spec_module
 from fedauc.data.errors import DataError
 from fedauc.data.loading import load_member_rows, read_holdout
 from fedauc.data.spec import FeatureSettings
-from tests.data.support import create_table, get_feature, replace_column, write_parquet
+from tests.data.support import create_table, replace_column, write_parquet
 
 TABLE = create_table()
 INDEXES = np.arange(len(TABLE))
@@ -112,38 +112,6 @@ def test_split_column_of_any_type_gives_one_hash_per_value(tmp_path, converters)
     (hashes,) = results
     assert hashes[1:30] == hashes[31:60]
     assert len(set(hashes)) == 29 + 10  # A row without a value is hashed by its features.
-
-
-def test_warm_start_keeps_the_parents_inputs_and_adds_new_ones(tmp_path):
-    parent = read_table(tmp_path, TABLE).spec
-    table = create_table(seed=1)
-    for column, values in {
-        "city": ["OSLO", "Bern", "Zürich"] * 100,
-        "weekday": [1, 2, 8, None] * 75,
-        "a_new_column": INDEXES / 7,
-    }.items():
-        table = replace_column(table, column, values)
-    extended = read_table(tmp_path, table, parent_spec=parent)
-    indexes = spec_module.map_input_indexes(parent, extended.spec)
-    assert -1 not in indexes
-    expected = read_table(tmp_path, table, spec=parent).features
-    np.testing.assert_array_equal(extended.features[:, indexes], expected)
-    assert get_feature(extended.spec, "city").categories[-1] == "Bern"
-    assert get_feature(extended.spec, "weekday").levels[-1] == 8
-    assert extended.spec.column_names == [*parent.column_names, "a_new_column"]
-    assert extended.spec.input_width == parent.input_width + 4
-    repeated = read_table(tmp_path, table, parent_spec=extended.spec)
-    assert repeated.spec.features == extended.spec.features
-
-
-def test_daily_warm_starts_do_not_grow_without_bound(tmp_path):
-    spec = None
-    for day in range(20):
-        shops = [f"shop {day} {index % 30}" for index in INDEXES]
-        holdout = read_table(tmp_path, {"x": shops, "label": INDEXES % 2}, parent_spec=spec)
-        spec = holdout.spec
-        assert len(np.unique(holdout.features, axis=0)) == 30
-        assert spec.input_width <= 30 + 384
 
 
 def test_ranges_reach_the_spec_and_survive_json(tmp_path):

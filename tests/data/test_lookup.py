@@ -55,7 +55,7 @@ def test_spec_does_not_list_people(tmp_path, column):
     table = TABLE.rename_columns({"merchant_id": column})
     assert column in fit_holdout(tmp_path, table).spec.ignored_columns
     spec = fit_holdout(tmp_path, table, categorical=(column,)).spec
-    assert get_feature(spec, column).lookup_values
+    assert get_feature(spec, column).bucket_count
 
 
 def test_jacobian_matches_finite_differences(holdout):
@@ -108,12 +108,12 @@ def test_warm_start_keeps_each_merchants_weight(tmp_path, holdout):
 
 
 def test_new_merchants_replace_those_that_no_longer_occur(tmp_path):
-    spec = None
+    spec, settings = None, FeatureSettings(public=("merchant_id",))
     for start in (0, 5000, 10_000):
         path = write_parquet(
             tmp_path / "day.parquet", create_table(range(start, start + 5000), seed=start)
         )
-        spec = read_holdout(path, "label", FeatureSettings(), parent_spec=spec).spec
+        spec = read_holdout(path, "label", settings, parent_spec=spec).spec
     feature = get_feature(spec, "merchant_id")
     assert len(feature.lookup_values) <= MAX_LOOKUP_VALUES
     assert all(feature.get_matcher().find_index(f"M{i}") >= 0 for i in range(10_000, 15_000))

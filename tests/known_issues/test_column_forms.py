@@ -7,7 +7,7 @@ import pytest
 
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
-from fedauc.data.value_digests import hash_value, truncate_hash
+from testing.category_tables import compute_digests
 from tests.client.test_table_verdicts import create_models, create_table, list_verdicts
 
 
@@ -26,7 +26,7 @@ def test_sliding_window_with_a_strong_periodic_column_is_accepted(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="inherited digests are not folded")
 def test_inherited_hidden_value_matches_its_upper_case(tmp_path):
     shops = [f"Straße {number}" for number in range(200)]
-    digests = tuple(truncate_hash(hash_value(text), 24) for text in shops)
+    digests = compute_digests(shops, 24)
     parent = FeatureSpec((CategoricalFeature("merchant", digests),))
     table = pa.table({"merchant": shops * 6, "label": np.arange(6 * len(shops)) % 7 == 0})
     pq.write_table(table, path := tmp_path / "holdout.parquet")

@@ -1,6 +1,5 @@
 """Spellings that the readers or an ONNX graph still misread."""
 
-import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -12,8 +11,6 @@ from tests.client.test_cell_readings import assert_equal_scores, fit_model
 from tests.data.test_csv_confirmation import read_columns, write_rows
 from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
-SHOPS = [f"Café Straße {index}" for index in range(200)]
-
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
@@ -23,23 +20,6 @@ def fit_csv_feature(directory, cells):
     lines = (f"{cell},{index % 7 == 0}\n" for index, cell in enumerate(cells * 6))
     (directory / "rows.csv").write_text("count,label\n" + "".join(lines))
     return read_holdout(directory / "rows.csv", "label", FeatureSettings()).spec.features[0]
-
-
-@expect_failure("an ONNX graph does not normalize every spelling")
-@pytest.mark.parametrize(
-    ("column", "values", "is_public", "text"),
-    [
-        ("merchant", SHOPS, True, "\uff23afé Straße 99"),
-        ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
-        ("mcc", list(range(5400, 5440)), True, "\uff15411"),
-    ],
-)
-def test_onnx_equals_predict_for_any_spelling(tmp_path, column, values, is_public, text):
-    model = fit_model(tmp_path, column, values, public=(column,) * is_public)
-    export_onnx(model, tmp_path / "model.onnx")
-    table = pa.table({column: [text]})
-    actual = run_onnx_outputs(tmp_path / "model.onnx", table)["score"]
-    np.testing.assert_allclose(actual, predict_table(model, table), atol=1e-5)
 
 
 @expect_failure("integers that a Parquet file stores as text are codes")

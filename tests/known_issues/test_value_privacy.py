@@ -1,4 +1,4 @@
-"""What digests and old logs still reveal, and what short digests cost."""
+"""What lookup weights and old logs still reveal."""
 
 import numpy as np
 import pytest
@@ -12,19 +12,6 @@ def fit_spec(directory, column, values):
     indexes = np.arange(6 * len(values))
     table = {column: values * 6, "amount": indexes % 50 / 3, "label": indexes % 7 == 0}
     return fit_holdout(directory, table).spec
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short digest matches by chance")
-def test_unseen_merchant_gets_no_other_merchants_weight(tmp_path):
-    feature = fit_spec(tmp_path, "merchant", [f"Shop {index}" for index in range(300)]).features[1]
-    assert max(feature.get_matcher().find_index(f"Store {index}") for index in range(2000)) == -1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="few guesses cover a small domain")
-def test_hidden_postal_codes_cannot_be_enumerated(tmp_path):
-    codes = list(range(1000, 10_000, 10))
-    matcher = fit_spec(tmp_path, "zip", codes).features[1].get_matcher()
-    assert sum(matcher.find_index(str(code)) >= 0 for code in range(1000, 10_000)) > 2 * len(codes)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a column's name marks persons")

@@ -37,6 +37,13 @@ def export_model(
     false_positive_rate: FalsePositiveRate = None,
     fraud_rate: FraudRate = None,
     allow_module: AllowedModules = None,
+    standard_operators: Annotated[
+        bool,
+        typer.Option(
+            "--standard-operators",
+            help="For other ONNX runtimes. Text must be spelled as the model lists it.",
+        ),
+    ] = False,
 ) -> None:
     """Write a committed version with its preprocessing."""
     from fedauc.client.model_file import load_model, save_model
@@ -47,6 +54,8 @@ def export_model(
             "--false-positive-rate and --fraud-rate add outputs to an ONNX model; "
             "with a safetensors model, pass them to `fedauc predict`"
         )
+    if standard_operators and not is_onnx:
+        raise FedaucError("--standard-operators applies only to an ONNX model")
     if model_file is not None and version is None:
         model = load_model(model_file)
         if output.exists() and output.samefile(model_file):
@@ -68,6 +77,7 @@ def export_model(
             allow_module or (),
             false_positive_rate=false_positive_rate,
             fraud_rate=fraud_rate,
+            standard_operators=standard_operators,
         )
     else:
         save_model(model, output, allow_module or ())

@@ -22,10 +22,15 @@ def export_onnx(
     *,
     false_positive_rate: float | None = None,
     fraud_rate: float | None = None,
+    standard_operators: bool = False,
 ) -> None:
-    """`false_positive_rate` adds the output `alert`, and `fraud_rate` adds `probability`."""
+    """`false_positive_rate` adds the output `alert`, and `fraud_rate` adds `probability`.
+
+    With `standard_operators`, the graph needs no operator of ONNX Runtime, and matches a text only
+    if it is spelled exactly as the model lists it.
+    """
     builder = GraphBuilder()
-    inputs = add_encoded_inputs(builder, model.feature_spec)
+    inputs = add_encoded_inputs(builder, model.feature_spec, standard_operators)
     scores = add_network(builder, model, inputs, allowed_modules)
     values = {"score": (scores, TensorProto.FLOAT)}
     properties: dict[str, object] = {}

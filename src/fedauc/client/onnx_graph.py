@@ -1,6 +1,5 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
-from collections.abc import Callable
 from itertools import count
 from typing import Any
 
@@ -34,79 +33,19 @@ class GraphBuilder:
     def add_integers(self, value: ArrayLike) -> str:
         return self.add_constant(value, np.int64)
 
-    def map_integers(self, value: str, mapping: dict[int, int]) -> str:
-        """The result is -1 for an integer that `mapping` lacks."""
+    def map_integers(self, value: str, mapping: dict[int, int], default: int = -1) -> str:
         return self.add_node(
             "LabelEncoder",
             value,
             domain=ML_DOMAIN,
             keys_int64s=list(mapping),
             values_int64s=list(mapping.values()),
-            default_int64=-1,
+            default_int64=default,
         )
 
     def replace_negative(self, value: str, replacement: str) -> str:
         is_negative = self.add_node("Less", value, self.add_integers(0))
         return self.add_node("Where", is_negative, replacement, value)
-
-    def replace_negative_lazily(self, value: str, add_replacement: Callable[[], str]) -> str:
-        """Run the nodes that `add_replacement` adds only if `value` has a negative element."""
-        is_needed = self.add_node("Less", self.add_node("ReduceMin", value), self.add_integers(0))
-        return self.replace_if(
-            is_needed, value, lambda: self.replace_negative(value, add_replacement())
-        )
-
-    def replace_if(
-        self,
-        condition: str,
-        value: str,
-        add_replacement: Callable[[], str],
-        element_type: int = TensorProto.INT64,
-    ) -> str:
-        """Run the nodes that `add_replacement` adds only if the scalar `condition` is true."""
-
-        def create_branch(add_result: Callable[[], str]) -> onnx.GraphProto:
-            start = len(self.nodes)
-            result = helper.make_tensor_value_info(add_result(), element_type, None)
-            nodes, self.nodes = self.nodes[start:], self.nodes[:start]
-            return helper.make_graph(nodes, result.name, [], [result])
-
-        return self.add_node(
-            "If",
-            condition,
-            then_branch=create_branch(add_replacement),
-            else_branch=create_branch(lambda: self.add_node("Identity", value)),
-        )
-
-    def replace_while(
-        self,
-        texts: str,
-        pattern: str,
-        add_replacement: Callable[[str], str],
-        max_iteration_count: int | None = None,
-    ) -> str:
-        """Repeat the nodes that `add_replacement` adds while any of `texts` matches `pattern`."""
-
-        def add_condition(value: str) -> str:
-            matches = self.add_cast(self.add_node("RegexFullMatch", value, pattern=pattern))
-            return self.add_cast(self.add_node("ReduceSum", matches, keepdims=0), TensorProto.BOOL)
-
-        start, name = len(self.nodes), f"fedauc/body_{next(self._node_indexes)}"
-        declare_value = helper.make_tensor_value_info
-        inputs = [
-            declare_value(f"{name}_index", TensorProto.INT64, []),
-            declare_value(f"{name}_condition", TensorProto.BOOL, []),
-            declare_value(name, TensorProto.STRING, [None]),
-        ]
-        result = add_replacement(name)
-        outputs = [
-            declare_value(add_condition(result), TensorProto.BOOL, []),
-            declare_value(result, TensorProto.STRING, [None]),
-        ]
-        body = helper.make_graph(self.nodes[start:], name, inputs, outputs)
-        del self.nodes[start:]
-        limit = "" if max_iteration_count is None else self.add_integers(max_iteration_count)
-        return self.add_node("Loop", limit, add_condition(texts), texts, body=body)
 
     def list_opsets(self) -> list[onnx.OperatorSetIdProto]:
         domains = sorted({node.domain for node in self.nodes})

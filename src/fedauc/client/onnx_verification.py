@@ -108,7 +108,7 @@ def _insert_missing_values(spec: FeatureSpec, rows: FloatArray) -> FloatArray:
         if isinstance(feature, NumericFeature):
             block[-1] = feature.has_missing_indicator
         else:
-            index = feature.get_matcher().listed.find_index(MISSING_CATEGORY)
+            index = feature.get_matcher().find_index(MISSING_CATEGORY)
             encode_value_indexes(np.array([index]), feature, block)
         is_missing = generator.random(len(rows)) < missing_rates
         rows[is_missing, offset : offset + feature.width] = block.T
@@ -137,7 +137,7 @@ def _generate_rows(spec: FeatureSpec) -> FloatArray:
             continue
         if feature.quantity:
             block[0] = sample_outputs(feature.quantity)
-        limits = np.cumsum([len(feature.categories), len(feature.lookup_values)])
+        limits = [len(feature.categories), len(feature.get_positions()) - 1]
         indexes = generator.integers(-1, generator.choice(limits, _PROBE_ROW_COUNT))
         encode_value_indexes(indexes, feature, block)
     return np.ascontiguousarray(np.vstack(blocks).T)

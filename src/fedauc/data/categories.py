@@ -1,39 +1,44 @@
-"""Selects the values of the categorical columns, and decides which of them the spec lists as text.
+"""Selects the listed values and the bucket count of each categorical column.
 
-Every value with `MIN_CATEGORY_ROWS` rows gets an indicator or a lookup weight, up to the limit on
-lookup weights. In a warm start, a value keeps the one that it has in the parent.
+Invariant: unless its column is public, a text is listed only if a held-out table had it in many
+rows. In a warm start, a value keeps the indicator or the lookup weight that it has in the parent.
 """
 
 import re
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedauc.data.batch import POINT_GROUPED_CODE
 from fedauc.data.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
-from fedauc.data.spec import MAX_LOOKUP_VALUES, MAX_TEXT_LENGTH, CategoricalFeature
+from fedauc.data.spec import (
+    MAX_BUCKET_COUNT,
+    MAX_LOOKUP_VALUES,
+    MAX_TEXT_LENGTH,
+    CategoricalFeature,
+)
 from fedauc.data.spellings import (
     FALSE_SPELLINGS,
+    MISSING_SPELLINGS,
     TRUE_SPELLINGS,
     compute_canonical_key,
     compute_key,
     expand_java_code,
 )
-from fedauc.data.value_digests import Value, assign_digests, hash_value
+from fedauc.data.value_matching import KeyRules, Value
 
 MIN_CATEGORIES_PER_COLUMN = 8  # Raises MAX_CATEGORIES for a table with many text columns.
-# A column with more values has LARGE_COLUMN_CATEGORIES indicators.
+# A column with more listed values has LARGE_COLUMN_CATEGORIES indicators.
 MAX_CATEGORIES_PER_COLUMN = 128
 LARGE_COLUMN_CATEGORIES = 16
 # No customer has this many of a consortium's held-out rows, so such a value names no person.
 MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
+BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
 UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
-_UNUSED_VALUE = re.compile(rf"{UNUSED_VALUE_PREFIX}\d+")
-_LONG_CODE = re.compile(r"-?\d{8,15}")
-_BOOLEAN_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS}
+_IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
 
 
 def compute_min_listed_rows(row_count: int) -> float:
@@ -41,151 +46,157 @@ def compute_min_listed_rows(row_count: int) -> float:
 
 
 class CategoricalColumn:
-    """A held-out column's values, the most frequent first, and their values in `parent`."""
+    """The values of a held-out column that a spec may have, and those that it inherits."""
 
     def __init__(
         self, counts: Counter[str], parent: CategoricalFeature | None, is_public: bool
     ) -> None:
-        self._has_long_codes = bool(parent and parent.has_long_codes)
-        if not (parent and _has_java_spellings(parent, counts)):
-            counts = _expand_java_codes(counts)
-            self._has_long_codes |= any(map(_LONG_CODE.fullmatch, counts))
-        self._folds_sharp_s = any("ß" in text or "SS" in text for text in counts)
-        if parent and parent.get_matcher().indexes_by_digest:
-            self._folds_sharp_s = parent.folds_sharp_s
-        self._counts, self._parent = counts, parent
-        # `counts` is empty for a column of identifiers, whose inherited texts must all be hidden.
-        self._min_listed_rows = 0 if is_public else compute_min_listed_rows(counts.total() or 1)
-        self.parent_categories = parent.categories if parent else ()
-        self.parent_lookup_values = parent.lookup_values if parent else ()
-        texts = [v for v in counts if counts[v] >= MIN_CATEGORY_ROWS and len(v) <= MAX_TEXT_LENGTH]
-        texts.sort(key=lambda text: (-counts[text], compute_canonical_key(text), text))
-        parent_values = self.parent_categories + self.parent_lookup_values
-        matcher = parent and parent.get_matcher()
-        self.texts: dict[Value, str] = {}  # By the parent's value, or by itself if it has none.
-        # The values that inherit each digest's weight. Any text that matches it may be its owner.
-        successors: dict[Value, list[Value]] = {
-            value: [] if is_public else [value] for value in parent_values if isinstance(value, int)
-        }
-        for text in texts:
-            index = matcher.find_index(text) if matcher else -1
-            value = text if index < 0 else parent_values[index]
-            if isinstance(value, int) and (is_public or value in self.texts):
-                successors[value].append(text)
-                value = text
-            self.texts.setdefault(text if value in self.texts else value, text)
-        self.parent_categories, self.parent_lookup_values = (
-            tuple(successor for value in values for successor in successors.get(value, [value]))
-            for values in (self.parent_categories, self.parent_lookup_values)
-        )
-        if parent and not self.parent_categories:  # A feature needs an indicator.
-            self.parent_categories = (f"{UNUSED_VALUE_PREFIX}0",)
-        self._successors = successors
+        """`counts` is empty for an inherited column that now holds identifiers."""
+        self._parent, self._is_public = parent, is_public
+        self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
+        has_hashes = parent and parent.has_unlisted_values
+        self._rules = parent.get_matcher().rules if parent and has_hashes else KeyRules()
+        self._counts: Counter[str] = Counter()
+        for text, count in counts.items():
+            self._counts[expand_java_code(text) if self._rules.expands_java_codes else text] += (
+                count
+            )
 
-    def update_hidden_values(self, parent: CategoricalFeature) -> CategoricalFeature:
-        """Hide or list the values of `parent` as a fit would, without moving any of them."""
-        # A digest that several texts match stays, because any of them may own its weight.
-        successors = {key: values for key, values in self._successors.items() if len(values) < 2}
-        values = [
-            next(iter(successors.get(value, [value])), f"{UNUSED_VALUE_PREFIX}{index}")
-            for index, value in enumerate(parent.categories + parent.lookup_values)
+        min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
+        texts = [
+            text
+            for text, count in self._counts.items()
+            if count >= MIN_CATEGORY_ROWS
+            and len(text) <= MAX_TEXT_LENGTH
+            and (count >= min_row_count or compute_key(text) in _IMPERSONAL_KEYS)
         ]
-        updated = tuple(
-            f"{UNUSED_VALUE_PREFIX}{index}" if value is None else value
-            for index, value in enumerate(self.hide_rare_values(values))
-        )
-        width = len(parent.categories)
-        feature = replace(parent, categories=updated[:width], lookup_values=updated[width:])
-        return self.mark_hidden_spellings(feature)
+        texts.sort(key=lambda text: (-self._counts[text], compute_canonical_key(text), text))
+        # The most frequent comes first. Each maps to the parent's value that matches it, if any.
+        self.values: dict[Value, Value | None] = {}
+        matches: dict[str, Value | None] = {}
+        if parent:
+            find_value = parent.get_matcher().find_value
+            repeated = (text for text, n in self._counts.items() if n >= MIN_CATEGORY_ROWS)
+            matches = {text: find_value(text) for text in repeated}
+        for text in texts:
+            match = matches.get(text)
+            self.values.setdefault(match if isinstance(match, str) else text, match)
+        self._matched_values = set(matches.values())
+        # Buckets serve only a column in which an unlisted value recurs.
+        repeated_count = sum(count >= MIN_CATEGORY_ROWS for count in self._counts.values())
+        has_buckets = not is_public and repeated_count > len(texts)
+        self._hashed_count = len(self._counts) if has_buckets else 0
 
-    def mark_hidden_spellings(self, feature: CategoricalFeature) -> CategoricalFeature:
-        """Set the fields that describe the spellings of the hidden values."""
-        matcher = feature.get_matcher()
-        has_codes = any(
-            re.match(POINT_GROUPED_CODE, text) and matcher.find_digest(text)
-            for text in (*self.texts.values(), *self.parent_categories, *self.parent_lookup_values)
-            if isinstance(text, str)
-        )
-        is_inherited = bool(self._parent and self._parent.has_hidden_point_codes)
-        return replace(
-            feature,
-            has_hidden_point_codes=has_codes or is_inherited,
-            folds_sharp_s=self._folds_sharp_s and bool(matcher.indexes_by_digest),
-            has_long_codes=self._has_long_codes and bool(matcher.indexes_by_digest),
-        )
+    def is_inheritable(self, value: Value) -> bool:
+        """Return whether the new spec may have this value of the parent."""
+        if isinstance(value, int):
+            return not self._is_public
+        return self._inherits_texts or value in self.values
 
     def select_categories(self, width: int, keeps_stale_inputs: bool) -> list[Value]:
-        inherited = {*self.parent_categories, *self.parent_lookup_values}
-        kept = [v for v in self.parent_categories if keeps_stale_inputs or v in self.texts]
-        added = [self.texts[v] for v in list(self.texts)[:width] if v not in inherited]
-        added.sort(key=lambda text: (compute_canonical_key(text), text))
-        return [*kept, *added] or list(self.parent_categories[:1])
+        inherited = self._parent.categories if self._parent else ()
+        kept = [
+            value
+            for value in filter(self.is_inheritable, inherited)
+            if keeps_stale_inputs or value in self._matched_values
+        ]
+        if self._is_public and self._parent and self._parent.bucket_count:
+            width = 0  # Only a lookup weight can inherit that of a bucket.
+        added = [
+            value
+            for rank, (value, match) in enumerate(self.values.items())
+            if (rank < width if match is None else match != value and match in inherited)
+        ]
+        return [*kept, *sorted(added, key=lambda text: (compute_canonical_key(str(text)), text))]
 
-    def hide_rare_values(self, values: Sequence[Value]) -> list[Value | None]:
-        """None replaces a text that has the digest of an earlier one."""
-        row_counts: Counter[int] = Counter()  # By hash: `values` have the parent's spellings.
-        for text in self.texts.values():
-            if (text_hash := hash_value(text, self._folds_sharp_s)) is not None:
-                row_counts[text_hash] += self._counts[text]
-        hashes = {
-            value: value_hash
-            for value in values
-            if isinstance(value, str)
-            and (value_hash := hash_value(value, self._folds_sharp_s)) is not None
-            and row_counts[value_hash] < self._min_listed_rows
-            and compute_key(value) not in _BOOLEAN_KEYS
-            and not _UNUSED_VALUE.fullmatch(value)
-        }
-        used_digests = {value for value in values if isinstance(value, int)}
-        digests = assign_digests(set(hashes.values()), set(row_counts), used_digests)
-        return [digests.pop(hashes[str(v)], None) if v in hashes else v for v in values]
+    def list_stale_lookup_values(self) -> list[Value]:
+        inherited = self._parent.lookup_values if self._parent else ()
+        return [v for v in inherited if v not in self.values and self.is_inheritable(v)]
+
+    def get_inherited_bucket_count(self) -> int:
+        return self._parent.bucket_count if self._parent and not self._is_public else 0
+
+    def request_bucket_count(self) -> int:
+        """Return a power of two, so the count reveals only the magnitude of the value count."""
+        return self._hashed_count and 1 << (BUCKETS_PER_VALUE * self._hashed_count - 1).bit_length()
+
+    def create_feature(
+        self, name: str, categories: list[Value], lookup_values: list[Value], bucket_count: int
+    ) -> CategoricalFeature:
+        feature = CategoricalFeature(
+            name,
+            tuple(categories),
+            tuple(lookup_values),
+            bucket_count=bucket_count,
+            omits_rare_values=not self._is_public,
+        )
+        if not feature.has_unlisted_values:
+            return feature
+        rare_texts = self._counts.keys() - feature.get_matcher().indexes_by_text.keys()
+        has_point_codes = any(map(re.compile(POINT_GROUPED_CODE).match, rare_texts))
+        return replace(
+            feature,
+            has_hidden_point_codes=has_point_codes
+            or bool(self._parent and self._parent.has_hidden_point_codes),
+            has_long_codes=self._rules.expands_java_codes,
+            folds_sharp_s=self._rules.folds_sharp_s,
+        )
+
+    def remove_rare_values(self, parent: CategoricalFeature) -> CategoricalFeature:
+        """Replace the texts that a fit would not inherit, without moving any other value."""
+        values = tuple(
+            value
+            if isinstance(value, int) or self.is_inheritable(value)
+            else f"{UNUSED_VALUE_PREFIX}{index}"
+            for index, value in enumerate(parent.categories + parent.lookup_values)
+        )
+        return replace(
+            parent,
+            categories=values[: len(parent.categories)],
+            lookup_values=values[len(parent.categories) :],
+            omits_rare_values=parent.omits_rare_values or not self._is_public,
+        )
 
 
 def create_categorical_features(
     columns: Mapping[str, CategoricalColumn], max_width: int, keeps_stale_inputs: bool
 ) -> list[CategoricalFeature]:
     """`max_width` limits the indicators that this table requests. Inherited ones are added."""
-    sizes = [len(column.texts) for column in columns.values()]
+    sizes = [len(column.values) for column in columns.values()]
     limit = min(max(MAX_CATEGORIES, MIN_CATEGORIES_PER_COLUMN * len(sizes)), max_width)
     widths = _share_limit(
         [size if size <= MAX_CATEGORIES_PER_COLUMN else LARGE_COLUMN_CATEGORIES for size in sizes],
         max(limit, len(sizes)),
     )
-    indicators, current, stale = [], [], []
+    indicators, current = [], []
     for column, width in zip(columns.values(), widths, strict=True):
         indicators.append(column.select_categories(width, keeps_stale_inputs))
         indicator_set = set(indicators[-1])
-        current.append([value for value in column.texts if value not in indicator_set])
-        stale.append([value for value in column.parent_lookup_values if value not in column.texts])
+        current.append([value for value in column.values if value not in indicator_set])
     current = _truncate_lists(current, MAX_LOOKUP_VALUES)
+    stale = [column.list_stale_lookup_values() for column in columns.values()]
     stale = _truncate_lists(stale, MAX_LOOKUP_VALUES - sum(map(len, current)))
+    bucket_counts = _share_buckets(list(columns.values()))
 
     features = []
     for index, (name, column) in enumerate(columns.items()):
-        if width := len(indicators[index]):
-            values = column.hide_rare_values(indicators[index] + current[index] + stale[index])
-            categories, lookup_values = (
-                tuple(value for value in part if value is not None)
-                for part in (values[:width], values[width:])
-            )
-            feature = CategoricalFeature(name, categories, lookup_values)
-            features.append(column.mark_hidden_spellings(feature))
+        arguments = indicators[index], current[index] + stale[index], bucket_counts[index]
+        if any(arguments):
+            features.append(column.create_feature(name, *arguments))
     return features
 
 
-def _has_java_spellings(parent: CategoricalFeature, counts: Counter[str]) -> bool:
-    """Whether an earlier release fitted `parent` on codes such as `1.0082099E7`, as texts."""
-    find_index = parent.get_matcher().find_index
-    texts = [text for text in counts if expand_java_code(text) != text]
-    expanded_count = sum(find_index(expand_java_code(text)) >= 0 for text in texts)
-    return sum(find_index(text) >= 0 for text in texts) > expanded_count
-
-
-def _expand_java_codes(counts: Counter[str]) -> Counter[str]:
-    expanded: Counter[str] = Counter()
-    for text, count in counts.items():
-        expanded[expand_java_code(text)] += count
-    return expanded
+def _share_buckets(columns: list[CategoricalColumn]) -> list[int]:
+    """Double the smallest counts first. A doubled table can inherit every weight exactly."""
+    counts = [column.get_inherited_bucket_count() for column in columns]
+    requests = [column.request_bucket_count() for column in columns]
+    # New columns take half of the free buckets, so some remain for those of later jobs.
+    limits = [(MAX_BUCKET_COUNT + (0 if count else sum(counts))) // 2 for count in counts]
+    for count in (1 << exponent for exponent in range(MAX_BUCKET_COUNT.bit_length())):
+        for index, (request, limit) in enumerate(zip(requests, limits, strict=True)):
+            if counts[index] < count <= request and sum(counts) - counts[index] + count <= limit:
+                counts[index] = count
+    return counts
 
 
 def _truncate_lists(lists: list[list[Value]], limit: int) -> list[list[Value]]:

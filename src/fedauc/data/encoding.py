@@ -8,8 +8,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.spellings import parse_code
-from fedauc.data.value_digests import ValueMatcher
+from fedauc.data.value_matching import ValueMatcher
 
 _BLOCK_CELL_COUNT = 1 << 16  # Smaller blocks make threads wait for the GIL.
 
@@ -89,14 +88,13 @@ def _encode_categories(
     batch: Batch, feature: CategoricalFeature, matcher: ValueMatcher, output: NDArray[np.float32]
 ) -> None:
     def keeps_point(cell: str) -> bool:
-        # Trying both readings of every code would double the chance matches of digests.
-        is_hidden = feature.has_hidden_point_codes and matcher.find_digest(cell) is not None
-        is_known = is_hidden or cell in matcher.listed
-        return is_known and matcher.listed.find_index(cell.replace(".", "")) < 0
+        is_hidden = feature.has_hidden_point_codes and matcher.find_index(cell) >= 0
+        is_known = is_hidden or cell in matcher.indexes_by_text
+        return is_known and not matcher.is_listed(cell.replace(".", ""))
 
     spellings, spelling_indexes = batch.read_categories(feature.column, keeps_point)
     if quantity := feature.quantity:
-        codes = np.fromiter(map(parse_code, map(matcher.expand_code, spellings)), np.float32)
+        codes = np.fromiter(map(matcher.parse_code, spellings), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)
         output[0] = np.nan_to_num(values)[spelling_indexes]
     indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]
@@ -110,5 +108,5 @@ def encode_value_indexes(
     category_count, output = len(feature.categories), output[bool(feature.quantity) :]
     known_rows = np.flatnonzero((indexes >= 0) & (indexes < category_count))
     output[indexes[known_rows], known_rows] = 1
-    if feature.lookup_values:
-        output[-1] = np.maximum(indexes - category_count + 1, 0) * LOOKUP_INPUT_UNIT
+    if feature.lookup_size:
+        output[-1] = feature.get_positions()[indexes] * LOOKUP_INPUT_UNIT

@@ -3,7 +3,7 @@
 - A number is mapped to the normal score of its rank, so units, heavy tails and outliers have no
   effect on the scale of the inputs.
 - The spec is sent to every member, so it lists no value that could identify a row or a customer:
-  identifier and timestamp columns are ignored, rare text is hidden, and rare numbers are rounded.
+  identifier and timestamp columns are ignored, rare text is hashed, and rare numbers are rounded.
 - Features are sorted by name, so the order of the columns does not change the model.
 - In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
   gives the parent's scores. `list_source_inputs` and `list_source_lookups` locate them.
@@ -137,7 +137,7 @@ def fit_spec(
 def update_hidden_values(
     batches: Sequence[Batch], spec: FeatureSpec, settings: FeatureSettings
 ) -> FeatureSpec:
-    """Apply the rules for rare and public values to a spec whose inputs must keep their indexes."""
+    """Remove the rare texts of an inherited spec whose inputs must keep their indexes."""
     public_columns = [*settings.public, *(feature.column for feature in settings.spec)]
     public_keys = set(map(normalize_column_name, public_columns))
 
@@ -146,7 +146,7 @@ def update_hidden_values(
             return feature
         counts = count_inherited_categories(Column(batches, feature.column), is_declared=True)
         is_public = normalize_column_name(feature.column) in public_keys
-        return CategoricalColumn(counts, feature, is_public).update_hidden_values(feature)
+        return CategoricalColumn(counts, feature, is_public).remove_rare_values(feature)
 
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 

@@ -192,6 +192,6 @@ def _find_mode(batches: Sequence[Batch], feature: CategoricalFeature) -> str | f
     """The result is published with the model, so it is a text only if the spec lists that."""
     counts = merge_spellings(Column(batches, feature.column).spelling_counts)
     text, matcher = min(counts, key=lambda text: (-counts[text], text)), feature.get_matcher()
-    if _is_missing(text) or matcher.listed.find_index(text) >= 0:
+    if _is_missing(text) or matcher.is_listed(text):
         return text
     return float(matcher.find_index(text))

@@ -20,9 +20,9 @@ from fedauc.arguments import reject_string_fields
 from fedauc.data.column_statistics import TableStatistics
 from fedauc.data.errors import DataError
 from fedauc.data.hash_filter import HashFilter
-from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key
+from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key, expand_java_code
 from fedauc.data.split import Split
-from fedauc.data.value_digests import Value, ValueMatcher
+from fedauc.data.value_matching import KeyRules, Value, ValueMatcher
 
 MAX_INPUT_WIDTH = 2048
 MAX_KNOT_COUNT = 256
@@ -30,15 +30,13 @@ MAX_TEXT_LENGTH = 256  # Of a column name or a category.
 # Cells are rounded to float32 before they are encoded.
 MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 MAX_OUTPUT_MAGNITUDE = 100.0
-MAX_LOOKUP_VALUES = 8192  # Over all columns.
+MAX_LOOKUP_VALUES, MAX_BUCKET_COUNT = 8192, 65_536  # Over all columns.
 # A lookup input is an index times this: exact in float32, and too small to affect a dense layer.
 LOOKUP_INPUT_UNIT = 2.0**-40
 MAX_BASIS_COUNT = 4  # The default model's basis functions per continuous input.
 MAX_EMBEDDING_WIDTH = 2048  # A wider embedding omits the last basis functions of new inputs.
 # Members consent in advance to a column that is in `ignored_columns` for one of these reasons.
 TEMPORARY_REASONS = ("constant", "no values", "every category is rare")
-
-_get_matcher = lru_cache(maxsize=32)(ValueMatcher)
 
 
 @lru_cache(maxsize=4 * MAX_INPUT_WIDTH)
@@ -93,8 +91,8 @@ class NumericFeature(msgspec.Struct, frozen=True, tag="numeric", omit_defaults=T
 class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_defaults=True):
     """Encodes to [quantity, one indicator per category, lookup input].
 
-    The lookup input is the value's position in `lookup_values`, from 1, and 0 for any other value.
-    The model has one weight per position (`algorithms/lookup.py`).
+    The lookup input is a position: from 1 for `lookup_values`, then one per bucket, and 0 for a
+    value that has neither. The model has one weight per position (`algorithms/lookup.py`).
     """
 
     column: str
@@ -103,13 +101,17 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     # Integers that are codes only by their column's name may be a quantity, so they are both.
     quantity: NumericFeature | None = None
     has_hidden_point_codes: bool = False  # Such as `5.012`, whose point separates no digit groups.
-    has_long_codes: bool = False  # Of 8 or more digits, beside digests. See `expand_java_code`.
-    folds_sharp_s: bool = False  # Whether the digests are of texts with `ss` in place of `ß`.
+    has_long_codes: bool = False  # These two are the `KeyRules` of the digests and buckets.
+    folds_sharp_s: bool = False
+    bucket_count: int = 0
+    omits_rare_values: bool = False  # Whether every listed text was frequent when it was added.
 
     def __post_init__(self) -> None:
         values = self.categories + self.lookup_values
-        if not self.categories or len(values) != len(set(values)):
+        if not (values or self.bucket_count) or len(values) != len(set(values)):
             raise ValueError(f"feature {self.column!r}: categories must be distinct and not empty")
+        if self.bucket_count < 0 or self.bucket_count.bit_count() > 1:
+            raise ValueError(f"feature {self.column!r}: bucket_count must be 0 or a power of two")
         if any(isinstance(value, str) and len(value) > MAX_TEXT_LENGTH for value in values):
             raise ValueError(
                 f"feature {self.column!r}: a category exceeds {MAX_TEXT_LENGTH} characters"
@@ -119,13 +121,47 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
 
     @property
     def width(self) -> int:
-        return bool(self.quantity) + len(self.categories) + bool(self.lookup_values)
+        return bool(self.quantity) + len(self.categories) + bool(self.lookup_size)
+
+    @property
+    def lookup_size(self) -> int:
+        """The count of positions, or 0 without a lookup input."""
+        size = len(self.lookup_values) + self.bucket_count
+        return size and 1 + size
+
+    @property
+    def has_unlisted_values(self) -> bool:
+        return bool(self.bucket_count or self.get_matcher().indexes_by_digest)
+
+    @property
+    def lists_only_frequent_values(self) -> bool:
+        return self.omits_rare_values or bool(self.get_matcher().indexes_by_digest)
 
     def get_matcher(self) -> ValueMatcher:
-        """Its indexes are those of `categories`, followed by those of `lookup_values`."""
-        return _get_matcher(
-            self.categories + self.lookup_values, self.has_long_codes, self.folds_sharp_s
-        )
+        """Its indexes are those of `categories`, of `lookup_values`, and of the buckets."""
+        return _create_matcher(self)
+
+    def get_positions(self) -> NDArray[np.intp]:
+        """Return the lookup position of each of the matcher's indexes, including -1."""
+        return _compute_positions(self)
+
+
+@lru_cache(maxsize=256)
+def _create_matcher(feature: CategoricalFeature) -> ValueMatcher:
+    values = feature.categories + feature.lookup_values
+    rules = KeyRules(feature.has_long_codes, feature.folds_sharp_s)
+    if not feature.bucket_count and all(isinstance(value, str) for value in values):
+        # A spec of an earlier release may list `1.0082099E7` as a text that is no number.
+        rules = KeyRules(all(expand_java_code(str(value)) == value for value in values))
+    return ValueMatcher(values, feature.bucket_count, rules)
+
+
+@lru_cache(maxsize=256)
+def _compute_positions(feature: CategoricalFeature) -> NDArray[np.intp]:
+    buckets = map(feature.get_matcher().find_bucket, feature.categories)
+    offset = 1 + len(feature.lookup_values)
+    positions = [0 if bucket is None else offset + bucket for bucket in buckets]
+    return np.array([*positions, *range(1, feature.lookup_size), 0], np.intp)
 
 
 Feature = NumericFeature | CategoricalFeature
@@ -179,8 +215,11 @@ class FeatureSpec(msgspec.Struct, frozen=True):
                 f"the supported range is 1 to {MAX_INPUT_WIDTH}"
             )
         _require_distinct_columns(self.column_names)
-        if sum(size - 1 for _, size in self.list_lookup_inputs()) > MAX_LOOKUP_VALUES:
+        categorical = [f for f in self.features if isinstance(f, CategoricalFeature)]
+        if sum(len(feature.lookup_values) for feature in categorical) > MAX_LOOKUP_VALUES:
             raise ValueError(f"the features have more than {MAX_LOOKUP_VALUES} lookup_values")
+        if sum(feature.bucket_count for feature in categorical) > MAX_BUCKET_COUNT:
+            raise ValueError(f"the features' bucket_count exceeds {MAX_BUCKET_COUNT} in total")
 
     @property
     def input_width(self) -> int:
@@ -191,12 +230,12 @@ class FeatureSpec(msgspec.Struct, frozen=True):
         return [feature.column for feature in self.features]
 
     def list_lookup_inputs(self) -> tuple[tuple[int, int], ...]:
-        """Return the index of each lookup input, and the count of its distinct values."""
+        """Return the index of each lookup input, and the count of its positions."""
         ends = accumulate(feature.width for feature in self.features)
         return tuple(
-            (end - 1, 1 + len(feature.lookup_values))
+            (end - 1, feature.lookup_size)
             for feature, end in zip(self.features, ends, strict=True)
-            if isinstance(feature, CategoricalFeature) and feature.lookup_values
+            if isinstance(feature, CategoricalFeature) and feature.lookup_size
         )
 
 
@@ -249,7 +288,8 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     def find_conflict(self, spec: FeatureSpec, can_drop_columns: bool) -> str | None:
         """Return the setting that `spec`, which was fitted for an earlier job, does not satisfy."""
-        if self.spec and -1 in map_input_indexes(spec, FeatureSpec(self.spec)):
+        sources = list_source_inputs(spec, FeatureSpec(self.spec)) if self.spec else []
+        if self.spec and not set(sources).issuperset(range(spec.input_width)):
             return "features.spec"
         types = {normalize_column_name(feature.column): type(feature) for feature in spec.features}
         for key, columns, expected_type in (
@@ -303,68 +343,78 @@ def inherit_basis_counts(spec: FeatureSpec, parent: FeatureSpec) -> FeatureSpec:
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 
 
-def map_input_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
-    """Return the index in `new_spec` of each input of `old_spec`, or -1 if it was dropped."""
-    return _map_keys(old_spec, new_spec, _list_input_keys)
-
-
-def map_lookup_indexes(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
-    """Do the same as `map_input_indexes` for the values of all lookup inputs."""
-    return _map_keys(old_spec, new_spec, _list_lookup_keys)
-
-
 def list_source_inputs(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
-    """Return the index in `old_spec` of each input of `new_spec`, or -1 if it is new.
+    """Return the index in `old_spec` of each input of `new_spec`, or -1 if it is new."""
 
-    The values that matched one digest of `old_spec` share that source.
-    """
-    return _list_sources(old_spec, new_spec, _list_input_keys)
+    def list_sources(old: Feature, new: Feature) -> list[int]:
+        indexes = {key: index for index, key in enumerate(_list_input_keys(old))}
+        keys = _list_input_keys(new)
+        if isinstance(old, CategoricalFeature):
+            find_value = old.get_matcher().find_value
+            keys = [find_value(key) if isinstance(key, Value) else key for key in keys]
+        return [indexes.get(key, -1) for key in keys]
+
+    return _join_sources(old_spec, new_spec, lambda feature: feature.width, list_sources)
 
 
 def list_source_lookups(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[int]:
-    """Do the same as `list_source_inputs` for the values of all lookup inputs."""
-    return _list_sources(old_spec, new_spec, _list_lookup_keys)
+    """Do the same as `list_source_inputs` for the positions of all lookup inputs."""
+
+    def get_size(feature: Feature) -> int:
+        return feature.lookup_size if isinstance(feature, CategoricalFeature) else 0
+
+    def list_sources(old: Feature, new: Feature) -> list[int]:
+        assert isinstance(old, CategoricalFeature) and isinstance(new, CategoricalFeature)
+        old_matcher, new_matcher = old.get_matcher(), new.get_matcher()
+        buckets = np.zeros(new.bucket_count, np.intp)
+        if old.bucket_count:
+            buckets[:] = 1 + len(old.lookup_values) + np.arange(len(buckets)) % old.bucket_count
+        else:  # A text that is no longer listed passes its weight to its bucket.
+            for position, value in reversed([*enumerate(old.lookup_values, 1)]):
+                if (bucket := new_matcher.find_index(value) - len(new_matcher.values)) >= 0:
+                    buckets[bucket] = position
+        listed = old.get_positions()[list(map(old_matcher.find_index, new.lookup_values))]
+        return [0, *listed.tolist(), *buckets.tolist()]
+
+    return _join_sources(old_spec, new_spec, get_size, list_sources)
 
 
-def _list_sources(
-    old_spec: FeatureSpec, new_spec: FeatureSpec, list_keys: Callable[[Feature], list[Hashable]]
+def has_equal_layout(old_spec: FeatureSpec, new_spec: FeatureSpec) -> bool:
+    """Return whether the specs have equal sizes, and no input or lookup value has moved."""
+
+    def list_keys(spec: FeatureSpec) -> list[tuple[str, Hashable]]:
+        keys = [(f.column, key) for f in spec.features for key in _list_input_keys(f)]
+        categorical = (f for f in spec.features if isinstance(f, CategoricalFeature))
+        return keys + [(f.column, value) for f in categorical for value in f.lookup_values]
+
+    old_keys, new_keys = list_keys(old_spec), list_keys(new_spec)
+    old_indexes = {key: index for index, key in enumerate(old_keys)}
+    return (
+        [column for column, _ in old_keys] == [column for column, _ in new_keys]
+        and old_spec.list_lookup_inputs() == new_spec.list_lookup_inputs()
+        and all(old_indexes.get(key, index) == index for index, key in enumerate(new_keys))
+    )
+
+
+def _join_sources(
+    old_spec: FeatureSpec,
+    new_spec: FeatureSpec,
+    get_size: Callable[[Feature], int],
+    list_sources: Callable[[Feature, Feature], list[int]],
 ) -> list[int]:
-    old_features = {normalize_column_name(feature.column): feature for feature in old_spec.features}
-    old_keys = [(name, key) for name, feature in old_features.items() for key in list_keys(feature)]
-    old_indexes, sources = {key: index for index, key in enumerate(old_keys)}, []
-    for new in new_spec.features:
-        name = normalize_column_name(new.column)
-        old = old_features.get(name)
-        matcher = old.get_matcher() if isinstance(old, CategoricalFeature) else None
-        for key in list_keys(new):
-            digest = matcher.find_digest(key) if matcher and isinstance(key, Value) else None
-            sources.append(old_indexes.get((name, digest), -1))
-    for old_index, new_index in enumerate(_map_keys(old_spec, new_spec, list_keys)):
-        if new_index >= 0:
-            sources[new_index] = old_index
+    """`list_sources` returns indexes within the old feature of a column that both specs have."""
+    offsets = accumulate(map(get_size, old_spec.features), initial=0)
+    old_features = {
+        normalize_column_name(feature.column): (feature, offset)
+        for feature, offset in zip(old_spec.features, offsets, strict=False)
+        if get_size(feature)
+    }
+    sources = []
+    for new in filter(get_size, new_spec.features):
+        old, offset = old_features.get(normalize_column_name(new.column), (None, 0))
+        indexes = list_sources(old, new) if old else [-1] * get_size(new)
+        sources += [index if index < 0 else offset + index for index in indexes]
     return sources
-
-
-def _map_keys(
-    old_spec: FeatureSpec, new_spec: FeatureSpec, list_keys: Callable[[Feature], list[Hashable]]
-) -> list[int]:
-    new_features = {normalize_column_name(feature.column): feature for feature in new_spec.features}
-    new_keys = [(name, key) for name, feature in new_features.items() for key in list_keys(feature)]
-    new_indexes, indexes = {key: index for index, key in enumerate(new_keys)}, []
-    for old in old_spec.features:
-        name, keys = normalize_column_name(old.column), list_keys(old)
-        if isinstance(new := new_features.get(name), CategoricalFeature):
-            # `new` may hide a text that `old` lists.
-            matcher, values = new.get_matcher(), (*new.categories, *new.lookup_values, None)
-            keys = [values[matcher.find_index(k)] if isinstance(k, str) else k for k in keys]
-        indexes += [new_indexes.pop((name, key), -1) for key in keys]
-    return indexes
-
-
-def _list_lookup_keys(feature: Feature) -> list[Hashable]:
-    if isinstance(feature, CategoricalFeature) and feature.lookup_values:
-        return [("other",), *feature.lookup_values]
-    return []
 
 
 def _list_input_keys(feature: Feature) -> list[Hashable]:

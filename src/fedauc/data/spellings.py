@@ -5,8 +5,7 @@ typographic quotes and dashes, and surrounding space, quotes and sentence punctu
 leading point are significant: `A+` is not `A-`, and `.5` is not `5`. The key of a number has no
 padding, trailing zeros, digit groups or exponent: `00742`, `742.00` and `7.42e+2` are `742`.
 
-ONNX cannot normalize text, but it can match a regular expression. So any other key maps each
-character to one character, which lets `build_pattern` accept exactly the texts that have a key.
+Any other key maps each character to one character, so an ONNX graph can compute it from a table.
 """
 
 import re
@@ -31,8 +30,8 @@ _FOLDED_CODE_POINTS = range(0x30000)  # No later character has a case or a compa
 # A comma before exactly three digits separates groups, and any other comma is a decimal mark.
 POINT_NUMBER = r"-?(?:\d+|[1-9]\d{0,2}(?:[,' ]\d{3})+)(?:\.\d+)?"
 COMMA_NUMBER = r"-?\d+,\d+"
-CODE_NUMBER = r"-?0*\d{1,30}"
-_CODE = re.compile(CODE_NUMBER, re.ASCII)
+MAX_CODE_DIGITS = 30
+_CODE = re.compile(rf"-?\d{{1,{MAX_CODE_DIGITS}}}", re.ASCII)
 _NUMBER = re.compile(
     rf"{POINT_NUMBER}|(?P<comma>{COMMA_NUMBER})|-?(?:[1-9](?:\.\d+)?|0)e[+-]0*\d\d?",
     re.ASCII,
@@ -48,9 +47,6 @@ class CategoryMatcher:
     def __init__(self, values: Sequence[object]) -> None:
         self._indexes = {v: index for index, v in enumerate(values) if isinstance(v, str)}
         self._value_count = len(values)
-
-    def __contains__(self, text: str) -> bool:
-        return text in self._indexes
 
     @cached_property
     def indexes_by_key(self) -> dict[str, int]:
@@ -89,9 +85,8 @@ def expand_java_code(text: str) -> str:
     return str(int(Decimal(text))) if is_code else text
 
 
-def parse_code(text: str) -> float:
-    """Return the integer that `text` spells, or NaN."""
-    key = compute_key(text)
+def parse_code(key: str) -> float:
+    """Return NaN unless `key` is that of an integer."""
     return float(key) if _CODE.fullmatch(key) else float("nan")
 
 
@@ -120,23 +115,6 @@ def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
     return Counter({_select_spelling(group): group.total() for group in groups.values()})
 
 
-def build_pattern(keys: list[str]) -> str:
-    """Return an RE2 expression that fully matches the texts whose key is one of `keys`."""
-    if not keys:
-        return r"[^\s\S]"  # Matches nothing.
-    alternatives = "|".join(
-        _build_number_pattern(key) if _NUMBER.fullmatch(key) else _build_text_pattern(key)
-        for key in keys
-    )
-    return build_padded_pattern(alternatives)
-
-
-def build_padded_pattern(pattern: str) -> str:
-    """Extend `pattern` by the surrounding characters that a key ignores."""
-    leading, trailing = map(_build_character_class, (LEADING_CHARACTERS, TRAILING_CHARACTERS))
-    return f"{leading}*(?:{pattern}){trailing}*"
-
-
 def _select_spelling(counts: Counter[str]) -> str:
     def count_matches(spelling: str) -> tuple[int, int, str]:
         keys = list_keys(spelling)
@@ -161,40 +139,6 @@ def list_keys(category: str) -> list[str]:
     ]
 
 
-def _build_number_pattern(key: str) -> str:
-    """Mirror `_NUMBER` for one value."""
-    build = _build_text_pattern
-    zero, point, comma = map(build, "0.,")
-    integer, _, fraction = key.removeprefix("-").partition(".")
-    groups = [integer[max(end - 3, 0) : end] for end in range(len(integer), 0, -3)][::-1]
-    grouped = _build_character_class(",' ").join(map(build, groups))
-
-    def build_fraction(digits: str) -> str:
-        return f"{point}{build(digits)}{zero}*" if digits else f"(?:{point}{zero}+)?"
-
-    padding = 3 - len(fraction)  # The count of zeros that would make the comma a group separator.
-    paddings = [f"{zero}{{{max(padding + 1, 0)},}}", *(zero * count for count in range(padding))]
-    forms = [
-        f"(?:{zero}*{build(integer)}|{grouped}){build_fraction(fraction)}",
-        f"{zero}*{build(integer)}{comma}{build(fraction)}(?:{'|'.join(paddings)})",
-    ]
-    if padding >= 0:  # Digit groups cannot start with a zero or with four digits.
-        zeros = zero + ("+" if len(groups) == 1 and integer != "0" else "*")
-        forms.append(zeros + build(f"{integer},{fraction:0<3}"))
-    digits, exponent = (integer + fraction).strip("0"), Decimal(key).adjusted()
-    sign = _build_character_class("+" * (exponent >= 0) + "-" * (exponent <= 0))
-    if not digits:
-        forms.append(f"{build('0e')}{sign}{zero}*{_build_character_class('0123456789')}{{1,2}}")
-    elif abs(exponent) < 100:
-        mantissa = build(digits[0]) + build_fraction(digits[1:])
-        forms.append(f"{mantissa}{build('e')}{sign}{zero}*{build(str(abs(exponent)))}")
-    return f"{build('-' * key.startswith('-'))}(?:{'|'.join(forms)})"
-
-
-def _build_text_pattern(key: str) -> str:
-    return "".join(map(_build_character_class, key))
-
-
 def fold_text(text: str) -> str:
     folded = text.lower() if text.isascii() else "".join(map(_fold_character, text))
     return folded.lstrip(LEADING_CHARACTERS).rstrip(TRAILING_CHARACTERS)
@@ -207,27 +151,8 @@ def _fold_character(character: str) -> str:
     return PLAIN_PUNCTUATION.get(folded, folded) if len(folded) == 1 else character
 
 
-def _build_character_class(folded_characters: str) -> str:
-    return f"[{escape_characters(list_sources(folded_characters))}]"
-
-
-def escape_characters(text: str) -> str:
-    """Return a pattern for `text`, or for a character class. RE2 and Python's `re` accept it."""
-    return "".join(f"\\x{ord(c):02x}" if c.isascii() else c for c in text)
-
-
-def list_sources(folded_characters: str) -> str:
-    """Return all characters that fold to one of `folded_characters`."""
-    sources = invert_folding()
-    return "".join(sources.get(folded, folded) for folded in folded_characters)
-
-
 @cache
-def invert_folding() -> dict[str, str]:
-    """Map each folded character to all characters that fold to it, unless that is only itself."""
-    sources: dict[str, str] = {}
-    for character in map(chr, _FOLDED_CODE_POINTS):
-        if (folded := _fold_character(character)) != character:
-            own_source = folded if _fold_character(folded) == folded else ""
-            sources[folded] = sources.get(folded, own_source) + character
-    return sources
+def map_folded_characters() -> dict[str, str]:
+    """Map each character that `fold_text` changes to its replacement."""
+    pairs = ((character, _fold_character(character)) for character in map(chr, _FOLDED_CODE_POINTS))
+    return {character: folded for character, folded in pairs if folded != character}
