@@ -98,10 +98,10 @@ def test_export_accepts_literals_and_the_shape_checks_of_pytorchs_layers(tmp_pat
     assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
 
 
-def test_export_refuses_a_row_count_that_pytorch_fixes_without_a_warning(tmp_path, install_network):
+def test_unflatten_keeps_the_row_count_variable(tmp_path, install_network):
     install_network(AttentionNetwork, split_tokens=nn.Unflatten(1, (2, 4)))
-    with pytest.raises(FedaucError, match="fixed row count"):
-        export_onnx(create_basis_model(SPEC, module=MODULE), tmp_path / "model.onnx", [MODULE])
+    assert_onnx_equals_predict(tmp_path, create_basis_model(SPEC, module=MODULE))
+    assert b".py" not in (tmp_path / "model.onnx").read_bytes()
 
 
 def test_file_without_a_signature_assigns_its_tensors_by_name(tmp_path, install_network):

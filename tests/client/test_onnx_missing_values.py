@@ -30,7 +30,7 @@ class RatioNetwork(nn.Linear):
 
     def forward(self, rows):
         units = super().forward(rows)
-        units.view(-1, 2, 2).relu_()  # PyTorch's exporter omits this operation.
+        units = units if torch.compiler.is_exporting() else units.relu()
         return units.sum(1) + rows[:, 0] / (rows[:, 1].abs() + 1e-8)
 
 
@@ -60,17 +60,17 @@ def export_module(path, network_class, has_missing_indicator=False):
 @pytest.mark.parametrize("has_missing_indicator", [False, True])
 def test_large_scores_do_not_disable_the_verification(tmp_path, has_missing_indicator):
     message = export_module(tmp_path / "model.onnx", RatioNetwork, has_missing_indicator)
-    assert "in-place operations" in message
+    assert "gives other scores" in message
 
 
 def test_verification_includes_missing_values(tmp_path, monkeypatch):
     def compute_term(x, y):
         term = x.abs() + y.abs() - 1e-3
-        term.view(-1).relu_()  # The graph omits this, which matters only if both values are 0.
-        return term
+        # The graph omits `relu`, which matters only if both values are 0.
+        return term if torch.compiler.is_exporting() else term.relu()
 
     monkeypatch.setattr(TermNetwork, "compute_term", compute_term)
-    assert "in-place operations" in export_module(tmp_path / "model.onnx", TermNetwork)
+    assert "gives other scores" in export_module(tmp_path / "model.onnx", TermNetwork)
 
 
 @pytest.mark.parametrize(

@@ -1,11 +1,11 @@
 """PyTorch modules that an earlier release exported or warm-started."""
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.torch_inspection import ForwardPass
 from fedauc.api import FedaucError, JobSpec
 from fedauc.client.submission import resolve_warm_start
 from tests.client import test_modules
@@ -43,8 +43,11 @@ def test_export_accepts_a_dtype_cast_beside_a_width_check(tmp_path, monkeypatch,
         lambda units: units * units.new_tensor(2.0),
         lambda units: units.view(-1, len(COLUMN_MASK)),
         lambda units: units[:, COLUMN_MASK],
+        lambda units: units[:, torch.from_numpy(np.ones(4, bool))],
+        lambda units: units / torch.FloatTensor([4]).sqrt().item(),
+        lambda units: torch.as_tensor(units, dtype=torch.float32),
     ],
-    ids=["new_tensor", "len", "mask"],
+    ids=["new_tensor", "len", "mask", "from_numpy", "float_tensor", "as_tensor"],
 )
 def test_export_accepts_a_constant_beside_a_width_check(tmp_path, monkeypatch, transform_units):
     assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
@@ -72,9 +75,35 @@ def test_warm_start_accepts_the_model_table_of_a_module_of_0_1_0():
         lambda buffer, rows: torch.neg(rows, out=buffer),
     ],
 )
-def test_reading_a_buffer_that_received_the_rows_is_detected(write_rows):
-    def compute_scores(rows):
-        write_rows(buffer := torch.zeros(2, 4), rows)
-        return rows if buffer.sum() > 0 else -rows
+def test_branch_on_a_buffer_that_received_the_rows_is_refused(tmp_path, monkeypatch, write_rows):
+    def transform_units(units):
+        write_rows(buffer := torch.zeros(units.shape), units.detach())
+        return units if buffer.sum() > 100 else -units
 
-    assert ForwardPass(compute_scores, torch.zeros(2, 4)).has_read_values
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def compile_expression(expression):
+    source = f"def select_rows(rows):\n    return {expression}\n"
+    return torch.jit.CompilationUnit(source).select_rows
+
+
+@pytest.mark.parametrize(
+    "select_rows",
+    [
+        compile_expression("(rows > 100).nonzero()[:, 0]"),
+        compile_expression("rows[rows > 100]"),
+        lambda rows: rows[: (rows > 100).sum()],
+        lambda rows: rows.flatten().topk((rows > 100).sum())[0],
+        lambda rows: torch.nn.functional.one_hot((rows[:, 0] > 100).long()).T[1:],
+        lambda rows: torch.ops.aten.nonzero.default(rows > 100),
+    ],
+    ids=["torchscript_nonzero", "torchscript_mask", "slice", "topk", "one_hot", "overload"],
+)
+def test_branch_on_a_row_dependent_size_is_refused(tmp_path, monkeypatch, select_rows):
+    def transform_units(units):  # No generated row takes the branch, so no comparison finds it.
+        return -units if select_rows(units).shape[0] else units
+
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)

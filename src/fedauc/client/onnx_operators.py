@@ -30,6 +30,7 @@ class ExactOperatorMode(TorchFunctionMode):
 def _compute_floor_quotient(dividend: Any, divisor: Any) -> torch.Tensor:
     if (dividend * divisor).is_floating_point():
         return _compute_divmod(dividend, divisor)[0]
+    dividend, divisor = torch.as_tensor(dividend), torch.as_tensor(divisor)
     return torch.div(dividend, divisor, rounding_mode="floor")  # The graph of `//` truncates.
 
 

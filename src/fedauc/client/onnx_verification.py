@@ -7,10 +7,8 @@ from typing import Any
 
 import numpy as np
 import onnx
-import torch
 
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
-from fedauc.algorithms.torch_inspection import ForwardPass
 from fedauc.algorithms.torch_model import MODULE_ERRORS, TorchModel
 from fedauc.client.model_file import ModelFileError
 from fedauc.data.encoding import encode_value_indexes
@@ -58,7 +56,7 @@ def verify_module_graph(
             f"PyTorch cannot export the module to ONNX: its graph gives other scores for "
             f"{is_different.sum():,} of {len(rows):,} generated rows, by up to "
             f"{np.abs(actual - expected)[is_different].max():.2g}; "
-            f"{_describe_cause(graph, network, rows)}"
+            f"{_describe_cause(graph)}"
         )
 
 
@@ -92,9 +90,7 @@ def _load_graph(graph: onnx.ModelProto, runtime: Any) -> Callable[[FloatArray], 
     return lambda rows: session.run(None, {"rows": rows})[0].reshape(len(rows))
 
 
-def _describe_cause(graph: onnx.ModelProto, network: TorchModel, rows: FloatArray) -> str:
-    if ForwardPass(network.module, torch.tensor(rows[:2])).has_modified_view:
-        return "remove the in-place operations on views and slices"
+def _describe_cause(graph: onnx.ModelProto) -> str:
     operators = ", ".join(sorted({node.op_type for node in graph.graph.node} - {"Constant"}))
     return f"a score depends on other rows, or one of these operators is inexact: {operators}"
 
