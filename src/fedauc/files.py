@@ -15,6 +15,13 @@ from itertools import takewhile
 from pathlib import Path
 
 
+def require_local_path(path: Path) -> None:
+    """`Path` reads `s3://bucket/key` as a relative path in a directory `s3:`."""
+    if re.match(r"[A-Za-z][A-Za-z0-9+.-]*:(/|$)", str(path)):
+        reason = "Expected a local path, not a URL; write to a local file and copy it"
+        raise OSError(errno.EINVAL, reason, str(path))
+
+
 @contextmanager
 def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) -> Iterator[Path]:
     """Yield a temporary path, which replaces `path` if the block succeeds.
@@ -22,6 +29,7 @@ def replace_file(path: Path, is_private: bool = False, is_durable: bool = True) 
     `is_private` restricts the file to its owner; otherwise it keeps the permissions of the file
     that it replaces. `is_durable` syncs the file and its directory.
     """
+    require_local_path(path)
     new_directories = list(takewhile(lambda parent: not parent.exists(), path.parents))
     path.parent.mkdir(mode=0o700 if is_private else 0o777, parents=True, exist_ok=True)
     old_status = path.stat() if path.exists() else None

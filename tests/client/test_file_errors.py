@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -119,3 +120,20 @@ def test_job_id_may_be_a_numpy_integer():
 @pytest.mark.parametrize("path", [".", ""])
 def test_output_path_without_a_name_is_a_fedauc_error(model, write_file, path):
     assert isinstance(catch_error(write_file, model, path), FedaucError)
+
+
+@pytest.mark.parametrize(
+    "url", ["s3://bucket/out.csv", "abfss://c@host/out.csv", "file:///out.csv"]
+)
+@pytest.mark.parametrize("write_file", [write_scores, save_model, export_onnx])
+def test_url_is_refused_as_an_output(model, write_file, url):
+    with pytest.raises(FedaucError, match="not a URL"):
+        write_file(model, url)
+    assert [path.name for path in Path().iterdir()] == ["holdout.parquet"]
+
+
+def test_url_is_refused_as_an_output_directory(tmp_path):
+    command = [sys.executable, "-m", "fedauc", "synth", "s3://bucket/data", "--rows", "100000"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 1 and "not a URL" in result.stderr
+    assert not list(tmp_path.iterdir())

@@ -16,6 +16,7 @@ import msgspec
 from xxhash import xxh3_128
 
 from fedauc.errors import FedaucError
+from fedauc.files import require_local_path
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class OwnedOutputs:
 
     @contextmanager
     def lock_directory(self) -> Iterator[None]:
+        require_local_path(self.directory)
         if not self._marker_path.exists():
             self.check_ownership()  # A refused directory gets no marker.
         self.directory.mkdir(parents=True, exist_ok=True)
