@@ -107,3 +107,38 @@ def test_branch_on_a_row_dependent_size_is_refused(tmp_path, monkeypatch, select
 
     with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
         assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def copy_through_view(rows):
+    buffer = torch.zeros(rows.shape)
+    buffer.view_as(rows).copy_(rows)
+    return buffer
+
+
+def negate_in_torchscript(rows):
+    return torch.jit.CompilationUnit("def negate_rows(rows):\n    return -rows\n").negate_rows(rows)
+
+
+@pytest.mark.parametrize(
+    "transform_rows",
+    [negate_in_torchscript, torch.vmap(torch.neg), torch.Tensor, copy_through_view],
+    ids=["torchscript", "vmap", "constructor", "view_as"],
+)
+def test_branch_on_a_function_of_the_rows_is_refused(tmp_path, monkeypatch, transform_rows):
+    def transform_units(units):
+        return units if transform_rows(units).max() > 100 else -units
+
+    with pytest.raises(AssertionError, match="the export was refused: PyTorch cannot"):
+        assert_export_with_width_check(tmp_path, monkeypatch, transform_units)
+
+
+def test_export_accepts_inference_tensors_beside_a_width_check(tmp_path, monkeypatch):
+    def add_frozen_features(units):
+        with torch.inference_mode():
+            features = units.tanh()
+        return units + features.clone()
+
+    try:
+        assert_export_with_width_check(tmp_path, monkeypatch, add_frozen_features)
+    except RuntimeError as error:
+        raise AssertionError(f"the export crashed: {error}") from error
