@@ -8,5 +8,6 @@
   and of the symbolic links on their paths. Hashing before and after the read would miss a table that is renamed back.
 - **Test:** `tests/client/test_changed_tables.py`.
 - **Cost:** A `chmod`, a new hard link or a new entry in the table's directory during a submission also fails it.
-- **Limits:** Unrelated files change the directories above a table or a glob's files, so it is not detected if one of those is replaced and restored
-  within one submission. The file system must keep change times.
+- **Directories above the table:** Unrelated files change them too, so a change is no reason to refuse. If a directory and its parent have both
+  changed, as after a rename, the submission reads the tables again, and requires the same chunks and digests.
+- **Limits:** The file system must keep change times. The same replacement during both reads is not detected.

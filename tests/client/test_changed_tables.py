@@ -61,3 +61,31 @@ def test_path_that_is_renamed_back_changes_the_file_versions(tmp_path, name):
     assert read_file_versions(spec) == versions
     (tmp_path / name).rename(tmp_path / "moved").rename(tmp_path / name)
     assert read_file_versions(spec) != versions
+
+
+def test_parent_directory_that_is_replaced_and_restored_starts_no_job(tmp_path, monkeypatch):
+    exports, other, moved = (tmp_path / name for name in ("exports", "other", "moved"))
+    for seed, directory in enumerate((exports, other)):
+        directory.mkdir()
+        write_table(directory / "holdout.parquet", seed)
+    read_job_table, replacements = job_upload.read_job_table, []
+
+    def read_replaced_table(*arguments):
+        if not replacements:
+            return read_job_table(*arguments)
+        exports.rename(moved)
+        replacements.pop().rename(exports)
+        table = read_job_table(*arguments)
+        exports.rename(other)
+        moved.rename(exports)
+        return table
+
+    monkeypatch.setattr(job_upload, "read_job_table", read_replaced_table)
+    spec = JobSpec(holdout=str(exports / "holdout.parquet"))
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        replacements.append(other)
+        with pytest.raises(FedaucError, match="changed during the submission"):
+            cluster.client.submit_job(spec)
+        write_table(other / "holdout.parquet", seed=0)
+        replacements.append(other)
+        assert cluster.client.submit_job(spec).job_id == 1
