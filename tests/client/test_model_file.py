@@ -82,7 +82,7 @@ def test_unusable_files_are_rejected(tmp_path, model, monkeypatch):
             load_model(path)
     path.write_bytes(content)
     monkeypatch.setattr(model_file, "FORMAT_VERSION", 1)
-    with pytest.raises(ModelFileError, match="format version 4"):
+    with pytest.raises(ModelFileError, match="format version 5"):
         load_model(path)
 
 

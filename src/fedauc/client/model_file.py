@@ -29,7 +29,7 @@ from fedauc.files import replace_file
 from fedauc.protocol.stored_model import create_member_spec
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 _METADATA_KEY = "fedauc"
 _FLAT_TENSOR_NAME = "weights"
 
