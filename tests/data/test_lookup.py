@@ -4,8 +4,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
+from scipy.linalg import block_diag
 
 from fedauc.algorithms.factory import transfer_weights
+from fedauc.algorithms.model import split_matrices
+from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
 from fedauc.client.model_file import load_model, save_model
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import predict_table
@@ -71,6 +74,21 @@ def test_jacobian_matches_finite_differences(holdout):
     np.testing.assert_allclose(products, (high - low) / 0.02, atol=2e-3)
     gradient = jacobian.sum_gradients(coefficients)
     assert gradient @ direction == pytest.approx(coefficients @ products, abs=1e-3)
+
+
+def test_row_norms_are_exact(holdout):
+    model, rows = create_basis_model(holdout.spec), holdout.features[:20]
+    network, weights = model.create_network(), model.get_weights()
+    jacobian = network.compute_jacobian(weights, rows)
+    metric = RowMetric(fit_metric_factors(network, jacobian, np.ones(20, np.float32), 0.1), 0)
+    inverses = [block_diag(*factor) for factor in metric.inverse_factors]
+    expected = []
+    for gradient in map(jacobian.sum_gradients, np.eye(20, dtype=np.float32)):
+        matrices = split_matrices(gradient, network.matrix_shapes)
+        layers = zip(inverses[::2], matrices, inverses[1::2], strict=True)
+        whitened = [left @ matrix @ right.T for left, matrix, right in layers]
+        expected.append(np.linalg.norm(np.concatenate(whitened, axis=None)))
+    np.testing.assert_allclose(metric.compute_row_norms(network, weights, rows), expected, 1e-4)
 
 
 @pytest.mark.parametrize("create_model", [create_basis_model, create_trained_model])

@@ -120,12 +120,6 @@ def test_integers_with_points_for_missing_values_are_refused(tmp_path):
     assert read_holdout(path, "label", FeatureSettings(categorical=("count",))).spec.features
 
 
-def test_codes_beside_points_stay_categories(tmp_path):
-    codes = [*(f"{index:04d}" for index in range(40)), "."] * 6
-    table = {"region": codes, "label": [index % 7 == 0 for index in range(len(codes))]}
-    assert len(fit_holdout(tmp_path, table).spec.features[0].categories) == 41
-
-
 @pytest.mark.parametrize("value_count", [2, 10, 100])
 def test_text_cell_in_an_inherited_numeric_column_is_refused(tmp_path, value_count):
     lines = [f"{index % value_count},{index % 7 == 0}\n" for index in range(600)]

@@ -44,5 +44,7 @@ def _describe_feature(feature: Feature) -> str:
         return f"numeric, from {feature.knots[0]:g} to {feature.knots[-1]:g}"
     values = feature.categories + feature.lookup_values
     texts = [repr(value) for value in values if isinstance(value, str)]
-    description = f"categorical, {len(values):,} values, {len(values) - len(texts):,} hidden"
+    description = f"categorical, {len(texts):,} listed values"
+    if hashed_count := len(values) - len(texts) + feature.bucket_count:
+        description += f", {hashed_count:,} weights for hashed values"
     return f"{description}; as text: {', '.join(texts)}" if texts else description
