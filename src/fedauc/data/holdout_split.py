@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedauc.data.hashed_table import HashedTable
 from fedauc.data.report_filter import create_report_filter, hash_inputs
@@ -21,6 +22,8 @@ from fedauc.data.split_rules import SplitSettings, create_rule, inherit_rule, re
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
 
 MAX_MOVED_SHARE = 0.05  # Of the report's fraud rows. Fewer matches may be recurring fraud.
+# If more fraud rows than this equal exactly one other row, rows of two tables match by chance too.
+MAX_PAIRED_SHARE = 0.01
 MAX_TRAINED_HASH_COUNT = 1 << 16
 
 
@@ -91,13 +94,13 @@ def _find_moved_rows(table: HashedTable, rule: SplitRule, parent: FeatureSpec) -
     Raise `RowIdentityError` if there are so many that the job must start cold.
     """
     is_report_fraud = table.labels & ~table.mark_selected_rows(rule)
-    is_moved = is_report_fraud & _match_trained_rows(table, parent)
-    if is_moved.sum() > MAX_MOVED_SHARE * is_report_fraud.sum():
+    is_match, is_identified = _match_trained_rows(table, parent)
+    if (count := (is_match & is_report_fraud).sum()) > MAX_MOVED_SHARE * is_report_fraud.sum():
         raise RowIdentityError(
-            f"trained on {is_moved.sum():,} of the report's fraud rows, so a split by "
+            f"trained on {count:,} of the report's fraud rows, so a split by "
             f"{rule.describe_key()} does not keep a row in its part"
         )
-    return is_moved
+    return is_identified & is_report_fraud
 
 
 def _find_promoted_rows(
@@ -108,7 +111,7 @@ def _find_promoted_rows(
     try:
         split = get_stored_split(promoted, table.column_names)
         is_found = mark_trained_rows(split, table.hash_keys, table.labels)
-        is_found |= _match_trained_rows(table, promoted)
+        is_found |= _match_trained_rows(table, promoted)[1]
         if not min(table.compute_class_shares(is_report & ~is_found)):
             raise RowIdentityError("may have trained on all report rows of a class")
         is_trained = is_report & is_found
@@ -141,13 +144,12 @@ def _describe_split(
     earlier, last_day = (parent.split if parent else None) or Split(), None
     if rule.time_column:
         last_day = max(int(decode_days(table.hash_rows(rule)).max()), earlier.last_day or 0)
-    hashes = np.concatenate([*trained_hashes, np.frombuffer(earlier.trained_row_hashes, "<u8")])
-    newest = np.sort(np.unique(hashes, return_index=True)[1])[:MAX_TRAINED_HASH_COUNT]
+    hashes = np.unique(np.concatenate(trained_hashes))[:MAX_TRAINED_HASH_COUNT]
     return Split(
         (rule,),
         table.compute_digest(rule),
         last_day=last_day,
-        trained_row_hashes=hashes[newest].astype("<u8").tobytes(),
+        trained_row_hashes=hashes.astype("<u8").tobytes() or earlier.trained_row_hashes,
     )
 
 
@@ -156,19 +158,31 @@ def _list_trained_hashes(table: HashedTable, is_trained: Mask, spec: FeatureSpec
     return np.unique(hashes[hashes != UNUSED_ROW_HASH])
 
 
-def _match_trained_rows(table: HashedTable, spec: FeatureSpec) -> Mask:
-    is_trained = np.zeros_like(table.labels)
+def _match_trained_rows(table: HashedTable, spec: FeatureSpec) -> tuple[Mask, Mask]:
+    """Return the rows that match a trained fraud row, and those of them that are that row.
+
+    Leaving out chance matches would bias the report, because they are its most unusual fraud rows.
+    """
+    is_match, is_identified = np.zeros((2, len(table.labels)), np.bool_)
     if spec.split and spec.split.trained_row_hashes:
         trained_hashes = np.frombuffer(spec.split.trained_row_hashes, "<u8")
-        is_trained[table.labels] = np.isin(_hash_fraud_rows(table, spec), trained_hashes).any(0)
-    return is_trained
+        matches = np.isin(_hash_fraud_rows(table, spec), trained_hashes)
+        is_match[table.labels], counts = matches.any(axis=0), _count_equal_rows(table, spec)
+        matches[0] &= (counts == 2).sum() <= MAX_PAIRED_SHARE * (counts == 1).sum()
+        is_identified[table.labels] = matches.any(axis=0)
+    return is_match, is_identified
 
 
 def _hash_fraud_rows(table: HashedTable, spec: FeatureSpec) -> Hashes:
     """Return [1 or 2, fraud_row_count]: of the values, if no other row has them, and of the ID."""
-    all_hashes = table.hash_values(spec.column_names)
-    hashes, ordered = all_hashes[table.labels], np.sort(all_hashes)
-    counts = ordered.searchsorted(hashes, "right") - ordered.searchsorted(hashes)
-    hashes[counts > 1] = UNUSED_ROW_HASH
+    hashes = table.hash_values(spec.column_names)[table.labels]
+    hashes[_count_equal_rows(table, spec) > 1] = UNUSED_ROW_HASH
     ids = [table.hash_ids(spec.id_column)[table.labels]] if spec.id_column else []
     return np.stack([hashes, *ids])
+
+
+def _count_equal_rows(table: HashedTable, spec: FeatureSpec) -> NDArray[np.intp]:
+    """Return, for each fraud row, the count of the table's rows that have its values."""
+    hashes = table.hash_values(spec.column_names)
+    ordered, fraud_hashes = np.sort(hashes), hashes[table.labels]
+    return ordered.searchsorted(fraud_hashes, "right") - ordered.searchsorted(fraud_hashes)
