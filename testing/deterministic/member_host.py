@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.member.routes import RouteSelector
+from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import (
     Assignment,
     HelperUpload,
@@ -49,7 +50,9 @@ class Connection:
         self.inbound = Channel(
             member.process, partial(member.routes.handle_message, replica_id, self), delay_seconds
         )
-        self._link = MemberLink(member.name, member.serial, self.inbound.send, self.close)
+        self._link = MemberLink(
+            Identity("member", member.name, member.serial, 0), self.inbound.send, self.close
+        )
         self.outbound = Channel(
             worker, partial(worker.handle_member_message, self._link), delay_seconds
         )

@@ -4,6 +4,8 @@ from typer.testing import CliRunner
 from fedauc.api import Cluster
 from fedauc.cli.main import app
 from fedauc.client.connection import ClusterConnection, UnavailableError
+from fedauc.client.key_changes import fetch_allowlist
+from fedauc.pki.allowlist import Allowlist
 from fedauc.protocol.operator_messages import Revoke
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
@@ -48,5 +50,6 @@ def test_timeout_of_a_revocation_says_that_its_outcome_is_unknown(tmp_path, monk
             pytest.raises(UnavailableError) as caught,
         ):
             client.revoke([1000])
-        wait_until(lambda: 1000 in cluster.get_leader().revoked_serials)
+        expected = Allowlist().add_serials([1000])
+        wait_until(lambda: fetch_allowlist(cluster.directory / "operator") == expected)
     assert "outcome is unknown" in str(caught.value)

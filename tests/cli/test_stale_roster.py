@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import shutil
 from contextlib import closing
 
 import pytest
@@ -10,19 +9,14 @@ import pytest
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
 from fedauc.client.async_cluster import AsyncCluster
-from fedauc.client.connection import CONTROL_LIMITS
-from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.provisioning import (
-    Applicant,
-    enroll_applicants,
     enroll_members,
-    get_output_directory,
 )
 from fedauc.deployment.roster import Roster
-from fedauc.pki.certificates import Credentials
 from fedauc.rounds.records import MembersEnrolled, decode_record
-from fedauc.transport.endpoints import CredentialsRejectedError, connect
+from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -93,33 +87,6 @@ def test_current_roster_corrects_a_log_without_superseded_serials(cluster, publi
     assert {publish_ceiling(cluster, name, rosters[ceiling]) for ceiling in (100, 3000)} == {100}
 
 
-def enroll_identity(cluster, role, name, output_directory=None):
-    """Return a copy of the credentials that a later enrollment does not change."""
-    address = ("127.0.0.1", 1) if role == "worker" else None
-    applicant = Applicant(role, name, output_directory=output_directory, address=address)
-    enroll_applicants(cluster.directory, [applicant])
-    directory = get_output_directory(cluster.directory, applicant)
-    copy_directory = cluster.directory / "copies" / str(Credentials(directory).identity.serial)
-    return Credentials(
-        shutil.copytree(directory, copy_directory, ignore=shutil.ignore_patterns("log"))
-    )
-
-
-def is_refused_as_revoked(cluster, credentials):
-    replica_id = cluster.get_leader().replica_id
-    address = load_operator_config(cluster.directory / "operator").replicas[replica_id]
-
-    async def open_connection():
-        arguments = address.host, address.control_port, credentials, CONTROL_LIMITS, replica_id
-        (await connect(*arguments, lambda connection: None)).abort("the test has ended")
-
-    try:
-        asyncio.run(open_connection())
-    except CredentialsRejectedError as error:
-        return "is revoked" in str(error)
-    return False
-
-
 def list_job_members(cluster):
     cluster.client.cancel_job(cluster.submit_job(rounds=1000).job_id)
     return [member.name for member in cluster.client.get_job_report().members]
@@ -129,37 +96,27 @@ def list_job_members(cluster):
 @pytest.mark.parametrize("change", ["renewal", "new_key", "revocation"])
 def test_stale_roster_revokes_an_unseen_certificate(cluster, tmp_path, role, change):
     name = f"0.{change}"
-    enroll_identity(cluster, role, name)
+    enroll_copy(cluster.directory, role, name)
     stale_roster = read_roster(cluster)
     if change == "revocation":
         revoke_identity(cluster.directory, name, role)
-    later = enroll_identity(cluster, role, name, tmp_path if change == "new_key" else None)
+    later = enroll_copy(cluster.directory, role, name, tmp_path if change == "new_key" else None)
     write_roster(cluster, stale_roster)
     revoke_identity(cluster.directory, name, role)
-    assert is_refused_as_revoked(cluster, later)
-    replacement = enroll_identity(cluster, role, name)
-    assert not is_refused_as_revoked(cluster, replacement)
+    wait_until(lambda: cluster.is_revoked(later))
+    replacement = enroll_copy(cluster.directory, role, name)
+    assert not cluster.is_revoked(replacement)
     assert replacement.get_pem_files().key != later.get_pem_files().key
-
-
-def test_stale_roster_revokes_the_replacement_of_a_stopped_replica(tmp_path):
-    with run_cluster(tmp_path) as cluster:
-        stale_roster = read_roster(cluster)
-        cluster.processes[2].kill()
-        later = enroll_identity(cluster, "replica", "2", tmp_path / "replacement")
-        write_roster(cluster, stale_roster)
-        cluster.run_command("revoke", cluster.directory, "2", "--role=replica").check_returncode()
-        assert is_refused_as_revoked(cluster, later)
 
 
 @pytest.mark.parametrize("publication", ["never", "before_renewal", "after_listing"])
 def test_other_operator_revokes_a_renewed_member(cluster, caplog, publication):
     name = f"renewed_{publication}"
-    operator_directory = enroll_identity(cluster, "operator", "second").directory
-    enroll_identity(cluster, "member", name)
+    operator_directory = enroll_copy(cluster.directory, "operator", "second").directory
+    enroll_copy(cluster.directory, "member", name)
     if publication == "before_renewal":
         assert name in list_job_members(cluster)
-    renewed = enroll_identity(cluster, "member", name)
+    renewed = enroll_copy(cluster.directory, "member", name)
     with Cluster(operator_directory, TIMEOUT_SECONDS) as client:
         serials = client.list_serials("member", name)
         if publication == "after_listing":
@@ -167,24 +124,24 @@ def test_other_operator_revokes_a_renewed_member(cluster, caplog, publication):
         client.revoke(serials)
     caplog.clear()
     assert name not in list_job_members(cluster)
-    assert is_refused_as_revoked(cluster, renewed)
+    assert cluster.is_revoked(renewed)
     assert name in caplog.text
-    enroll_identity(cluster, "member", name)
+    enroll_copy(cluster.directory, "member", name)
     assert name in list_job_members(cluster)
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_revocation_covers_exactly_the_earlier_certificates(cluster, seed):
     name, generator = f"operator_{seed}", random.Random(seed)
-    certificates, revoked_count = [enroll_identity(cluster, "operator", name)], 0
+    certificates, revoked_count = [enroll_copy(cluster.directory, "operator", name)], 0
     rosters = [read_roster(cluster)]
     for _ in range(12):
         if generator.random() < 0.6:
-            certificates.append(enroll_identity(cluster, "operator", name))
+            certificates.append(enroll_copy(cluster.directory, "operator", name))
         else:
             write_roster(cluster, generator.choice(rosters))
             revoke_identity(cluster.directory, name, "operator")
             revoked_count = len(certificates)
         rosters.append(read_roster(cluster))
-        refusals = [is_refused_as_revoked(cluster, item) for item in certificates]
+        refusals = [cluster.is_revoked(item) for item in certificates]
         assert refusals == [index < revoked_count for index in range(len(certificates))]

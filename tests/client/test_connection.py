@@ -10,7 +10,6 @@ from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, HOST, FaultyLink
 from fedauc.client.connection import CONTROL_LIMITS, ClusterConnection, UnavailableError
 from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
-from fedauc.deployment.roster import mark_revoked
 from fedauc.protocol import operator_messages as api
 from fedauc.replication.interface import LogStatus
 from fedauc.timeouts import TIMEOUTS
@@ -24,7 +23,6 @@ class StubCluster:
     leader_id = 1
     is_answering = True
     replicated_bytes = 0
-    revoked_serials = ([], [], [])  # What each replica reports.
     remaining_bytes = 0  # Each status reports one more, and then the held requests are answered.
 
     async def connect(self, directory, timeout_seconds, bytes_per_second=None):
@@ -53,10 +51,7 @@ class StubCluster:
                     self.remaining_bytes -= 1
                 while held_calls and not self.remaining_bytes:
                     answer_call(held_calls.pop())
-                fields = {
-                    "replicated_bytes": self.replicated_bytes,
-                    "revoked_serials": self.revoked_serials[replica_id],
-                }
+                fields = {"replicated_bytes": self.replicated_bytes}
                 outcome, body = "ok", msgspec.structs.asdict(status) | fields
             elif self.remaining_bytes:
                 held_calls.append(data)
@@ -117,44 +112,12 @@ async def test_request_does_not_time_out_while_the_leader_replicates(cluster, tm
     assert results == [1]
 
 
-@pytest.mark.parametrize("source", ["roster", "peers"])
 @run_in_loop
-async def test_revoked_leader_receives_no_request(cluster, tmp_path, source):
+async def test_leader_that_an_earlier_release_revoked_receives_no_request(cluster, tmp_path):
     config = (await cluster.connect(tmp_path, timeout_seconds=1)).config
-    if source == "roster":
-        mark_revoked(config.directory, "replica", "1")
-    else:
-        serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
-        cluster.revoked_serials = [serial], [], [serial]
+    serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
+    (config.directory / "revocations.json").write_text(f"[{serial}]")
     client = close_after_test(ClusterConnection(msgspec.structs.replace(config), 1))
     with pytest.raises(UnavailableError):
         await client.call_leader(CHUNK, int)
     assert cluster.links[1].upstream_bytes < len(CHUNK.data)
-
-
-@run_in_loop
-async def test_one_replica_cannot_revoke_the_leader(cluster, tmp_path):
-    client = await cluster.connect(tmp_path, timeout_seconds=20)
-    serial = load_replica_config(tmp_path / "replicas" / "1").credentials.identity.serial
-    cluster.revoked_serials = [serial], [], []
-    assert await client.call_leader(CHUNK, int) == 1
-
-
-@run_in_loop
-async def test_leaders_revocation_is_stored_if_the_fastest_peer_lacks_it(cluster, tmp_path):
-    client = await cluster.connect(tmp_path, timeout_seconds=20)
-    cluster.revoked_serials = [], [1000], [1000]
-    fetch_status, replying_ids = client.fetch_status, set()
-
-    async def fetch_status_in_order(replica_id):
-        if replica_id == 2:
-            while not replying_ids >= {0, 1}:
-                await asyncio.sleep(0.01)
-            await asyncio.sleep(0.1)
-        status = await fetch_status(replica_id)
-        replying_ids.add(replica_id)
-        return status
-
-    client.fetch_status = fetch_status_in_order
-    await client.call_leader(api.GetAppliedIndex(), int)
-    assert client.config.credentials.revocations.serials == {1000}

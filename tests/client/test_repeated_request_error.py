@@ -11,7 +11,7 @@ from fedauc.protocol import operator_messages as api
 
 
 def test_timeout_during_a_repeated_request_names_the_previous_error():
-    message = "no majority of the replicas wrote revocations.json"
+    message = "entry 7 is being repaired"
     errors = [UnavailableError(message)]
 
     async def call_replica(*arguments):

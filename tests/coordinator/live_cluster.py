@@ -17,12 +17,14 @@ from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.deployment.config import (
     ReplicaAddress,
     load_member_config,
+    load_operator_config,
     load_replica_config,
     save_config,
 )
 from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member.member import Member
 from fedauc.simulation.local_cluster import reserve_port
+from testing.credentials import is_refused_as_revoked
 from tests.support import wait_until
 
 TIMEOUT_SECONDS = 120
@@ -44,6 +46,12 @@ class LiveCluster:
             return next((s for s in statuses if not isinstance(s, str) and s.is_serving), None)
 
         return wait_until(find_leader)
+
+    def is_revoked(self, credentials, replica_id=None):
+        """Return whether a replica, by default the leader, refuses `credentials` as revoked."""
+        replica_id = self.get_leader().replica_id if replica_id is None else replica_id
+        address = load_operator_config(self.directory / "operator").replicas[replica_id]
+        return is_refused_as_revoked(credentials, replica_id, address)
 
     def submit_job(self, request_id=None, **settings):
         spec = JobSpec(holdout=self.holdout, connect_timeout_seconds=0, **settings)

@@ -4,12 +4,18 @@ from pathlib import Path
 import msgspec
 
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
+from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.rounds.records import compute_digest
 from fedauc.rounds.state import ReplicatedState
 
 
 def test_only_an_intact_checkpoint_is_used(tmp_path):
-    path, state = tmp_path / "checkpoint", ReplicatedState(applied_index=7, revoked_serials={3})
+    path, state = (
+        tmp_path / "checkpoint",
+        ReplicatedState(
+            applied_index=7, allowlist=Allowlist().apply_changes([KeyChange("member", "bank", 3)])
+        ),
+    )
     assert load_checkpoint(path) is None
     save_checkpoint(path, state)
     assert load_checkpoint(path) == state

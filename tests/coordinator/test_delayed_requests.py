@@ -23,7 +23,7 @@ class RecordingClient(ClusterConnection):
     """Connected in memory to the leader of a cluster with one finished job."""
 
     def __init__(self):
-        config = SimpleNamespace(replicas=[None], credentials=SimpleNamespace(revocations=None))
+        config = SimpleNamespace(replicas=[None])
         super().__init__(config, timeout_seconds=600)
         self._leader_id, self.copies, self.is_delaying = 0, [], False
         self.system = system = System()
@@ -32,7 +32,7 @@ class RecordingClient(ClusterConnection):
         self.state = system.coordinator.state
         self.first_job = system.coordinator.archive.read_job(self.state.jobs[0])
         arguments = system.coordinator, None, system.log, system.engine, [], None, None
-        self.api = OperatorApi(*arguments, self.advance_state, None)
+        self.api = OperatorApi(*arguments, self.advance_state)
 
     def advance_state(self):
         self.system.run_until_idle()

@@ -6,6 +6,7 @@ import pytest
 from fedauc import __version__
 from fedauc.coordinator import host_pool
 from fedauc.coordinator.host_messages import HostHello
+from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import encode_message
 from fedauc.transport.endpoints import RefusedError
@@ -36,7 +37,7 @@ def run_interval(pool, connection):
 
 
 def run_until_timeout(pool, connection):
-    while not (failure := pool.list_statuses(())[0].failure):
+    while not (failure := pool.list_statuses(Allowlist())[0].failure):
         run_interval(pool, connection)
     return failure
 
@@ -72,4 +73,4 @@ def test_host_of_another_release_is_refused(pool):
     (record,) = pool._records.values()
     record.connection.on_close(str(refusal.value))
     assert record.worker_index is None and not pool._connections
-    assert [status.failure for status in pool.list_statuses(())] == [str(refusal.value)]
+    assert [status.failure for status in pool.list_statuses(Allowlist())] == [str(refusal.value)]

@@ -2,16 +2,15 @@
 
 import asyncio
 from contextlib import suppress
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
+import pytest
 
 from fedauc.client.upload_window import MAX_PENDING_CHUNKS
-from fedauc.coordinator.revocations import RevocationExchange
 from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import RevocationList
 from fedauc.protocol import operator_messages as api
 from tests.coordinator.test_delayed_requests import RecordingClient
 
@@ -41,20 +40,21 @@ def test_status_is_answered_after_six_interrupted_uploads():
     assert asyncio.run(count_responses()) == 1
 
 
-def test_revocation_takes_effect_while_earlier_entries_wait_for_replication(tmp_path):
-    revocations = RevocationList(tmp_path)  # The transport closes the connections of its serials.
-    exchange = RevocationExchange(revocations, SimpleNamespace(handlers={}, peer_ids=[]))
+@pytest.mark.parametrize("author_serial", [1000, 1001])
+def test_revocation_takes_effect_while_earlier_entries_wait_for_replication(author_serial):
+    revocation = KeyChange("operator", "1001", 7)
 
     async def run_requests():
         client = RecordingClient()
-        client.api._refuse_serials, log = exchange.add_operator_serials, client.system.log
-        log.has_majority = False
+        admission, log = client.system.coordinator.admission, client.system.log
+        log.has_majority = False  # Heartbeats confirm reads while the entries wait for a sync.
         for serial, request in [
             (1001, api.PutChunk(b"chunk")),
-            (1001, api.PromoteVersion(1, "attempt", read_index=2**60)),
-            (1000, api.Revoke([1001])),
-            (1001, api.RefuseSerials([1002])),
-            (1001, api.Revoke([1000])),
+            (1001, api.PromoteVersion(1, "earlier", read_index=2**60)),
+            (1001, api.PromoteVersion(2, "waiting", read_index=2**60)),
+            (author_serial, api.Revoke([], [revocation])),
+            (1001, api.PromoteVersion(2, "later", read_index=2**60)),
+            (1001, api.Revoke([1002], [KeyChange("operator", "1000", 8)])),
         ]:
             send_request(client, create_connection(serial), request)
             for _ in range(10):
@@ -62,10 +62,13 @@ def test_revocation_takes_effect_while_earlier_entries_wait_for_replication(tmp_
                 while log.reads:
                     log.reads.pop()()
                 client.advance_state()
-        assert (revocations.serials, client.state.revoked_serials) == ({1001}, set())
+        assert admission.get_allowlist().list_revocations() == [revocation]
+        assert client.state.allowlist.list_revocations() == []
         log.has_majority = True
         client.advance_state()
         await client.deliver_copies([])
-        assert revocations.serials == client.state.revoked_serials == {1001}
+        assert client.state.allowlist.list_revocations() == [revocation]
+        assert not client.state.allowlist.revoked_serials
+        assert [item.attempt_id for item in client.state.manual_promotions] == ["earlier"]
 
     asyncio.run(run_requests())

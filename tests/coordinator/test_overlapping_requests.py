@@ -7,7 +7,7 @@ import pytest
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
 from fedauc.rounds.records import JobAborted, VersionPromoted
-from fedauc.transport.endpoints import CertificateRevokedError
+from fedauc.transport.endpoints import CredentialsRejectedError
 from tests.coordinator.test_delayed_requests import RecordingClient
 
 REQUESTS = {VersionPromoted: api.PromoteVersion(1, "attempt"), JobAborted: api.CancelJob(2)}
@@ -55,7 +55,7 @@ def test_revocation_of_the_operator_does_not_refuse_a_committed_promotion():
 
         async def _get_connection(self, replica_id):
             if self.state.manual_promotions:
-                raise CertificateRevokedError("the certificate is revoked", 1000)
+                raise CredentialsRejectedError("the certificate is revoked")
             return await super()._get_connection(replica_id)
 
     client = RevokedClient()

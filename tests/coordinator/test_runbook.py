@@ -146,6 +146,7 @@ def test_restore_of_a_backup_continues_from_its_version(runbook, tmp_path):
     assert [summary.digest for summary in runbook.client.list_versions(1)] == kept_digests
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command revokes a replica")
 def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runbook):
     runbook.run_job()
     runbook.kill_replica(2)

@@ -9,12 +9,11 @@ import psutil
 import pytest
 
 from fedauc.deployment.config import (
-    ReplicaAddress,
-    load_replica_config,
     load_worker_host_config,
     save_config,
 )
 from fedauc.simulation.local_cluster import reserve_port
+from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
@@ -121,20 +120,24 @@ def test_host_without_its_replica_answers_nobody(tmp_path, stack):
     assert host.process.poll() is None
 
 
-def test_host_leaves_a_revoked_replica_that_reaches_no_peer(tmp_path):
+def test_new_key_of_a_followers_host_replaces_the_connected_one(cluster, stack, tmp_path):
+    replica_id = (cluster.get_leader().replica_id + 1) % 3
+    host = Host(cluster, stack, f"{replica_id}.d")
+    host.wait_for_log("serving replica")
+    replacement = enroll_copy(cluster.directory, "worker", host.name, tmp_path)
+    assert not cluster.is_revoked(replacement, replica_id)
+    host.wait_for_log("another key has replaced its key")
+    wait_until(lambda: not host.is_listening())
+
+
+def test_replica_accepts_no_host_before_it_has_applied_its_log(tmp_path):
     with run_cluster(tmp_path) as cluster, ExitStack() as stack:
-        cluster.processes[2].kill()
-        cluster.processes[2].wait()
-        config = load_replica_config(cluster.directory / "replicas" / "2")
-        peer_addresses = config.replicas[:2]
-        config.replicas = [
-            ReplicaAddress("127.0.0.1", *(reserve_port(stack) for _ in range(3))) for _ in range(3)
-        ]
-        save_config(config)
-        command = [sys.executable, "-m", "fedauc", "coordinator", config.directory]
-        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-        host = Host(cluster, stack, "2.a", replicas=[*peer_addresses, config.replicas[2]])
+        for process in cluster.processes:
+            process.kill()
+            process.wait()
+        command = [sys.executable, "-m", "fedauc", "coordinator"]
+        host = Host(cluster, stack, "0.a")
+        for directory in sorted((cluster.directory / "replicas").iterdir()):
+            stack.callback(stack.enter_context(subprocess.Popen([*command, directory])).kill)
+            host.wait_for_log("has not yet applied its log")
         host.wait_for_log("serving replica")
-        cluster.run_command("revoke", cluster.directory, "2", "--role=replica").check_returncode()
-        host.wait_for_log("the certificate of replica '2' is revoked")
-        wait_until(lambda: not host.is_listening())

@@ -1,9 +1,9 @@
 import pytest
 
-from fedauc.cli import enroll
+from fedauc.client import key_changes
 
 
 @pytest.fixture(autouse=True)
 def disable_revocation_fetch(monkeypatch):
     """Calls of `enroll_identity` must not dial the example addresses. Subprocesses still fetch."""
-    monkeypatch.setattr(enroll, "fetch_revocations", lambda _: None)
+    monkeypatch.setattr(key_changes, "fetch_allowlist", lambda _: None)

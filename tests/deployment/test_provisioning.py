@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.init import init_deployment
+from fedauc.cli.revoke import revoke_identity
 from fedauc.deployment.arguments import parse_replica_address, read_roster_file
 from fedauc.deployment.config import (
     ConfigError,
@@ -21,13 +22,10 @@ from fedauc.deployment.provisioning import (
     create_deployment,
     enroll_applicants,
     enroll_members,
-    get_output_directory,
 )
 from fedauc.deployment.roster import RosterError, load_roster, mark_revoked
 from fedauc.errors import FedaucError
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.cutoffs import list_cutoff_serials
-from fedauc.pki.revocation_list import RevocationList
 
 HEADER = "name,max_fraud_rows,max_legitimate_rows\n"
 
@@ -61,29 +59,6 @@ def test_each_directory_works_after_it_is_moved(deployment, tmp_path):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_replica_directory_revokes_exactly_the_other_keys_of_its_id(deployment, tmp_path, seed):
-    generator = random.Random(seed)
-    shutil.rmtree(deployment / "replicas")
-    for step in range(12):
-        name, output_directory = generator.choice("012"), tmp_path / str(step)
-        applicant = Applicant(
-            "replica", name, output_directory=generator.choice([None, output_directory])
-        )
-        enroll_applicants(deployment, [applicant])
-        *earlier, newest = load_roster(deployment / "operator").list_certificates("replica", name)
-        expected = {c.identity.serial for c in earlier if c.public_key != newest.public_key}
-        if expected:
-            first = next(c for c in (*earlier, newest) if c.public_key == newest.public_key)
-            expected.update(list_cutoff_serials("replica", name, first.identity.issue_time_ms - 1))
-        serials = RevocationList(get_output_directory(deployment, applicant)).serials
-        assert serials == expected
-        assert not newest.identity.is_revoked(serials)
-    # A directory that never starts has no effect.
-    assert not load_operator_config(deployment / "operator").credentials.revocations.serials
-    assert not load_roster(deployment / "operator").list_revoked_serials()
-
-
-@pytest.mark.parametrize("seed", range(3))
 def test_reused_replica_output_gets_a_new_key_and_keeps_its_settings(deployment, tmp_path, seed):
     generator, identities = random.Random(seed), {name: [] for name in "012"}
     for name in generator.choices("012", k=10):
@@ -92,9 +67,7 @@ def test_reused_replica_output_gets_a_new_key_and_keeps_its_settings(deployment,
             enroll_applicants(deployment, [Applicant("replica", name, output_directory=directory)])
         config = load_replica_config(directory)
         assert config.credentials.get_client_context()
-        assert all(
-            item.is_revoked(config.credentials.revocations.serials) for item in identities[name]
-        )
+        assert config.credentials.identity.key_token not in [i.key_token for i in identities[name]]
         assert not config.credentials.is_revoked()
         assert config.allowed_modules == ["models:create"] * len(identities[name])
         identities[name].append(config.credentials.identity)
@@ -144,9 +117,8 @@ def test_key_of_a_signing_request_stays_with_the_member(deployment, tmp_path):
         assert Credentials(bank).get_client_context()
         serials.add(Credentials(bank).identity.serial)
     assert len(serials) == 2
-    revoked_serials = set(mark_revoked(deployment / "operator", "member", "bank"))
-    assert {serial for serial in revoked_serials if serial > 0} == serials
-    assert Credentials(bank).identity.is_revoked(revoked_serials - serials)
+    assert set(mark_revoked(deployment / "operator", "member", "bank")) == serials
+    assert load_roster(deployment / "operator").allowlist.is_revoked(Credentials(bank).identity)
     with pytest.raises(ProvisioningError, match="key is revoked"):
         enroll_identity(deployment, "bank", request=bank / "request.pem")
 
@@ -170,7 +142,7 @@ def test_revoked_member_leaves_the_roster_and_returns_with_a_new_key(deployment)
     enroll_identity(deployment, "bank")
     assert (deployment / "members/bank/key.pem").read_bytes() != key
     with pytest.raises(RosterError, match="no operator named 'bank'"):
-        mark_revoked(deployment / "operator", "operator", "bank")
+        revoke_identity(deployment, "bank", "operator")
 
 
 def test_replacement_replica_has_no_bootstrapped_log(deployment, tmp_path):

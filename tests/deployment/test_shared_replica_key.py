@@ -12,7 +12,7 @@ from fedauc.deployment.provisioning import (
 )
 from fedauc.pki.authority import generate_key
 from fedauc.pki.certificates import read_certificate
-from tests.deployment.test_outdated_roster import enroll_replica
+from testing.credentials import enroll_copy
 
 
 def test_renewal_does_not_certify_the_key_of_an_interrupted_enrollment(tmp_path):
@@ -39,6 +39,6 @@ def test_renewal_refuses_a_key_until_the_other_replica_has_its_own(tmp_path):
     with pytest.raises(ProvisioningError, match="later certified for replica 2"):
         enroll_applicants(tmp_path, [Applicant("replica", "1")])
     enroll_applicants(tmp_path, [Applicant("replica", "2")])
-    enroll_replica(tmp_path, "2", tmp_path / "replacement")
+    enroll_copy(tmp_path, "replica", "2", tmp_path / "replacement")
     enroll_applicants(tmp_path, [Applicant("replica", "1")])
     assert read_certificate(tmp_path / "replicas/1/certificate.pem").public_key() == public_key

@@ -23,7 +23,10 @@ def test_large_job_loses_members_and_time_without_flow_control(monkeypatch):
 
 
 def test_job_on_a_slow_link_keeps_its_leader_only_with_flow_control(monkeypatch):
-    assert run_overload_job(2, 2, round_count=1).election_count == 0
-    monkeypatch.setattr(LinkRate, "get_rate", lambda rate: 1e12)
-    with pytest.raises(ElectionError):
-        run_overload_job(2, 2, round_count=1, raises_on_election=True)
+    """Which seeds have an election without flow control depends on every message's size."""
+    with monkeypatch.context() as patch, pytest.raises(ElectionError):
+        patch.setattr(LinkRate, "get_rate", lambda rate: 1e12)
+        for seed in range(2, 100, 2):
+            run_overload_job(seed, 2, round_count=1, raises_on_election=True)
+    for controlled_seed in {2, seed}:
+        assert run_overload_job(controlled_seed, 2, round_count=1).election_count == 0

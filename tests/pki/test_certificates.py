@@ -42,9 +42,17 @@ def test_unsafe_name_is_refused(name):
         AUTHORITY.issue_certificate("member", name, generate_key().public_key())
 
 
-def test_key_that_others_can_read_is_refused(tmp_path):
+@pytest.mark.parametrize("mode", [0o400, 0o440, 0o640])
+def test_key_that_only_its_owner_and_group_can_read_is_accepted(tmp_path, mode):
     credentials = issue_credentials(tmp_path, AUTHORITY, "member", "a")
-    (tmp_path / "key.pem").chmod(0o640)
+    (tmp_path / "key.pem").chmod(mode)
+    assert credentials.identity.name == "a"
+
+
+@pytest.mark.parametrize("mode", [0o604, 0o602, 0o444, 0o660])
+def test_key_that_others_can_read_or_write_is_refused(tmp_path, mode):
+    credentials = issue_credentials(tmp_path, AUTHORITY, "member", "a")
+    (tmp_path / "key.pem").chmod(mode)
     with pytest.raises(CertificateError, match="chmod 600"):
         credentials.get_client_context()
 

@@ -13,7 +13,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.member.session import MemberSession
-from fedauc.pki.identity import Enrollment
+from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.member_messages import HelperKey, HelperUpload, Reply, Update
 from fedauc.protocol.operator_messages import SubmitJob
@@ -97,8 +97,7 @@ class ManualMember:
         self.disconnect()
         self.ingest = self.system.ingests[self.index % 2 if worker_index is None else worker_index]
         self.link = link = MemberLink(
-            self.name,
-            self.index + 1,
+            Identity("member", self.name, self.index + 1, 0),
             lambda message: self.system.queue.append(lambda: self.receive_message(link, message)),
             lambda reason: setattr(self, "close_reason", reason),
         )
@@ -115,7 +114,9 @@ class ManualMember:
         def send(message):
             self.system.call_soon(self.session.handle_message, 1, message)
 
-        self.helper_link = MemberLink(self.name, self.index + 1, send, pytest.fail)
+        self.helper_link = MemberLink(
+            Identity("member", self.name, self.index + 1, 0), send, pytest.fail
+        )
         self.system.peers[1].ingests[0].add_link(self.helper_link)
         self.system.run_until_idle()
 

@@ -73,7 +73,7 @@ def test_workers_get_the_roster_of_a_checkpoint_that_is_restored_after_their_sta
     with monkeypatch.context() as patch:
         patch.setattr(system, "run_until_idle", lambda: None)
         system.restart(copy.deepcopy(system.coordinator.state))
-    system.coordinator.set_revoked_serials(frozenset())
+    system.coordinator._workers.send_roster(system.coordinator.admission.get_allowlist())
     for member in system.members:
         member.connect()
     system.send_updates()

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import HelperUpload, Reply, Subscribe, Update
 from fedauc.rounds.member_link import MemberLink
 from fedauc.rounds.worker_messages import SetRoster
@@ -18,7 +19,9 @@ def test_deposed_leader_does_not_answer_an_accepted_update_with_malformed():
     member.connect_helper()
     system.start_job(rounds=3)
     model = member.session.model
-    old_link = MemberLink(member.name, member.index + 1, old_messages.append, pytest.fail)
+    old_link = MemberLink(
+        Identity("member", member.name, member.index + 1, 0), old_messages.append, pytest.fail
+    )
     old_ingest.add_link(old_link)
     old_ingest.handle_member_message(old_link, Subscribe(model.position))
 

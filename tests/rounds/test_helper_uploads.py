@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedauc.masking.plan import MIN_GROUP_ROWS, SumPlan
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
+from fedauc.pki.identity import Identity
 from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
 from fedauc.rounds.role_messages import ScreenGroups
 from fedauc.rounds.worker_messages import SetRoster
@@ -38,7 +39,10 @@ def list_routes(system):
 
 
 def upload_to_second_worker(system, name, upload):
-    ingest, link = system.peers[1].ingests[1], MemberLink(name, 99, [].append, pytest.fail)
+    ingest, link = (
+        system.peers[1].ingests[1],
+        MemberLink(Identity("member", name, 99, 0), [].append, pytest.fail),
+    )
     ingest.add_link(link)
     ingest.handle_member_message(link, upload)
 

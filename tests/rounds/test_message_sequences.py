@@ -6,6 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from fedauc.pki.identity import Identity
 from fedauc.protocol import member_messages as messages
 from fedauc.protocol.data_report import DataReport
 from fedauc.rounds.ingest import MemberLink, ProtocolError
@@ -71,7 +72,11 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
                 (system.peers[1].ingests, [upload]),
             ):
                 ingest = random.choice(ingests)
-                ingest.add_link(link := MemberLink(hostile_member.name, 1, [].append, [].append))
+                ingest.add_link(
+                    link := MemberLink(
+                        Identity("member", hostile_member.name, 1, 0), [].append, [].append
+                    )
+                )
                 with suppress(ProtocolError):
                     for message in sequence:
                         ingest.handle_member_message(link, message)

@@ -1,8 +1,10 @@
 import pytest
 
+from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.member_messages import Decline
-from fedauc.rounds.records import CertificatesRevoked, MembersEnrolled, VersionCommitted
+from fedauc.rounds.admission import Admission
+from fedauc.rounds.records import CertificatesRevoked, KeyChanged, MembersEnrolled, VersionCommitted
 from fedauc.rounds.worker_messages import Presence
 from tests.rounds.harness import System
 
@@ -15,7 +17,10 @@ def system():
 
 
 @pytest.mark.parametrize("step_count", range(8))
-def test_no_version_after_a_revocation_holds_the_members_update(system, step_count):
+@pytest.mark.parametrize(
+    "record", [CertificatesRevoked([1]), KeyChanged([KeyChange("member", "bank_0", 7)])]
+)
+def test_no_version_after_a_revocation_holds_the_members_update(system, step_count, record):
     for member in system.members:
         member.send_update()
     for _ in range(step_count):  # Each step advances the round by about one phase.
@@ -24,11 +29,11 @@ def test_no_version_after_a_revocation_holds_the_members_update(system, step_cou
         while system.queue:
             system.queue.popleft()()
         system.coordinator.advance_state()
-    system.coordinator.propose_record(CertificatesRevoked([1]))
+    system.coordinator.propose_record(record)
     system.run_until_idle()
     system.send_updates([item.index for item in system.members[1:] if item.session.get_task()])
-    records = system.list_records(CertificatesRevoked | VersionCommitted)
-    versions = records[records.index(CertificatesRevoked([1])) + 1 :]
+    records = system.list_records(type(record) | VersionCommitted)
+    versions = records[records.index(record) + 1 :]
     assert versions
     for version in versions:
         assert sorted(update.member_index for update in version.updates) == [1, 2, 3, 4, 5]
@@ -36,7 +41,8 @@ def test_no_version_after_a_revocation_holds_the_members_update(system, step_cou
 
 def test_leader_refuses_at_once_and_commits_once_a_revocation_that_its_log_lacks(system):
     system.log.has_majority = False
-    system.coordinator.set_revoked_serials(frozenset([1]))
+    state = system.coordinator.state
+    system.coordinator.admission = Admission(state, state.allowlist, frozenset([1]))
     system.run_until_idle()
     assert "revoked" in system.members[0].close_reason
     system.log.has_majority = True

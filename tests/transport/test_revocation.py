@@ -3,7 +3,6 @@ import pytest
 from fedauc.pki.authority import CertificateError
 from fedauc.pki.certificates import Credentials
 from fedauc.transport.endpoints import TransportError
-from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
 
 SIDES = [("member", "replica"), ("replica", "member")]
@@ -22,17 +21,6 @@ async def test_each_side_refuses_a_stored_revocation(network, side, peer):
     with pytest.raises(TransportError, match=f"certificate of {peer} .* is revoked"):
         await network.connect()
     assert network.dialed.connections == []
-
-
-@pytest.mark.parametrize(("side", "peer"), SIDES)
-@run_in_loop
-async def test_each_side_closes_an_open_connection_at_a_revocation(network, side, peer):
-    await network.serve()
-    await network.connect()
-    revocations = getattr(network, side).revocations
-    revocations.add_serials([getattr(network, peer).identity.serial])
-    await wait_until_async(lambda: network.dialed.reasons and not revocations.listeners)
-    assert "is revoked" in network.dialed.reasons[0]
 
 
 def test_masking_key_of_a_revoked_replica_is_refused(network):

@@ -2,15 +2,17 @@
 
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
 
-if TYPE_CHECKING:
-    from fedauc.pki.revocation_list import FetchedRevocations
+OFFLINE_NOTE = (
+    "no leader answered, so this uses the revocations in roster.json; if the cluster refuses a "
+    "certificate as revoked, enroll its name again while the cluster is reachable"
+)
 
 
 def enroll_identity(
@@ -52,6 +54,7 @@ def enroll_identity(
 ) -> None:
     """Issue a certificate, or renew it if the name is already enrolled. Works offline."""
     from fedauc.deployment import provisioning
+    from fedauc.deployment.applicants import Applicant, get_output_directory
     from fedauc.deployment.arguments import (
         combine_ceilings,
         parse_worker_host_address,
@@ -69,25 +72,29 @@ def enroll_identity(
     if address is not None and role != "worker":
         raise FedaucError("--address requires --role worker")
 
-    def enroll_applicants(applicants: list[provisioning.Applicant]) -> None:
-        fetched = None
+    def enroll_applicants(applicants: list[Applicant]) -> None:
+        allowlist = None
         if provisioning.has_earlier_enrollment(directory, applicants):
-            fetched = fetch_revocations(directory / "operator")
+            from fedauc.client import key_changes
+
+            allowlist = key_changes.fetch_allowlist(directory / "operator")
+            if allowlist is None and role != "replica":
+                print(OFFLINE_NOTE)
         rekeyed_applicants = provisioning.enroll_applicants(
-            directory, applicants, timedelta(days=days), fetched=fetched
+            directory, applicants, timedelta(days=days), allowlist
         )
         for item in rekeyed_applicants:
             print(
-                f"{provisioning.get_output_directory(directory, item)}: the key of {item.role} "
+                f"{get_output_directory(directory, item)}: the key of {item.role} "
                 f"{item.name} was revoked, so it has a new key; install key.pem too"
             )
 
     if name is not None:
         endpoint = None if address is None else parse_worker_host_address(address)
         public_key = verify_signing_request(request.read_bytes()) if request else None
-        applicant = provisioning.Applicant(role, name, ceilings, public_key, output, endpoint)
+        applicant = Applicant(role, name, ceilings, public_key, output, endpoint)
         enroll_applicants([applicant])
-        output_directory = provisioning.get_output_directory(directory, applicant)
+        output_directory = get_output_directory(directory, applicant)
         print(f"{output_directory}: {role} {name}, valid for {days} days")
     elif roster is not None:
         applicants = read_roster_file(roster)
@@ -95,10 +102,3 @@ def enroll_identity(
         print(f"{directory / 'members'}: {len(applicants)} members, valid for {days} days")
     else:
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
-
-
-def fetch_revocations(operator_directory: Path) -> "FetchedRevocations":
-    from fedauc.client.revocations import fetch_cluster_revocations
-    from fedauc.deployment.provisioning import load_authority_config
-
-    return fetch_cluster_revocations(load_authority_config(operator_directory))

@@ -101,6 +101,7 @@ def list_jobs(operator: OperatorDirectory, is_json_output: JsonOutput = False) -
     """List all jobs."""
     with open_cluster(operator) as cluster:
         jobs = cluster.list_jobs()
+        cluster.store_revocations()
     if is_json_output:
         print_json(jobs)
         return

@@ -6,14 +6,13 @@ import logging
 import sys
 import uuid
 from collections.abc import AsyncIterator
-from contextlib import closing, suppress
 from numbers import Integral
 from pathlib import Path
-from types import NoneType
 from typing import TYPE_CHECKING
 
 import msgspec
 
+from fedauc.client import key_changes
 from fedauc.client.connection import (
     ClusterConnection,
     RequestError,
@@ -21,18 +20,15 @@ from fedauc.client.connection import (
     is_outcome_unknown,
 )
 from fedauc.client.model_file import TrainedModel
-from fedauc.client.revocations import RevokedReplicaConnection
 from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
-from fedauc.errors import FedaucError
-from fedauc.pki.cutoffs import list_covering_serials, read_clock_ms, select_range_serials
-from fedauc.pki.identity import Role
+from fedauc.pki.allowlist import Allowlist, create_revocation
+from fedauc.pki.identity import Role, validate_name
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.stored_model import StoredModel, create_member_spec
-from fedauc.timeouts import TIMEOUTS
 
 if TYPE_CHECKING:
     from fedauc.client.job_check import JobCheck
@@ -49,7 +45,6 @@ class AsyncCluster:
         """`timeout_seconds` bounds how long one request waits for a leader."""
         self._connection = ClusterConnection(load_operator_config(Path(directory)), timeout_seconds)
         self._upload_window = UploadWindow()
-        self._timeout_seconds = timeout_seconds
 
     def close(self) -> None:
         self._connection.close()
@@ -59,19 +54,19 @@ class AsyncCluster:
         return await self._connection.fetch_statuses()
 
     async def publish_roster(self) -> None:
-        # The cluster lacks a revocation that was not confirmed, or that a restore discarded.
-        if serials := load_roster(self._connection.config.directory).list_revoked_serials():
-            await self._call_leader(api.Revoke(serials), NoneType)
+        directory = self._connection.config.directory
+        if (request := key_changes.create_roster_request(directory)) != api.Revoke():
+            await self._call_leader(request, Allowlist)
         # Another command may enroll and publish a newer roster while this one waits for a leader.
-        revoked_names = await self._connection.call_conditionally(
-            lambda: _validate_request(self._create_enroll_request()), list[str]
+        result = await self._connection.call_conditionally(
+            lambda: _validate_request(self._create_enroll_request()), api.EnrollmentResult
         )
-        if revoked_names:
-            await self.get_replica_statuses()  # Stores the revocations, which `enroll` needs.
+        await key_changes.store_allowlist(directory, result.allowlist)
+        if result.revoked_names:
             logger.warning(
                 "roster.json lists revoked members: %s; run `fedauc enroll` to admit each with a "
                 "new key, or `fedauc revoke` to remove it",
-                ", ".join(revoked_names),
+                ", ".join(result.revoked_names),
             )
 
     def _create_enroll_request(self) -> api.Enroll:
@@ -82,49 +77,22 @@ class AsyncCluster:
         return api.Enroll(self._connection.config.read_roster(), superseded_serials)
 
     async def revoke(self, serials: list[int]) -> None:
-        """Return once the log, a majority's files and each responding replica have `serials`."""
-        config = self._connection.config
-        identity = config.credentials.identity
-        own_serials = list_covering_serials(identity.role, identity.name, identity.issue_time_ms)
-        request = api.RefuseSerials(sorted(set(serials) - {identity.serial, *own_serials}))
+        request = key_changes.create_revoke_request(list(serials))
+        _validate_request(request)
+        await key_changes.send_revocations(self._connection, request)
 
-        async def notify_replica(replica_id: int, request: api.RefuseSerials) -> None:
-            with suppress(FedaucError, TimeoutError, OverflowError):  # `Revoke` reports the error.
-                call = self._connection.call_replica(replica_id, request, NoneType)
-                await asyncio.wait_for(call, TIMEOUTS.status_seconds)
-                responding_ids.add(replica_id)
-
-        responding_ids: set[int] = set()
-        try:
-            if len(config.replicas) == 1 and select_range_serials("replica", "0", serials):
-                # No peer can deliver `serials`, and an earlier attempt may have stored them here.
-                connection = RevokedReplicaConnection(config, self._timeout_seconds, serials)
-                with closing(connection):
-                    await connection.call_leader(_validate_request(api.Revoke(serials)), NoneType)
-            else:
-                replica_ids = range(len(config.replicas))
-                await asyncio.gather(*(notify_replica(id_, request) for id_ in replica_ids))
-                await self._call_leader(api.Revoke(serials), NoneType)
-        except FedaucError as error:
-            if is_outcome_unknown(error):
-                message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
-                error.args = (message,)
-            raise
-        config.credentials.revocations.add_serials(serials)
-        request = api.RefuseSerials([])  # A majority has `serials` now.
-        await asyncio.gather(*(notify_replica(id_, request) for id_ in responding_ids))
+    async def store_revocations(self) -> None:
+        keys = await self._call_leader(api.GetKeys(), api.Keys)
+        await key_changes.store_allowlist(self._connection.config.directory, keys.allowlist)
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
-        """Return serials with which `revoke` covers every certificate issued to the name so far."""
-        time_ms, config = read_clock_ms(), self._connection.config
-        if role == "replica" and name in map(str, range(len(config.replicas))):
-            # Its issue time can be ahead of this clock. An open connection may predate a renewal.
-            connection = ClusterConnection(config, self._timeout_seconds)
-            with closing(connection), suppress(FedaucError, TimeoutError):
-                call = connection.fetch_identity(int(name))
-                identity = await asyncio.wait_for(call, TIMEOUTS.status_seconds)
-                time_ms = max(time_ms, identity.issue_time_ms)
-        return await self._call_leader(api.ListSerials(role, name, time_ms), list[int])
+        if role not in ("member", "operator", "worker"):
+            raise RequestError(
+                f"role must be 'member', 'operator' or 'worker', got {role!r}; "
+                "`fedauc revoke --role replica` removes a replica"
+            )
+        validate_name(name)
+        return [key_changes.encode_revocation(create_revocation(role, name))]
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
         """Start a job, or return the running or finished job with this `request_id`.

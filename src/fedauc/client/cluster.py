@@ -70,8 +70,12 @@ class Cluster:
         return self._run_coroutine(self._cluster.get_replica_statuses())
 
     def revoke(self, serials: list[int]) -> None:
-        """Return once `serials` are revoked in the log, and at every replica that responds."""
+        """Return once the log has revoked `serials`: of certificates, or from `list_serials`."""
         self._run_coroutine(self._cluster.revoke(serials))
+
+    def store_revocations(self) -> None:
+        """Copy the log's revocations to the directory's `roster.json`, if it has one."""
+        self._run_coroutine(self._cluster.store_revocations())
 
     def list_serials(self, role: Role, name: str) -> list[int]:
         """Return serials with which `revoke` covers every certificate issued to the name so far."""

@@ -1,13 +1,11 @@
 """Sends an operator's requests to whichever replica leads, and repeats them across failover.
 
 A request goes only to a replica that says that it leads, so a large one crosses the link once.
-The others get status probes, which concurrent requests share, and which tell whether the leader's
-certificate is revoked.
+The others get status probes, which concurrent requests share.
 """
 
 import asyncio
 import itertools
-import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -17,8 +15,6 @@ import msgspec
 
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
-from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.member_messages import (
     PROTOCOL_VERSION,
@@ -46,7 +42,6 @@ PROBES_PER_TIMEOUT = 6
 MAX_QUERY_EXTENSION_SECONDS = 60.0  # Bounds the wait for a replica that sends no complete response.
 REVOKED_OPERATOR_MESSAGE = "this operator certificate is revoked"
 
-logger = logging.getLogger(__name__)
 
 _decode_response = msgspec.msgpack.Decoder(api.Response).decode
 
@@ -81,9 +76,7 @@ class ClusterConnection:
         self.config = config
         self._timeout_seconds = timeout_seconds
         self._leader_id: int | None = None
-        self._leader_connection: Connection | None = None  # Has passed `_verify_leader`.
-        self._leader_serials: frozenset[int] = frozenset()  # Its list at that time.
-        self._reports = RevocationReports(config.credentials.revocations, len(config.replicas))
+        self._leader_connection: Connection | None = None  # Its replica said that it leads.
         self._call_ids = itertools.count(1)
         self._connections: dict[int, Connection] = {}
         self._connect_locks = [asyncio.Lock() for _ in config.replicas]
@@ -95,14 +88,6 @@ class ClusterConnection:
         """A TLS shutdown would outlive the caller's event loop, which would leak the sockets."""
         for connection in list(self._connections.values()):
             connection.abort("the client is done")
-        if serials := self._leader_serials - self.config.credentials.revocations.serials:
-            logger.warning(
-                "%d revoked serial(s) of the leader are not stored in %s, because no majority of "
-                "the replicas reported them; `enroll` and a restore need them, so run "
-                "`fedauc status` when a majority is reachable",
-                len(serials),
-                self.config.directory,
-            )
 
     async def call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         """Renew the `read_index` of a `ConditionalRequest` until it is not stale."""
@@ -223,13 +208,7 @@ class ClusterConnection:
         raise _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
 
     async def fetch_status(self, replica_id: int) -> api.ReplicaStatus:
-        """Also store each revocation that a majority has now reported."""
-        identity = await self.fetch_identity(replica_id)
-        status = await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
-        self._reports.add_report(replica_id, status.revoked_serials)
-        if status.is_serving and identity.is_revoked(self.config.credentials.revocations.serials):
-            raise UnavailableError("its certificate is revoked")
-        return status
+        return await self.call_replica(replica_id, api.GetStatus(), api.ReplicaStatus)
 
     async def fetch_statuses(self) -> list[api.ReplicaStatus | str]:
         """The next request reuses a slow transfer, whose repetition could exceed its timeout."""
@@ -281,9 +260,6 @@ class ClusterConnection:
             await asyncio.gather(*tasks, return_exceptions=True)
         return results
 
-    async def fetch_identity(self, replica_id: int) -> Identity:
-        return (await self._get_connection(replica_id)).identity
-
     def _get_deadline(self, start_time: float) -> float:
         if self._leader_id in self._connections:
             start_time = max(start_time, self._connections[self._leader_id].congestion_time)
@@ -302,48 +278,13 @@ class ClusterConnection:
         status = await self._probe_replica(replica_id)
         if not status.is_serving:
             raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
-        if not self._is_verified(replica_id):
-            await self._verify_leader(replica_id, frozenset(status.revoked_serials))
-        self._leader_id = replica_id
+        self._leader_id, self._leader_connection = replica_id, self._connections.get(replica_id)
 
     def _is_verified(self, replica_id: int) -> bool:
         connection = self._leader_connection
         return bool(
             connection and connection.is_open and connection.identity.name == str(replica_id)
         )
-
-    async def _verify_leader(self, leader_id: int, leader_serials: frozenset[int]) -> None:
-        """Raise `UnavailableError` if a peer reports it as revoked, and no majority disagrees.
-
-        It also waits for a majority's reports of `leader_serials`, which a fast peer may lack.
-        """
-        revocations = self.config.credentials.revocations
-        connection = self._connections[leader_id]
-        peer_ids = [id_ for id_ in range(len(self.config.replicas)) if id_ != leader_id]
-
-        async def fetch_verdict(peer_id: int) -> bool | None:
-            with suppress(FedaucError):
-                status = await self._probe_replica(peer_id)
-                return not connection.identity.is_revoked(status.revoked_serials)
-            return None
-
-        def has_majority() -> bool:
-            return 2 * verdicts.count(True) >= len(peer_ids)
-
-        verdicts: list[bool | None] = []
-        probes = {asyncio.create_task(fetch_verdict(peer_id)) for peer_id in peer_ids}
-        try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(TIMEOUTS.status_seconds):
-                    while probes and not (has_majority() and leader_serials <= revocations.serials):
-                        done, probes = await asyncio.wait(probes, return_when="FIRST_COMPLETED")
-                        verdicts += [probe.result() for probe in done]
-        finally:
-            for probe in probes:
-                probe.cancel()
-        if False in verdicts and not has_majority():
-            raise UnavailableError("another replica reports that its certificate is revoked")
-        self._leader_connection, self._leader_serials = connection, leader_serials
 
     async def _get_connection(self, replica_id: int) -> Connection:
         def accept_connection(connection: Connection) -> None:

@@ -11,13 +11,14 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 from fedauc import __version__
 from fedauc.coordinator.host_messages import decode_host_hello, decode_host_report
 from fedauc.coordinator.message_batcher import MessageBatcher
+from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Identity, parse_replica_id
 from fedauc.protocol.member_messages import WorkerHost, encode_message
 from fedauc.protocol.operator_messages import WorkerHostStatus
@@ -93,7 +94,7 @@ class HostPool:
             for index in indexes:
                 self._connections[index].send(data)
 
-    def list_statuses(self, revoked_serials: Container[int]) -> list[WorkerHostStatus]:
+    def list_statuses(self, allowlist: Allowlist) -> list[WorkerHostStatus]:
         """Describe each host that has sent this process a `HostHello`, unless it is revoked."""
         return [
             WorkerHostStatus(
@@ -104,7 +105,7 @@ class HostPool:
                 record.failure,
             )
             for name, record in sorted(self._records.items())
-            if (host := record.description) and not record.identity.is_revoked(revoked_serials)
+            if (host := record.description) and not allowlist.describe_refusal(record.identity)
         ]
 
     async def run(self) -> None:

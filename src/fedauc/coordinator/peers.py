@@ -19,7 +19,6 @@ from fedauc.coordinator.peer_protocol import (
     confirm_protocol,
 )
 from fedauc.deployment.config import ReplicaConfig
-from fedauc.pki.revocation_list import RevocationReports
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Accept, Connection, Limits, RefusedError, maintain_connection
 from fedauc.transport.link import Link
@@ -34,11 +33,8 @@ class Topic(enum.IntEnum):
     HEALTH = 1
     ROLES = 2
     STATUS = 3
-    REVOCATIONS = 4
-    REVOCATION_QUERY = 5
-    REVOCATION_REPLY = 6
+    HOST_KEY = 4  # The `Identity` of a worker host of the sender whose key the log lacks.
     FORWARDED_HEALTH = 7  # The author's replica ID in one byte, then its `HEALTH` report.
-    REVOCATION_STORAGE_QUERY = 8  # Answered once the merged list is durable.
 
 
 class Peers:
@@ -46,7 +42,6 @@ class Peers:
         # Each gets the peer's id and the data. A message of a topic without a handler is dropped.
         self.handlers: dict[int, Callable[[int, bytes], None]] = {}
         self.on_partial_message: Callable[[int], None] = lambda peer_id: None
-        self.on_connect: Callable[[int], None] = lambda peer_id: None  # Of `MESSAGE_PATH`.
         self.on_disconnect: Callable[[int], None] = lambda peer_id: None
         self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
         self._config = config
@@ -57,12 +52,6 @@ class Peers:
     async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
         """Dial every peer until cancelled. `accept` authorizes, then adds the connection."""
         config = self._config
-        # A revoked replica receives no peer's list, so it learns its revocation from the refusals.
-        reports = RevocationReports(config.credentials.revocations, len(config.replicas))
-
-        def report_revocation(peer_id: int, serial: int) -> None:
-            reports.add_report(peer_id, [serial])
-
         await asyncio.gather(
             *(
                 maintain_connection(
@@ -75,7 +64,6 @@ class Peers:
                     on_error=partial(self._log_error, peer_id),
                     link=link,
                     path=path,
-                    on_revocation=partial(report_revocation, peer_id),
                 )
                 for peer_id in self.peer_ids
                 for path in (LOG_PATH, MESSAGE_PATH)
@@ -109,8 +97,6 @@ class Peers:
         connection.on_close = handle_close
         if connection.path == LOG_PATH:
             connection.on_partial_message = partial(self.on_partial_message, peer_id)
-        else:
-            self.on_connect(peer_id)
         if self._logged_errors.pop(peer_id, None):
             logger.info("connected to replica %d", peer_id)
 

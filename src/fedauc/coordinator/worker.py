@@ -107,7 +107,7 @@ class Worker:
         def send_message(message: ReplicaMessage) -> None:
             connection.send(encode_message(message))
 
-        link = MemberLink(identity.name, identity.serial, send_message, connection.close)
+        link = MemberLink(identity, send_message, connection.close)
         try:
             self._ingest.add_link(link)
         except ProtocolError as error:
@@ -139,10 +139,6 @@ class Worker:
 
     def _set_roster(self, message: SetRoster) -> None:
         self._member_indexes = {name: index for index, name in enumerate(message.names)}
-        self._config.credentials.revocations.add_serials(message.revoked_serials)
-        if self._config.credentials.is_revoked():  # The members then dial its replacement.
-            for connection in list(self._connections):
-                connection.close(REVOKED_SERVER_REASON)
 
     def _schedule_flush(self) -> None:
         if self._ingest.is_flush_due():

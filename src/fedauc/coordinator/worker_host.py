@@ -15,12 +15,11 @@ from fedauc import __version__
 from fedauc.client.connection import CONTROL_LIMITS
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.coordinator.host_messages import HostHello, HostReport
-from fedauc.coordinator.revocations import receive_revocations
 from fedauc.coordinator.worker_pool import WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.relay import Relay
-from fedauc.rounds.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
+from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, maintain_connection
 from fedauc.transport.link import open_link
@@ -51,7 +50,6 @@ async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> No
 
     config.credentials.get_server_context()  # Unusable credentials are an error, not a retry.
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(receive_revocations(config))
         await maintain_connection(
             address.host,
             address.control_port,
@@ -111,10 +109,7 @@ class _HostSession:
         self._connection.close(reason)
 
     def _handle_replica_message(self, data: bytes) -> None:
-        message = _decode_coordinator_message(data)
-        if isinstance(message, SetRoster):  # A host leaves a revoked replica for its replacement.
-            self._config.credentials.revocations.add_serials(message.revoked_serials)
-        self._relay.handle_coordinator_message(message)
+        self._relay.handle_coordinator_message(_decode_coordinator_message(data))
 
     def _handle_worker_start(self, worker_index: int) -> None:
         if worker_index in self._started_indexes:

@@ -7,8 +7,8 @@ from itertools import zip_longest
 from pathlib import Path
 
 from fedauc.data.spec import normalize_column_name
+from fedauc.deployment.applicants import Applicant, ProvisioningError
 from fedauc.deployment.config import ReplicaAddress
-from fedauc.deployment.provisioning import Applicant, ProvisioningError
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import validate_name
 

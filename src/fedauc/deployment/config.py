@@ -135,9 +135,7 @@ class OperatorConfig(ClientConfig, kw_only=True):
     @cached_property
     def credentials(self) -> Credentials:
         credentials = Credentials(self.directory)
-        credentials.revocations.add_serials(load_roster(self.directory).list_revoked_serials())
-        # `enroll` copies the stored list to the replicas of a restored cluster.
-        credentials.revocations.listeners.add(credentials.revocations.merge_into_file)
+        credentials.legacy_serials = load_roster(self.directory).allowlist.revoked_serials
         return credentials
 
     def read_roster(self) -> list[Enrollment]:

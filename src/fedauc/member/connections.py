@@ -5,12 +5,9 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from msgspec.structs import replace
-
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import escape_text
 from fedauc.member.routes import RouteSelector
-from fedauc.pki.revocation_list import RevocationReports
 from fedauc.protocol.member_messages import (
     Leadership,
     ReplicaMessage,
@@ -47,15 +44,11 @@ class ReplicaConnections:
         self._name = config.credentials.identity.name
         self._host_dialers: dict[int, asyncio.Task[None]] = {}
         self._logged_errors: dict[str, str] = {}
-        self._reports = RevocationReports(config.credentials.revocations, len(config.replicas))
 
     async def run(self) -> None:
         """Stay connected until cancelled."""
         try:
-            await asyncio.gather(
-                self._config.credentials.revocations.maintain_file(),
-                *map(self._maintain_connection, range(len(self._config.replicas))),
-            )
+            await asyncio.gather(*map(self._maintain_connection, range(len(self._config.replicas))))
         finally:
             for dialer in self._host_dialers.values():
                 dialer.cancel()
@@ -85,9 +78,6 @@ class ReplicaConnections:
                 message = decode_replica_message(data)
                 if isinstance(message, Leadership):
                     set_silence_timeout(bool(host or message.helper_key))
-                    if host is None:
-                        self._reports.add_report(replica_id, message.revoked_serials)
-                    message = replace(message, revoked_serials=())
                 routes.handle_message(replica_id, connection, message)
 
             def set_silence_timeout(has_fallback: bool) -> None:

@@ -3,15 +3,19 @@
 - The authority signs leaf certificates directly. It alone chooses the role and the name: only the
   public key is taken from a signing request.
 - The subject holds the role (OU) and the name (UID, because CN is limited to 64 bytes).
-- The issue time in milliseconds is an alternative name, which other TLS software ignores.
+- The key's fields of `Identity` are in an alternative name. That URI has a host, because Go
+  refuses one without a host under a root with name constraints.
 - Only a replica's or a worker host's certificate can authenticate a server.
 - Keys are ECDSA P-256, which browsers accept for the dashboard (journal/transport.md).
 """
 
+import hashlib
 import ipaddress
 import secrets
+from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import Self, cast
+from urllib.parse import parse_qsl, urlencode
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
@@ -25,7 +29,8 @@ from fedauc.pki.identity import Identity, Role, validate_name
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 DEFAULT_LIFETIME = timedelta(days=365)
 CLOCK_SKEW_ALLOWANCE = timedelta(hours=1)
-ISSUE_TIME_URI_PREFIX = "urn:fedauc:issued:"
+KEY_URI_PREFIX = "fedauc://key.invalid/?"
+_LEGACY_URI_PREFIX = "urn:fedauc:issued:"  # Of 0.4.0, before the issue time in milliseconds.
 
 PrivateKey = ec.EllipticCurvePrivateKey
 PublicKey = ec.EllipticCurvePublicKey
@@ -73,10 +78,14 @@ class Authority:
         public_key: PublicKey,
         lifetime: timedelta = DEFAULT_LIFETIME,
         host: str | None = None,
-        issue_time_ms: int = 0,
         not_before: datetime | None = None,
+        replaced_tokens: Iterable[int] = (),
+        renewed: Identity | None = None,
     ) -> x509.Certificate:
-        """`host` lets browsers and Prometheus verify a replica. The transport ignores it."""
+        """`host` lets browsers and Prometheus verify a replica. The transport ignores it.
+
+        A new key has `replaced_tokens`. A renewal copies them from the key's certificate `renewed`.
+        """
         validate_name(name)
         subject = x509.Name(
             [
@@ -95,8 +104,8 @@ class Authority:
             .add_extension(key_identifier, critical=False)
         )
         names = [] if host is None else [_parse_host(host)]
-        if issue_time_ms:
-            names.append(x509.UniformResourceIdentifier(f"{ISSUE_TIME_URI_PREFIX}{issue_time_ms}"))
+        if query := _encode_key_fields(replaced_tokens, renewed):
+            names.append(x509.UniformResourceIdentifier(KEY_URI_PREFIX + query))
         if names:
             builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
         return builder.sign(self.key, hashes.SHA256())
@@ -166,17 +175,43 @@ def read_identity(certificate: x509.Certificate) -> Identity:
     """Return the identity in a certificate that `Authority.issue_certificate` created."""
     role, name = (str(attribute.value) for attribute in certificate.subject)
     expires_at = certificate.not_valid_after_utc.timestamp()
-    issue_time_ms = _read_issue_time(certificate)
-    return Identity(cast(Role, role), name, certificate.serial_number, expires_at, issue_time_ms)
+    fields = _read_key_fields(certificate)
+    return Identity(
+        cast(Role, role),
+        name,
+        certificate.serial_number,
+        expires_at,
+        int(fields.get("issued", 0)),
+        int(fields["renews"]) if "renews" in fields else None,
+        tuple(map(int, fields.get("replaces", "").split())),
+        compute_key_token(encode_public_key(cast(PublicKey, certificate.public_key()))),
+    )
 
 
-def _read_issue_time(certificate: x509.Certificate) -> int:
+def compute_key_token(encoded_public_key: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(encoded_public_key).digest()[:8]) >> 1
+
+
+def _encode_key_fields(replaced_tokens: Iterable[int], renewed: Identity | None) -> str:
+    tokens = renewed.replaced_tokens if renewed else sorted(replaced_tokens)
+    fields: dict[str, object] = {"replaces": " ".join(map(str, tokens))}
+    if renewed:
+        fields |= {
+            "renews": renewed.first_serial or renewed.serial,
+            "issued": renewed.issue_time_ms,
+        }
+    return urlencode({name: value for name, value in fields.items() if value})
+
+
+def _read_key_fields(certificate: x509.Certificate) -> dict[str, str]:
     for extension in certificate.extensions:
         if isinstance(extension.value, x509.SubjectAlternativeName):
             for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
-                if uri.startswith(ISSUE_TIME_URI_PREFIX):
-                    return int(uri.removeprefix(ISSUE_TIME_URI_PREFIX))
-    return 0
+                if uri.startswith(KEY_URI_PREFIX):
+                    return dict(parse_qsl(uri.removeprefix(KEY_URI_PREFIX)))
+                if uri.startswith(_LEGACY_URI_PREFIX):
+                    return {"issued": uri.removeprefix(_LEGACY_URI_PREFIX)}
+    return {}
 
 
 def _create_root_builder(subject: x509.Name, key: PrivateKey) -> x509.CertificateBuilder:

@@ -4,7 +4,7 @@
   applies to the next connection without a restart.
 - The files are loaded together or not at all. While changed ones are unreadable, inconsistent or
   not yet valid, as during a renewal, the previous ones stay in use.
-- A key that other users can access is refused.
+- A key is refused unless only its owner can write it, and only its owner and group can read it.
 """
 
 import logging
@@ -33,7 +33,7 @@ from fedauc.pki.authority import (
     read_identity,
 )
 from fedauc.pki.identity import Identity
-from fedauc.pki.revocation_list import RevocationList
+from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
@@ -73,14 +73,18 @@ class Credentials:
         self.directory = Path(directory)
         self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
         self._logged_error = ""
-        self.revocations = RevocationList(self.directory)
+        self.legacy_serials = read_serials(self.directory)
 
     @property
     def identity(self) -> Identity:
         return self._get_files().identity
 
     def is_revoked(self) -> bool:
-        return self.identity.is_revoked(self.revocations.serials)
+        return self.is_peer_revoked(self.identity)
+
+    def is_peer_revoked(self, identity: Identity) -> bool:
+        """Return whether an earlier release stored the revocation. The log has all later ones."""
+        return is_certificate_listed(identity, self.legacy_serials)
 
     def describe_invalidity(self) -> str:
         """Return why peers would refuse this machine's certificate, or "" if they would not."""
@@ -115,7 +119,7 @@ class Credentials:
     def verify_key(self, masking_key: bytes, signature: bytes) -> int:
         """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
         authority = self._get_files().authority
-        return signatures.verify_key(authority, masking_key, signature, self.revocations.serials)
+        return signatures.verify_key(authority, masking_key, signature, self.legacy_serials)
 
     def _get_context(self, kind: _ContextKind) -> ssl.SSLContext:
         files = self._get_files()
@@ -164,14 +168,14 @@ class EphemeralCredentials(Credentials):
     """An operator's credentials that exist only in the memory of the authority's process.
 
     No revocation covers the random name. They have the authority's validity period and ignore the
-    replicas', so neither a wrong clock nor an expired replica hides a revocation from `enroll`.
+    replicas', so neither a wrong clock nor an expired replica stops `enroll` or `revoke`.
     """
 
     checks_peer_validity = False
 
     def __init__(self, directory: Path, authority: Authority) -> None:
         super().__init__(directory)
-        key, name = generate_key(), f"enroll-{secrets.token_hex(8)}"
+        key, name = generate_key(), f"authority-{secrets.token_hex(8)}"
         not_before = authority.certificate.not_valid_before_utc
         lifetime = authority.certificate.not_valid_after_utc - datetime.now(UTC)
         certificate = authority.issue_certificate(
@@ -238,5 +242,5 @@ def read_certificate(path: Path) -> x509.Certificate:
 
 
 def check_private(path: Path) -> None:
-    if path.stat().st_mode & 0o077:
+    if path.stat().st_mode & 0o037:  # A mounted secret is readable through its group.
         raise CertificateError(f"{path} is accessible to other users; run: chmod 600 {path}")

@@ -1,13 +1,11 @@
 """Who a peer is. An identity comes only from a verified certificate, never from a message."""
 
 import re
-from collections.abc import Container
 from typing import Literal
 
 import msgspec
 
 from fedauc.errors import FedaucError
-from fedauc.pki.cutoffs import is_time_revoked
 
 Role = Literal["member", "operator", "replica", "worker"]
 
@@ -18,31 +16,33 @@ class InvalidNameError(FedaucError):
     """A name cannot be used in a certificate and as a directory name."""
 
 
-class Identity(msgspec.Struct, frozen=True):
+class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The fields after `expires_at` belong to the key, so a renewal copies them."""
+
     role: Role
     name: str  # A replica's name is its decimal id. See `parse_replica_id` for a worker host's.
     serial: int  # Of the certificate; positive and below 2**63.
     expires_at: float  # Unix time.
-    issue_time_ms: int = 0  # See `fedauc.pki.cutoffs`. 0 in a certificate of an earlier release.
-
-    def is_revoked(self, revoked_serials: Container[int]) -> bool:
-        return self.serial in revoked_serials or is_time_revoked(
-            self.role, self.name, self.issue_time_ms, revoked_serials
-        )
+    issue_time_ms: int = 0  # Only for a key of 0.4.0. See `fedauc.pki.legacy_revocations`.
+    first_serial: int | None = None  # In a renewal: of the certificate that was renewed first.
+    replaced_tokens: tuple[int, ...] = ()  # See `fedauc.pki.allowlist`.
+    key_token: int = 0  # A digest of the public key.
 
 
-class Enrollment(msgspec.Struct, frozen=True):
-    """One member on the roster."""
+class Enrollment(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One member on the roster. Except for `row_ceilings`, it describes the newest certificate."""
 
     name: str
-    serial: int  # Of the member's newest certificate.
+    serial: int
     row_ceilings: tuple[int, int] | None  # Fraud rows, legitimate rows.
-    issue_time_ms: int = 0  # Of that certificate.
+    issue_time_ms: int = 0
+    first_serial: int | None = None
+    replaced_tokens: tuple[int, ...] = ()
 
-    def is_revoked(self, revoked_serials: Container[int]) -> bool:
-        return self.serial in revoked_serials or is_time_revoked(
-            "member", self.name, self.issue_time_ms, revoked_serials
-        )
+    def create_identity(self) -> Identity:
+        """Return the fields that `Allowlist.is_revoked` reads."""
+        key_fields = self.issue_time_ms, self.first_serial, self.replaced_tokens
+        return Identity("member", self.name, self.serial, 0.0, *key_fields)
 
 
 def validate_name(name: str) -> None:

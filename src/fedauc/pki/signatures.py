@@ -1,6 +1,6 @@
 """A replica's signature on its masking key, which reaches the members through the leader."""
 
-from collections.abc import Container
+from collections.abc import Set
 from datetime import UTC, datetime
 from typing import cast
 
@@ -18,6 +18,7 @@ from fedauc.pki.authority import (
     is_issued_by,
     read_identity,
 )
+from fedauc.pki.legacy_revocations import is_certificate_listed
 
 # Cannot begin the content that a TLS 1.3 handshake signs with the same key.
 _PREFIX = b"fedauc masking key 1\0"
@@ -34,7 +35,7 @@ def verify_key(
     authority: x509.Certificate,
     masking_key: bytes,
     signature: bytes,
-    revoked_serials: Container[int] = (),
+    revoked_serials: Set[int] = frozenset(),
 ) -> int:
     """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
     try:
@@ -50,6 +51,6 @@ def verify_key(
         raise CertificateError(f"the masking key is signed by {identity.role} {identity.name!r}")
     if certificate.not_valid_after_utc < datetime.now(UTC):
         raise CertificateError(f"the certificate of replica {identity.name} has expired")
-    if identity.is_revoked(revoked_serials):
+    if is_certificate_listed(identity, revoked_serials):
         raise CertificateError(f"the certificate of replica {identity.name} is revoked")
     return int(identity.name)

@@ -1,7 +1,7 @@
 """Requests of an operator and their responses, encoded as MessagePack.
 
 Every request is idempotent, so a client repeats it on another replica after any failure. Only the
-leader answers, after a linearizable read; any replica answers `GetStatus` and `RefuseSerials`.
+leader answers, after a linearizable read; any replica answers `GetStatus`.
 """
 
 import sys
@@ -12,7 +12,8 @@ import msgspec
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
-from fedauc.pki.identity import Enrollment, Role
+from fedauc.pki.allowlist import Allowlist, KeyChange
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
@@ -143,7 +144,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     worker_pids: list[int]
     worker_hosts: list[WorkerHostStatus] = []
     replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
-    revoked_serials: list[int] = []
     has_listening_workers: bool = True  # Whether every local worker accepts members.
 
 
@@ -157,6 +157,16 @@ class Submission(msgspec.Struct, frozen=True):
 
     job: Job | None
     missing_chunks: list[bytes] = []
+
+
+class Keys(msgspec.Struct, frozen=True):
+    allowlist: Allowlist
+    member_names: list[str]  # Also the revoked ones.
+
+
+class EnrollmentResult(msgspec.Struct, frozen=True):
+    allowlist: Allowlist
+    revoked_names: list[str]  # Of the request's enrollments.
 
 
 class Request(msgspec.Struct, tag=True, frozen=True):
@@ -182,31 +192,21 @@ class GetStatus(Request, frozen=True):
 
 
 class Enroll(ConditionalRequest, frozen=True):
-    """Returns `list[str]`: the names in `enrollments` that are revoked."""
+    """Returns `EnrollmentResult`."""
 
     enrollments: Annotated[list[Enrollment], msgspec.Meta(max_length=MAX_MEMBER_COUNT)]
     superseded_serials: dict[str, set[int]] = {}  # Of each member's earlier certificates.
 
 
 class Revoke(Request, frozen=True):
-    serials: list[int]
+    """Returns the `Allowlist` once it has `serials` and `revocations`."""
+
+    serials: list[int] = []
+    revocations: list[KeyChange] = []
 
 
-class RefuseSerials(Request, frozen=True):
-    """Makes one replica store a majority's revocations, and those of `serials` that are replicas'.
-
-    So a leader cannot prevent its own revocation. Only the leader adds the other serials.
-    """
-
-    serials: list[int]
-
-
-class ListSerials(Request, frozen=True):
-    """Returns `list[int]`: a member's logged serials, and the range serials of a cutoff."""
-
-    role: Role
-    name: str
-    time_ms: int  # By the operator's clock, because a replica's may be wrong.
+class GetKeys(Request, frozen=True):
+    """Returns `Keys`."""
 
 
 class PutChunk(Request, frozen=True):
@@ -316,8 +316,7 @@ OperatorRequest = (
     | GetAppliedIndex
     | Enroll
     | Revoke
-    | RefuseSerials
-    | ListSerials
+    | GetKeys
     | PutChunk
     | AnnounceJob
     | PrepareJob

@@ -16,6 +16,7 @@ from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline, WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
+from fedauc.rounds.admission import Admission
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.epochs import Epochs
@@ -23,11 +24,10 @@ from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.promotion import prepare_review
 from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
-    CertificatesRevoked,
+    AllowlistRecord,
     DecodedRecord,
     JobAborted,
     JobStarted,
-    MembersEnrolled,
     Record,
     RoundRepeated,
     VersionCommitted,
@@ -44,12 +44,13 @@ from fedauc.rounds.role_messages import (
     RoleResult,
 )
 from fedauc.rounds.roles import ReplicaRoles
-from fedauc.rounds.state import ReplicatedState, is_change_record
+from fedauc.rounds.state import ReplicatedState, is_change_record, is_membership_record
 from fedauc.rounds.submission import create_announcement
 from fedauc.rounds.worker_directory import WorkerDirectory
 from fedauc.rounds.worker_messages import (
     Failure,
     MemberReport,
+    NewKey,
     Presence,
     RequestRead,
     WorkerMessage,
@@ -76,6 +77,9 @@ class Coordinator:
         """`checkpoint` is an earlier `state` whose last applied entry was a version."""
         self.state = ReplicatedState()
         self.archive = Archive(log, self.state)
+        self.admission = Admission(
+            self.state, environment.stored_allowlist, environment.legacy_serials
+        )
         self._checkpoint = checkpoint
         self.serving_term = 0  # The term in which this replica answers as the leader, or 0.
         self._environment = environment
@@ -136,16 +140,14 @@ class Coordinator:
         entry = encode_record(record)
         index = self._log.propose_entry(entry)
         self._proposals[index] = record, entry
-        if isinstance(record, MembersEnrolled | CertificatesRevoked):
+        if isinstance(record, AllowlistRecord):
+            self.admission.add_proposal(index, record)
+        if is_membership_record(record):
             # No round spans a change of the members, whose updates and quorum it would count.
             self._barrier_index = index
             if self._leader:
                 self._stop_rounds()
         return index
-
-    def set_revoked_serials(self, serials: frozenset[int]) -> None:
-        """Make the workers refuse `serials`. A leader also commits those that its log lacks."""
-        self._workers.set_revoked_serials(serials)
 
     def request_read(self, callback: Callable[[], None]) -> None:
         """Call `callback` when `state` covers every earlier commit, unless leadership is lost."""
@@ -202,6 +204,10 @@ class Coordinator:
                 self._collect_report(name, report)
                 if self._leader:
                     self._leader.participation.record_rows_loaded(name, report.job_id)
+            case NewKey(identity):
+                # Each member also dials the replica itself, so no worker host is trusted with this.
+                if worker_index < self._environment.worker_count:
+                    self.admission.present_certificate(identity)
             case RequestRead(read_id):
                 self.request_read(self._workers.create_read_callback(worker_index, read_id))
             case Failure():
@@ -229,6 +235,7 @@ class Coordinator:
         term = status.term if status.role == "leader" else 0
         if term != self._elected_term:
             self._change_term(term)
+        self._workers.send_roster(self.admission.get_allowlist())
         try:
             if self._checkpoint:
                 if status.commit_index < max(
@@ -240,6 +247,7 @@ class Coordinator:
             if self.state.applied_index < status.commit_index:
                 self._deadline = -math.inf
             elif self.state.applied_index == status.commit_index:
+                self.admission.has_applied_log |= status.commit_index > 0
                 self._update_workers()
                 if self._workers.send_chunks():
                     self._lead_job()
@@ -268,6 +276,7 @@ class Coordinator:
             self._workers.end_term()
         self._elected_term, self.serving_term = term, 0
         self._abort, self._proposals, self._reads = None, {}, []
+        self.admission.end_term()
         self._reports, self._epochs = ReportCollector(0), Epochs(self._environment, 0)
         self._stop_rounds()
 
@@ -322,14 +331,16 @@ class Coordinator:
 
     def _update_workers(self) -> None:
         state = self.state
-        self._workers.send_roster_and_job()
+        self._workers.send_roster(self.admission.get_allowlist())
+        self._workers.send_job()
         if state.applied_index >= self._barrier_index:
             if self.serving_term != self._elected_term:
                 self._workers.start_term()
             self.serving_term = self._elected_term
-            if self.serving_term and (serials := self._workers.uncommitted_serials):
-                self.propose_record(CertificatesRevoked(sorted(serials)))
         if self.serving_term:
+            for record in self.admission.pop_records():
+                self.propose_record(record)
+                self._deadline = -math.inf  # The workers need the new allowlist.
             self._workers.publish_state(self.serving_term, self._leader)
         reads, self._reads = self._reads, []
         for commit_index, callback in reads:

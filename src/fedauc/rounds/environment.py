@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
 
+from fedauc.pki.allowlist import Allowlist
 from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.worker_messages import CoordinatorMessage
 from fedauc.training.interface import Engine
@@ -32,6 +33,8 @@ class Environment:
     is_peer_responsive: Callable[[int], bool] = lambda peer_id: False
     has_workers: Callable[[], bool] = lambda: True  # Whether every worker runs and responds.
     get_certificate_serial: Callable[[], int] = lambda: 0  # Of the one that `sign_key` would use.
+    stored_allowlist: Allowlist = field(default_factory=Allowlist)  # From before the restart.
+    legacy_serials: frozenset[int] = frozenset()  # See `Credentials.legacy_serials`.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import Position, ReplicaMessage, WorkerHost
 from fedauc.rounds.shard import HeldUpdate
 
@@ -17,8 +18,7 @@ class ProtocolError(FedaucError):
 
 @dataclass(eq=False, slots=True)
 class MemberLink:
-    name: str
-    serial: int
+    identity: Identity
     send: Callable[[ReplicaMessage], None]
     close: Callable[[str], None]
     worker_host: WorkerHost | None = None
@@ -33,3 +33,7 @@ class MemberLink:
     announced_spec: bytes = b""  # Of the last announcement since the member subscribed.
     has_declined: bool = False
     message_allowance: int = MESSAGES_PER_MODEL
+
+    @property
+    def name(self) -> str:
+        return self.identity.name

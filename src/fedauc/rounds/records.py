@@ -16,6 +16,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job import JobSpec
@@ -60,7 +61,12 @@ class MembersEnrolled(BaseRecord, frozen=True):
 
 
 class CertificatesRevoked(BaseRecord, frozen=True):
-    serials: list[int]
+    serials: list[int]  # See `fedauc.pki.legacy_revocations`.
+
+
+class KeyChanged(BaseRecord, frozen=True):
+    changes: list[KeyChange]
+    operator: str = ""  # The author of revocations. A new key has none.
 
 
 class ChunkStored(BaseRecord, frozen=True):
@@ -166,9 +172,11 @@ class JobAborted(BaseRecord, frozen=True):
     missing_members: list[str] = []  # From the open round, if it was overdue.
 
 
+AllowlistRecord = CertificatesRevoked | KeyChanged
 Record = (
     MembersEnrolled
     | CertificatesRevoked
+    | KeyChanged
     | ChunkStored
     | JobStarted
     | UpdatesAccepted

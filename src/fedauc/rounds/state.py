@@ -6,6 +6,7 @@ of versions.
 
 import msgspec
 
+from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job, ManualPromotion, Promotion
 from fedauc.rounds.member_evidence import (
@@ -16,6 +17,7 @@ from fedauc.rounds.member_evidence import (
 from fedauc.rounds.records import (
     GENESIS_DIGEST,
     RECORD_FORMAT_VERSION,
+    AllowlistRecord,
     ArchivedVersion,
     CertificatesRevoked,
     ChunkStored,
@@ -23,6 +25,7 @@ from fedauc.rounds.records import (
     JobAborted,
     JobDescription,
     JobStarted,
+    KeyChanged,
     MembersEnrolled,
     MembersReported,
     RecordError,
@@ -41,8 +44,21 @@ def is_change_record(record: DecodedRecord | None) -> bool:
         return record.snapshot.is_final
     return isinstance(
         record,
-        MembersEnrolled | CertificatesRevoked | VersionPromoted | JobDescription | JobAborted,
+        MembersEnrolled | AllowlistRecord | VersionPromoted | JobDescription | JobAborted,
     )
+
+
+def is_membership_record(record: DecodedRecord) -> bool:
+    """Return whether applying `record` can change `ReplicatedState.list_active_members`."""
+    if isinstance(record, KeyChanged):
+        return any(item.is_revocation and item.role == "member" for item in record.changes)
+    return isinstance(record, MembersEnrolled | CertificatesRevoked)
+
+
+def apply_allowlist_record(allowlist: Allowlist, record: AllowlistRecord) -> Allowlist:
+    if isinstance(record, KeyChanged):
+        return allowlist.apply_changes(record.changes)
+    return allowlist.add_serials(record.serials)
 
 
 class ReplicatedState(msgspec.Struct):
@@ -50,7 +66,8 @@ class ReplicatedState(msgspec.Struct):
     # The log index of the newest enrollment, revocation, promotion, or start or end of a job.
     change_index: int = 0
     roster: list[Enrollment] = []  # A member keeps its index for the life of the cluster.
-    revoked_serials: set[int] = set()
+    allowlist: Allowlist = Allowlist()
+    revoked_members: set[str] = set()  # Those whose enrolled certificate is revoked.
     member_serials: dict[str, set[int]] = {}  # By name: each enrolled or superseded serial.
     chunk_indexes: dict[bytes, int] = {}
     jobs: list[Job] = []  # Job IDs count from 1.
@@ -87,8 +104,13 @@ class ReplicatedState(msgspec.Struct):
         return {
             enrollment.name: index
             for index, enrollment in enumerate(self.roster)
-            if enrollment.serial not in self.revoked_serials
+            if enrollment.name not in self.revoked_members
         }
+
+    def select_revoked_members(self, allowlist: Allowlist) -> set[str]:
+        if allowlist == Allowlist():
+            return set()
+        return {item.name for item in self.roster if allowlist.is_revoked(item.create_identity())}
 
     def is_data_unchanged(self, name: str, data_digest: str, since_job_id: int) -> bool:
         """Return whether the member has reported only `data_digest` since that job."""
@@ -108,9 +130,9 @@ class ReplicatedState(msgspec.Struct):
                     self.member_serials.setdefault(member.name, set()).add(member.serial)
                 for name, serials in record.superseded_serials.items():
                     self.member_serials[name].update(serials)
-                self._revoke_serials([])  # A revocation can be proposed just before this record.
-            case CertificatesRevoked():
-                self._revoke_serials(record.serials)
+                self._set_allowlist(self.allowlist)  # A revocation can precede its enrollment.
+            case CertificatesRevoked() | KeyChanged():
+                self._set_allowlist(apply_allowlist_record(self.allowlist, record))
             case ChunkStored():
                 self.chunk_indexes[compute_digest(record.data)] = self.applied_index
             case JobDescription():
@@ -138,17 +160,23 @@ class ReplicatedState(msgspec.Struct):
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
 
-    def _revoke_serials(self, serials: list[int]) -> None:
-        """Also add the serial of each enrollment that a cutoff covers."""
-        revoked_serials = self.revoked_serials.union(serials)
-        revoked_serials |= {item.serial for item in self.roster if item.is_revoked(revoked_serials)}
-        added = revoked_serials - self.revoked_serials
-        self.revoked_serials.update(added)
+    def _set_allowlist(self, allowlist: Allowlist) -> None:
+        revoked_members = self.select_revoked_members(allowlist)
+        added_members = revoked_members - self.revoked_members
+        added_serials = allowlist.revoked_serials - self.allowlist.revoked_serials
+        # A stolen key may have declared the counts, also if a newer key is already enrolled.
+        distrusted_members = added_members | {
+            item.name
+            for item in allowlist.list_revocations()
+            if item.role == "member" and not self.allowlist.has_revocation(item)
+        }
         for index, member in enumerate(self.roster):
-            if added & self.member_serials.get(member.name, {member.serial}):
+            serials = self.member_serials.get(member.name, ())
+            if member.name in distrusted_members or not added_serials.isdisjoint(serials):
                 self.usual_row_counts.pop(index, None)
-        names = [member.name for member in self.roster if member.serial in added]
-        if names and (job := self.get_running_job()):
+        self.allowlist, self.revoked_members = allowlist, revoked_members
+        if added_members and (job := self.get_running_job()):
+            names = [member.name for member in self.roster if member.name in added_members]
             self._update_job(revoked_members=job.revoked_members + names)
 
     def _add_manual_promotion(self, record: VersionPromoted) -> None:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedauc.pki.allowlist import Allowlist
 from fedauc.protocol.member_messages import Decline, RoundModel, WorkerHost
 from fedauc.protocol.operator_messages import Job
 from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, encode_stored_model
@@ -19,7 +20,6 @@ from fedauc.rounds.archive import MAX_READ_BYTES, Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.records import (
-    CertificatesRevoked,
     DecodedRecord,
     JobAborted,
     JobStarted,
@@ -68,8 +68,7 @@ class WorkerDirectory:
         self._disconnect_times: dict[str, float] = {}  # By member name, in this term.
         self._default_disconnect_time = -math.inf
         self._election_count = 0  # In the log, since the newest version or start of a job.
-        self._known_serials: frozenset[int] = frozenset()
-        self.uncommitted_serials: frozenset[int] = frozenset()  # Revoked, but not in the state.
+        self._allowlist = Allowlist()  # That of the workers with `has_roster`.
 
     def add_worker(self, worker_index: int) -> None:
         """Register a process without state. It replaces any earlier one of that index."""
@@ -136,23 +135,28 @@ class WorkerDirectory:
         self._election_count += record is None
         if isinstance(record, JobStarted | VersionCommitted):
             self._election_count = 0
-        if isinstance(record, MembersEnrolled | CertificatesRevoked):
+        if isinstance(record, MembersEnrolled):
             self.invalidate_roster()
         elif is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
             self._unpublished = self._unpublished or []
             if isinstance(record, VersionCommitted):
                 self._unpublished += record.updates
 
-    def set_revoked_serials(self, serials: frozenset[int]) -> None:
-        if serials is not self._known_serials:
-            self._known_serials = serials
+    def send_roster(self, allowlist: Allowlist) -> None:
+        if allowlist is not self._allowlist:
+            self._allowlist = allowlist
             self.invalidate_roster()
-        self._send_roster()
-
-    def send_roster_and_job(self) -> None:
-        """Send what the workers of every replica hold, to those that lack it."""
         state, workers = self._state, self._workers
-        self._send_roster()
+        if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
+            names = [member.name for member in state.roster]
+            revoked_names = state.select_revoked_members(self._allowlist)
+            self._environment.send(indexes, SetRoster(names, revoked_names, self._allowlist))
+            for index in indexes:
+                workers[index].has_roster = True
+
+    def send_job(self) -> None:
+        """Send the newest job to the workers that lack it, also on a follower."""
+        state, workers = self._state, self._workers
         indexes = [index for index, worker in workers.items() if worker.job_id < len(state.jobs)]
         if indexes and state.is_newest_job_loadable():
             self._send_job(state.jobs[-1], indexes)
@@ -198,7 +202,6 @@ class WorkerDirectory:
                 workers[index].promoted = promoted
 
     def invalidate_roster(self) -> None:
-        self.uncommitted_serials = self._known_serials - self._state.revoked_serials
         for worker in self._workers.values():
             worker.has_roster = False
 
@@ -211,16 +214,6 @@ class WorkerDirectory:
 
     def _record_disconnections(self, names: Iterable[str]) -> None:
         self._disconnect_times |= dict.fromkeys(names, self._environment.get_monotonic_time())
-
-    def _send_roster(self) -> None:
-        state, workers = self._state, self._workers
-        if indexes := [index for index, worker in workers.items() if not worker.has_roster]:
-            names = [member.name for member in state.roster]
-            serials = state.revoked_serials | self.uncommitted_serials
-            revoked_names = {member.name for member in state.roster if member.serial in serials}
-            self._environment.send(indexes, SetRoster(names, serials, revoked_names))
-            for index in indexes:
-                workers[index].has_roster = True
 
     def _load_promotion(self) -> PromotedModel | None:
         log_index = self._state.promotion_index

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import msgspec
 
+from fedauc.deployment.applicants import Applicant, get_output_directory
 from fedauc.deployment.config import load_worker_host_config, save_config
-from fedauc.deployment.provisioning import Applicant, enroll_applicants, get_output_directory
+from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.simulation.network_process import NetworkProcess
 from fedauc.simulation.peer_network import HOST, PROXIED_HOST, PeerNetwork
 from fedauc.simulation.process_groups import ProcessGroup, StartGroup

@@ -19,8 +19,7 @@ class ReplicaDisk:
 
     def wipe(self) -> None:
         shutil.rmtree(self._directory / "log")
-        for name in ("checkpoint", "revocations.json"):
-            (self._directory / name).unlink(missing_ok=True)
+        (self._directory / "checkpoint").unlink(missing_ok=True)
 
 
 def mirror_directory(source: Path, destination: Path) -> None:

@@ -26,6 +26,7 @@ _OUTPUT_NAMES = (*_FILE_NAMES, CLUSTER_DIRECTORY)
 _TEMPORARY_PATTERN = ".*.tmp"  # From `replace_file` in a killed process.
 _CREDENTIAL_PATTERNS = (
     *("ca.pem", "certificate.pem", "key.pem", "revocations.json", _TEMPORARY_PATTERN),
+    "allowlist-*.json",
 )
 _OPERATOR_PATTERNS = (
     *_CREDENTIAL_PATTERNS,

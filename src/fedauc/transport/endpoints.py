@@ -2,7 +2,7 @@
 
 - Both sides present a certificate of the cluster's authority. The client checks the server's
   replica id, not its host name, so TCP proxies and replaced machines need no new trust.
-- Both sides refuse a certificate in `Credentials.revocations`, and close its open connections.
+- Both sides refuse a certificate that an earlier release revoked. `accept` applies the allowlist.
 - `accept` assigns a connection's callbacks before any message is delivered. The client's `accept`
   runs only after the server's has succeeded, so a refusal is an error of `connect`.
 - Unauthenticated handshakes are bounded in number and duration, and connections per identity in
@@ -24,9 +24,9 @@ from collections.abc import Callable
 from functools import partial
 
 from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.identity import Identity, parse_replica_id
-from fedauc.pki.revocation_list import RevocationList
+from fedauc.pki.identity import parse_replica_id
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
@@ -75,14 +75,6 @@ class HandshakeLostError(TransportError):
 
 class CredentialsRejectedError(TransportError):
     """The client's certificate has expired, or the server's `accept` refused it."""
-
-
-class CertificateRevokedError(CredentialsRejectedError):
-    """The server has refused the client's certificate, which has `serial`, as revoked."""
-
-    def __init__(self, message: str, serial: int) -> None:
-        super().__init__(message)
-        self.serial = serial
 
 
 class RefusedError(FedaucError):
@@ -149,7 +141,7 @@ class Server:
         if identity.role == "member":
             self._limit_connection_rate(identity.name)
         try:
-            _enforce_revocations(self._credentials.revocations, connection)
+            _refuse_revoked_peer(self._credentials, connection)
             self._accept(connection)
         except RefusedError as error:
             connection.close(f"{_REFUSAL_PREFIX}{error}")
@@ -213,12 +205,11 @@ async def connect(
         )
     connection = Connection(
         limits,
-        partial(_verify_server, credentials.revocations, replica_id, host_serial, accept),
+        partial(_verify_server, credentials, replica_id, host_serial, accept),
         link,
         f"wss://{address}{path}",
     )
-    own_identity = credentials.identity
-    connection.own_serial = own_identity.serial
+    connection.own_serial = credentials.identity.serial
     connection.closes_at_expiry = credentials.checks_peer_validity
     watchdog, watchdog_task = HandshakeWatchdog(host, port, proxy), None
     try:
@@ -238,8 +229,6 @@ async def connect(
     finally:
         if watchdog_task:
             watchdog_task.cancel()
-    if failure == _REFUSAL_PREFIX + _describe_revocation(own_identity):
-        raise CertificateRevokedError(f"{prefix} {failure}", own_identity.serial)
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
         raise CredentialsRejectedError(f"{prefix} {failure}")
     if failure is not None:
@@ -259,12 +248,8 @@ async def maintain_connection(
     host_serial: int | None = None,
     link: Link | None = None,
     path: str = "/",
-    on_revocation: Callable[[int], None] = lambda serial: None,
 ) -> None:
-    """Reconnect until cancelled, which closes the connection. `on_error` gets each failure.
-
-    `on_revocation` gets the serial of the client's certificate if the server refuses it as revoked.
-    """
+    """Reconnect until cancelled, which closes the connection. `on_error` gets each failure."""
     current: Connection | None = None
     changed = asyncio.Event()
 
@@ -308,8 +293,6 @@ async def maintain_connection(
                 may_probe &= isinstance(error.__cause__, TimeoutError)
                 # A proxy may answer probes for a busy server.
                 may_probe &= not isinstance(error, HandshakeLostError)
-                if isinstance(error, CertificateRevokedError):
-                    on_revocation(error.serial)
                 if on_error is not None and not is_connected():
                     on_error(str(error))
             start_time = time.monotonic()
@@ -325,28 +308,13 @@ async def maintain_connection(
             current.close("the client is shutting down")
 
 
-def _describe_revocation(identity: Identity) -> str:
-    return f"the certificate of {identity.role} {identity.name!r} is revoked"
-
-
-def _enforce_revocations(revocations: RevocationList, connection: Connection) -> None:
-    """Raise `RefusedError` if the peer is revoked, and close `connection` if it is later."""
-    identity, loop = connection.identity, asyncio.get_running_loop()
-    reason = _describe_revocation(identity)
-
-    def close_if_revoked() -> None:
-        if identity.is_revoked(revocations.serials):
-            loop.call_soon_threadsafe(connection.close, reason)
-
-    # The listener comes first, because another thread may add the serial at any time.
-    revocations.listeners.add(close_if_revoked)
-    connection.closed.add_done_callback(lambda _: revocations.listeners.remove(close_if_revoked))
-    if identity.is_revoked(revocations.serials):
-        raise RefusedError(reason)
+def _refuse_revoked_peer(credentials: Credentials, connection: Connection) -> None:
+    if credentials.is_peer_revoked(connection.identity):
+        raise RefusedError(describe_revocation(connection.identity))
 
 
 def _verify_server(
-    revocations: RevocationList,
+    credentials: Credentials,
     replica_id: int,
     host_serial: int | None,
     accept: Accept,
@@ -362,7 +330,7 @@ def _verify_server(
             )
     elif (role, name) != ("replica", str(replica_id)):
         raise RefusedError(f"the server is {role} {name}, expected replica {replica_id}")
-    _enforce_revocations(revocations, connection)
+    _refuse_revoked_peer(credentials, connection)
     connection.await_acceptance(partial(accept, connection))
 
 

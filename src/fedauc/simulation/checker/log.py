@@ -20,6 +20,7 @@ from fedauc.simulation.checker.records import (
     JobAborted,
     JobSpec,
     JobStarted,
+    KeyChanged,
     MembersEnrolled,
     RoundRepeated,
     Snapshot,
@@ -69,6 +70,7 @@ class LogChecker:
         self._violations = violations
         self._roster: dict[str, Enrollment] = {}
         self._revoked_serials: set[int] = set()
+        self._revocation_tokens: dict[str, set[int]] = {}  # By member name.
         self._job: _Job | None = None
         self._index = self._job_id = self._version = 0
         self._digest = GENESIS_DIGEST
@@ -87,6 +89,11 @@ class LogChecker:
                 self._update_membership()
             case CertificatesRevoked():
                 self._revoked_serials.update(record.serials)
+                self._update_membership()
+            case KeyChanged():
+                for change in record.changes:
+                    if change.role == "member" and not change.replaced_tokens:
+                        self._revocation_tokens.setdefault(change.name, set()).add(change.token)
                 self._update_membership()
             case JobStarted() if job is None and record.job_id == self._job_id + 1:
                 self._start_job(record)
@@ -120,9 +127,12 @@ class LogChecker:
 
     def _update_membership(self) -> None:
         if job := self._job:
-            serials = {index: self._roster[name].serial for index, name in job.member_names.items()}
+            members = {index: self._roster[name] for index, name in job.member_names.items()}
             job.active_members = {
-                index for index, serial in serials.items() if serial not in self._revoked_serials
+                index
+                for index, member in members.items()
+                if self._revoked_serials.isdisjoint([member.serial, member.first_serial])
+                and member.replaced_tokens >= self._revocation_tokens.get(member.name, set())
             }
 
     def _publish_model(self, snapshot: Snapshot | None) -> None:

@@ -18,6 +18,15 @@ class Enrollment(msgspec.Struct):
     name: str
     serial: int
     row_ceilings: tuple[int, int] | None
+    first_serial: int | None = None
+    replaced_tokens: frozenset[int] = frozenset()
+
+
+class KeyChange(msgspec.Struct):
+    role: str
+    name: str
+    token: int
+    replaced_tokens: frozenset[int] = frozenset()  # Empty in a revocation.
 
 
 class Finding(msgspec.Struct, array_like=True):
@@ -98,6 +107,10 @@ class CertificatesRevoked(BaseRecord):
     serials: list[int]
 
 
+class KeyChanged(BaseRecord):
+    changes: list[KeyChange]
+
+
 class ChunkStored(BaseRecord):
     pass
 
@@ -140,6 +153,7 @@ class JobAborted(BaseRecord):
 Record = (
     MembersEnrolled
     | CertificatesRevoked
+    | KeyChanged
     | ChunkStored
     | JobStarted
     | VersionCommitted

@@ -1,22 +1,22 @@
 """`enroll` fetches the cluster's revocations before a renewal."""
 
+import asyncio
 import os
 import platform
 import shutil
 import subprocess
 import sys
-import time
 from contextlib import ExitStack, suppress
 from datetime import timedelta
-from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from fedauc.api import Cluster
-from fedauc.cli.enroll import enroll_identity
-from fedauc.client import revocations
-from fedauc.deployment.config import ReplicaAddress, load_operator_config, save_config
+from fedauc.cli.enroll import OFFLINE_NOTE, enroll_identity
+from fedauc.client import key_changes
+from fedauc.client.connection import ClusterConnection
+from fedauc.client.key_changes import fetch_allowlist
+from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import (
     Applicant,
     ProvisioningError,
@@ -24,16 +24,19 @@ from fedauc.deployment.provisioning import (
     enroll_applicants,
     get_output_directory,
 )
-from fedauc.pki import revocation_list
+from fedauc.pki.authority import create_signing_request, decode_key
 from fedauc.pki.certificates import Credentials
+from testing.credentials import shift_wall_clock
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, reserve_port, run_cluster
 from tests.support import wait_until
 
 
 @pytest.fixture(autouse=True)
-def extend_fetch_timeout(monkeypatch):
-    """A busy host must not make a replica count as unreachable. Subprocesses keep the default."""
-    monkeypatch.setattr(revocations, "TIMEOUTS", SimpleNamespace(status_seconds=TIMEOUT_SECONDS))
+def repeat_fetch(monkeypatch):
+    """A busy host must not make the leader count as unreachable."""
+    monkeypatch.setattr(
+        key_changes, "fetch_allowlist", lambda path: wait_until(lambda: fetch_allowlist(path))
+    )
 
 
 @pytest.fixture(scope="module")
@@ -73,12 +76,10 @@ def test_enroll_replaces_the_admin_key_that_the_replicas_refuse(tmp_path):
 def test_authority_enrolls_admin_after_a_revocation_with_a_fast_clock(tmp_path):
     with run_cluster(tmp_path) as cluster:
         enroll_applicants(cluster.directory, [Applicant("operator", "alice")])
-        future_ns = time.time_ns() + 9 * 3600 * 10**9
         with (
-            pytest.MonkeyPatch.context() as monkeypatch,
+            shift_wall_clock(9 * 3600),
             Cluster(cluster.directory / "operators" / "alice", TIMEOUT_SECONDS) as client,
         ):
-            monkeypatch.setattr(time, "time_ns", lambda: future_ns)
             client.revoke(client.list_serials("operator", "admin"))
         enroll_identity(cluster.directory, "admin", role="operator")
         assert cluster.run_command("job", "list").returncode == 0
@@ -94,24 +95,68 @@ def test_expired_admin_neither_blocks_the_fetch_nor_its_own_renewal(deployment):
         assert client.list_jobs() == []
 
 
-def test_enroll_uses_fetched_revocations_that_it_cannot_store(deployment, monkeypatch):
-    monkeypatch.setattr(revocation_list, "LOCK_TIMEOUT_SECONDS", 0)
-    with revocation_list.lock_revocation_file(deployment / "operator"):
-        assert_key_is_replaced(deployment, enroll_and_revoke(deployment, "carol"))
+@pytest.mark.parametrize("has_new_key", [False, True])
+def test_offline_enrollment_does_not_undo_another_operators_revocation(
+    cluster, deployment, monkeypatch, capsys, has_new_key
+):
+    name, output = f"offline_{has_new_key}", deployment / "new" if has_new_key else None
+    revoked = enroll_and_revoke(deployment, name)
+    with monkeypatch.context() as patch:
+        patch.setattr(key_changes, "fetch_allowlist", lambda _: None)
+        enroll_identity(deployment, name, role="operator", output=output)
+    assert OFFLINE_NOTE in capsys.readouterr().out
+    assert cluster.is_revoked(Credentials(output or revoked.directory))
+    assert_key_is_replaced(deployment, revoked)
 
 
-def test_enroll_refuses_a_key_that_a_minority_reports_as_revoked(deployment):
+@pytest.mark.parametrize("key_source", ["roster", "directory"])
+def test_enroll_replaces_a_key_that_another_operator_has_revoked(cluster, deployment, key_source):
+    outdated_roster = (roster_path := deployment / "operator" / "roster.json").read_bytes()
+    revoked = enroll_and_revoke(deployment, key_source)
+    revoked_key = revoked.get_pem_files().key
+    if key_source == "roster":
+        shutil.rmtree(revoked.directory)
+    else:
+        roster_path.write_bytes(outdated_roster)
+    enroll_identity(deployment, key_source, role="operator")
+    assert revoked.get_pem_files().key != revoked_key and not cluster.is_revoked(revoked)
+
+
+def test_revoked_key_is_not_certified_under_a_new_name(deployment):
+    key = decode_key(enroll_and_revoke(deployment, "carol").get_pem_files().key)
+    (path := deployment / "request.pem").write_bytes(create_signing_request(key))
+    with pytest.raises(ProvisioningError, match="key is revoked"):
+        enroll_identity(deployment, "carol2", role="operator", request=path)
+
+
+def test_unchanged_key_is_not_reported_as_new(cluster, deployment, capsys):
     credentials = enroll_and_revoke(deployment, "dave")
-    pem_files, config = credentials.get_pem_files(), load_operator_config(deployment / "operator")
-    with ExitStack() as stack:
-        closed = [replace(item, control_port=reserve_port(stack)) for item in config.replicas[1:]]
-        save_config(replace(config, replicas=[config.replicas[0], *closed]))
-        with pytest.raises(ProvisioningError, match="no majority confirms"):
-            enroll_identity(deployment, "dave", role="operator")
-        enroll_identity(deployment, "dave", role="operator", output=deployment / "new")
-        enroll_identity(deployment, "alice", role="operator")
-    assert credentials.get_pem_files() == pem_files
-    assert not revocation_list.read_serials(deployment / "new")
+    roster = (path := deployment / "operator" / "roster.json").read_bytes()
+    enroll_identity(deployment, "dave", role="operator")
+    key = credentials.get_pem_files().key
+    path.write_bytes(roster)
+    capsys.readouterr()
+    enroll_identity(deployment, "dave", role="operator")
+    assert "new key" not in capsys.readouterr().out
+    assert credentials.get_pem_files().key == key and not cluster.is_revoked(credentials)
+
+
+def test_replica_outside_its_validity_period_reports_a_revocation(tmp_path, monkeypatch):
+    """A wrong clock at `enroll` has the same effect on the handshake and on the liveness check."""
+
+    async def connect_with_delay(client, replica_id):
+        connection = await get_connection(client, replica_id)
+        await asyncio.sleep(0.3)  # The first liveness check of an expired peer is after 0.1 s.
+        return connection
+
+    get_connection = ClusterConnection._get_connection
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        credentials = enroll_and_revoke(cluster.directory, "bob")
+        revoked_key, lifetime = credentials.get_pem_files().key, timedelta(minutes=-1)
+        enroll_applicants(cluster.directory, [Applicant("replica", "0")], lifetime)
+        monkeypatch.setattr(ClusterConnection, "_get_connection", connect_with_delay)
+        enroll_identity(cluster.directory, "bob", role="operator")
+    assert credentials.get_pem_files().key != revoked_key
 
 
 def test_renewal_says_when_it_replaces_a_revoked_key(deployment, capsys):

@@ -1,0 +1,116 @@
+"""The authority's roster and the cluster's log exchange their revocations, so each restores both.
+
+The functions that take a directory use the authority's key, so `admin` may be expired or revoked.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from fedauc.client.connection import ClusterConnection, RequestError, Result, is_outcome_unknown
+from fedauc.client.event_loop import DaemonResolverLoop
+from fedauc.deployment.authority_directory import load_authority_config
+from fedauc.deployment.roster import ROSTER_FILE, edit_roster, load_roster
+from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import Allowlist, KeyChange
+from fedauc.protocol import operator_messages as api
+from fedauc.timeouts import TIMEOUTS
+
+REVOCATION_TIMEOUT_SECONDS = 30.0
+_MIN_LEGACY_SERIAL = -(2**63)
+
+logger = logging.getLogger(__name__)
+
+
+def encode_revocation(revocation: KeyChange) -> int:
+    """Return `revocation` as an item for `Cluster.revoke`. It is below `_MIN_LEGACY_SERIAL`."""
+    return -int.from_bytes(msgspec.msgpack.encode(revocation))
+
+
+def create_revoke_request(serials: list[int]) -> api.Revoke:
+    """Separate the results of `encode_revocation` from the serials of certificates."""
+    try:
+        revocations = [
+            msgspec.msgpack.decode((-item).to_bytes((item.bit_length() + 7) // 8), type=KeyChange)
+            for item in serials
+            if item < _MIN_LEGACY_SERIAL
+        ]
+    except (msgspec.DecodeError, ValueError) as error:
+        raise RequestError("invalid request: a serial is not from `list_serials`") from error
+    return api.Revoke([int(item) for item in serials if item >= _MIN_LEGACY_SERIAL], revocations)
+
+
+def create_roster_request(operator_directory: Path) -> api.Revoke:
+    """Return the roster's revocations. The log lacks unconfirmed ones, and some after a restore."""
+    allowlist = load_roster(operator_directory).allowlist
+    return api.Revoke(sorted(allowlist.revoked_serials), allowlist.list_revocations())
+
+
+async def send_revocations(connection: ClusterConnection, request: api.Revoke) -> None:
+    try:
+        allowlist = await connection.call_leader(request, Allowlist)
+    except FedaucError as error:
+        if is_outcome_unknown(error):
+            message = f"{error}; the revocation's outcome is unknown: it may have taken effect"
+            error.args = (message,)
+        raise
+    await store_allowlist(connection.config.directory, allowlist)
+
+
+async def store_allowlist(operator_directory: Path, allowlist: Allowlist) -> None:
+    """Merge the cluster's `allowlist` into the directory's roster, if it has one."""
+
+    def write_roster() -> None:
+        known = load_roster(operator_directory).allowlist
+        if known.merge_newer(allowlist) != known:
+            with edit_roster(operator_directory) as roster:
+                roster.allowlist = roster.allowlist.merge_newer(allowlist)
+
+    path = operator_directory / ROSTER_FILE
+    if allowlist != Allowlist() and path.exists():
+        try:
+            await asyncio.to_thread(write_roster)  # An `enroll` may hold the roster's lock.
+        except OSError as error:
+            logger.warning("cannot store the cluster's revocations in %s: %s", path, error)
+
+
+def publish_revocations(operator_directory: Path) -> None:
+    """Return once the log has every revocation of the roster."""
+    request = create_roster_request(operator_directory)
+    _call_as_authority(operator_directory, lambda connection: send_revocations(connection, request))
+
+
+def fetch_member_names(operator_directory: Path) -> list[str]:
+    """Return each name that the log has enrolled."""
+    return _call_as_authority(
+        operator_directory, lambda connection: connection.call_leader(api.GetKeys(), api.Keys)
+    ).member_names
+
+
+def fetch_allowlist(operator_directory: Path) -> Allowlist | None:
+    """Ask each replica once, and return the leader's list, or None if no leader answers."""
+
+    def query_replicas(connection: ClusterConnection) -> Awaitable[list[api.Keys | str]]:
+        return connection.query_replicas(
+            lambda replica_id: connection.call_replica(replica_id, api.GetKeys(), api.Keys),
+            TIMEOUTS.status_seconds,
+        )
+
+    results = _call_as_authority(operator_directory, query_replicas)
+    return next((item.allowlist for item in results if isinstance(item, api.Keys)), None)
+
+
+def _call_as_authority(
+    operator_directory: Path, call: Callable[[ClusterConnection], Awaitable[Result]]
+) -> Result:
+    async def connect_and_call() -> Result:
+        config = load_authority_config(operator_directory)
+        with closing(ClusterConnection(config, REVOCATION_TIMEOUT_SECONDS)) as connection:
+            return await call(connection)
+
+    with asyncio.Runner(loop_factory=DaemonResolverLoop) as runner:
+        return runner.run(connect_and_call())

@@ -1,0 +1,45 @@
+"""Whom the authority enrolls, and the directory that each applicant gets."""
+
+from pathlib import Path
+
+import msgspec
+
+from fedauc.errors import FedaucError
+from fedauc.files import is_temporary_file
+from fedauc.pki.authority import (
+    PublicKey,
+)
+from fedauc.pki.identity import Role
+
+FIRST_OPERATOR_NAME = "admin"
+
+
+class ProvisioningError(FedaucError):
+    """A deployment directory cannot be created or changed as requested."""
+
+
+class Applicant(msgspec.Struct, frozen=True):
+    role: Role
+    name: str
+    row_ceilings: tuple[int, int] | None = None  # None keeps a member's enrolled ceilings.
+    public_key: PublicKey | None = None  # From a signing request.
+    output_directory: Path | None = None  # A new directory with a new key, for a replaced machine.
+    address: tuple[str, int] | None = None  # The host and port at which members dial a worker host.
+
+
+def get_output_directory(directory: Path, applicant: Applicant) -> Path:
+    if applicant.output_directory is not None:
+        return applicant.output_directory
+    if (applicant.role, applicant.name) == ("operator", FIRST_OPERATOR_NAME):
+        return directory / "operator"
+    return directory / f"{applicant.role}s" / applicant.name
+
+
+def check_empty(directory: Path) -> None:
+    if list_files(directory):
+        raise ProvisioningError(f"{directory} is not empty; expected a new directory")
+
+
+def list_files(directory: Path) -> list[Path]:
+    paths = directory.iterdir() if directory.exists() else ()
+    return [path for path in paths if not is_temporary_file(path)]
