@@ -18,7 +18,8 @@ from fedauc.client import model_file
 from fedauc.client.model_file import ModelFileError, load_model, save_model
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
-from fedauc.data import csv_parsing, tables
+from fedauc.data import tables
+from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.errors import DataError
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from tests.data.models import create_trained_model, run_onnx

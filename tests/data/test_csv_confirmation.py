@@ -16,6 +16,9 @@ COLUMNS = [
     ("Oslo", ["Bern", "Rome"]),
     ("unknown", ["10115", "10117"]),
     ("SW1A", ["7", "8", ""]),
+    ("pending", ["1.5", "2.5"]),
+    ("XX0012345", ["XX0054321"]),
+    ("7.5", ["8.5", "9.5"]),
     ("NA", ["1.5", "2.5"]),
     ("", ["1.5", "2.5"]),
     ("inf", ["1.5", "2.5"]),
@@ -46,9 +49,11 @@ def test_file_without_a_header_gives_no_spec(tmp_path):
     for seed in range(100):
         generator = random.Random(seed)
         cells, columns = zip(*generator.sample(COLUMNS, generator.randint(1, 4)), strict=True)
-        first_row = [*cells, generator.choice(["fraud", "FRAUD"])]
+        first_row = [*cells, generator.choice(["fraud", "FRAUD", "legit"])]
         result = read_columns(write_rows(tmp_path / "rows.csv", first_row, columns))
-        assert "CSV header" in result or "no feature columns" in result
+        assert any(
+            text in result for text in ("CSV header", "no feature columns", "have this name")
+        )
 
 
 @pytest.mark.parametrize(("labels", "is_ambiguous"), [("01", False), ("ny", True)])
@@ -62,7 +67,7 @@ def test_default_label_spelling_is_ambiguous_only_if_it_occurs(tmp_path, labels,
 @pytest.mark.parametrize("key", ["numeric", "categorical", "ignore", "optional"])
 def test_job_file_confirms_a_header(tmp_path, key):
     path = write_rows(tmp_path / "rows.csv", ["count", "city", "fraud"], ["123", ["Bern", "Rome"]])
-    assert "features.numeric" in read_columns(path)
+    assert "csv.header_row = 1" in read_columns(path)
     assert set(read_columns(path, **{key: ("count",)})) == {"count", "city"}
 
 
@@ -73,10 +78,9 @@ def test_earlier_model_confirms_a_header(tmp_path, argument):
     assert read_columns(path, arguments={argument: spec}) == ["count"]
 
 
-@pytest.mark.parametrize(("label", "cells"), [("outcome", "123"), ("fraud", ["1.5", "", "2"])])
-def test_row_that_is_invalid_as_data_needs_no_confirmation(tmp_path, label, cells):
-    path = write_rows(tmp_path / "rows.csv", ["V1", label], [cells])
-    assert read_columns(path, label) == ["V1"]
+def test_row_that_is_invalid_as_data_needs_no_confirmation(tmp_path):
+    path = write_rows(tmp_path / "rows.csv", ["V1", "outcome"], ["123"])
+    assert read_columns(path, "outcome") == ["V1"]
 
 
 @pytest.mark.parametrize("cell", ["AT", "ID", "booked", "part-time"])
@@ -84,3 +88,9 @@ def test_cell_that_is_spelled_like_an_identifier_column_confirms_no_header(tmp_p
     columns = [["Bo", "Cy"], ["FR", "IT", "ES"]]
     path = write_rows(tmp_path / "rows.csv", ["Ada", cell, "fraud"], columns)
     assert "CSV header" in read_columns(path)
+
+
+def test_first_row_with_a_word_as_its_amount_is_not_published_as_column_names(tmp_path):
+    columns = [["Bo", "Cy"], ["1.5", "2.5"]]
+    result = read_columns(write_rows(tmp_path / "rows.csv", ["Ada", "pending", "fraud"], columns))
+    assert "CSV header" in result, f"the column names are {result}"

@@ -6,7 +6,8 @@ import pyarrow as pa
 import pyarrow.csv
 import pytest
 
-from fedauc.data import csv_parsing, tables
+from fedauc.data import tables
+from fedauc.data.csv import parsing as csv_parsing
 from fedauc.data.errors import DataError
 from fedauc.data.loading import (
     check_member_rows,

@@ -8,8 +8,6 @@ from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from tests.client.support import run_onnx_outputs
 from tests.client.test_cell_readings import assert_equal_scores, fit_model
-from tests.data.test_csv_confirmation import read_columns, write_rows
-from tests.data.test_writer_dialects import read_cells, write_spark_csv
 
 
 def expect_failure(reason):
@@ -38,12 +36,6 @@ def test_unseen_integers_keep_their_order_among_few_parquet_texts(tmp_path, valu
     assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
 
 
-@expect_failure("the cell is also valid under RFC 4180, where it has two backslashes")
-def test_backslash_that_spark_escaped_is_read_once(tmp_path):
-    write_spark_csv(tmp_path / "rows.csv", expected := ["a\\b, c"])
-    assert read_cells(tmp_path / "rows.csv") == expected
-
-
 @expect_failure("predict scores a total row, and skips an empty row")
 @pytest.mark.parametrize(
     ("text", "expected_count"),
@@ -53,13 +45,6 @@ def test_scores_correspond_to_the_lines_above_a_total(tmp_path, text, expected_c
     model = fit_model(tmp_path, "amount", [1.5, 2.5, 3.5])
     (tmp_path / "rows.csv").write_text(text)
     assert len(predict_table(model, tmp_path / "rows.csv")) == expected_count
-
-
-@expect_failure("a word above decimals is also what a valid header has")
-def test_first_row_with_a_word_as_its_amount_is_not_published_as_column_names(tmp_path):
-    columns = [["Bo", "Cy"], ["1.5", "2.5"]]
-    result = read_columns(write_rows(tmp_path / "rows.csv", ["Ada", "pending", "fraud"], columns))
-    assert "CSV header" in result, f"the column names are {result}"
 
 
 @expect_failure("-1 is also a code for unknown, and a graph cannot refuse a cell")

@@ -156,8 +156,7 @@ class Batch:
         ):
             reason = (
                 "the separator could be a decimal mark or a thousands separator, and no other "
-                "number in the file shows which; export without thousands separators and with "
-                "other than three decimals"
+                "number in the file shows which; set csv.decimal_mark"
             )
         else:
             reason = f"expected a number with the decimal mark {self.decimal_mark or '.'!r}"

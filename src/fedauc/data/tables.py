@@ -17,9 +17,9 @@ import numpy as np
 import pyarrow as pa
 
 from fedauc.data.batch import UNPARSED_COLUMN, Batch, DecimalMark, LineParser, convert_to_plain_type
+from fedauc.data.csv.layout import CsvLayout, detect_layout
+from fedauc.data.csv.reading import read_csv_batches, sample_numbers
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
-from fedauc.data.csv_layout import CsvLayout, detect_layout
-from fedauc.data.csv_reading import read_csv_batches, sample_numbers
 from fedauc.data.errors import DataError
 from fedauc.data.merging import merge_small_batches
 from fedauc.data.parquet_reading import ParquetReader
@@ -228,7 +228,7 @@ def open_table(
             raise DataError("the file has 0 bytes, which its format does not allow", path)
         if file_format == "parquet":
             return ParquetTable(path)
-        layout = detect_layout(path, expected_columns)
+        layout = detect_layout(path, expected_columns, csv)
     if layout is None:
         return MemoryTable(pa.table({}), str(path))
     return CsvTable(path, layout)

@@ -7,8 +7,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data import csv_parsing
 from fedauc.data.batch import Batch
+from fedauc.data.csv import parsing as csv_parsing
+from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.selection import Selection
 from fedauc.data.tables import Dataset
@@ -18,9 +19,10 @@ CELLS = st.text('x,"\n\ré', max_size=6)
 
 def read_rows(path, eager_column="b"):
     selection = Selection(["a", "b"], eager_column=eager_column)
+    dataset = Dataset(path, ["a", "b"], CsvSettings(quoting=True))
     return [
         (row_number, list(row.values()))
-        for batch in map(Batch.complete_columns, Dataset(path, ["a", "b"]).read_batches(selection))
+        for batch in map(Batch.complete_columns, dataset.read_batches(selection))
         for row_number, row in zip(batch.row_numbers, batch.cells.to_pylist(), strict=True)
     ]
 

@@ -7,8 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedauc.data.batch import AMBIGUOUS_NUMBER, UNPARSED_COLUMN, Batch, DecimalMark
-from fedauc.data.csv_layout import CsvLayout
-from fedauc.data.csv_parsing import CsvParser
+from fedauc.data.csv.layout import CsvLayout
+from fedauc.data.csv.parsing import CsvParser
 from fedauc.data.selection import Selection
 from fedauc.data.spellings import MISSING_SPELLINGS
 
@@ -27,20 +27,17 @@ def read_csv_batches(path: str, layout: CsvLayout, selection: Selection) -> Iter
     typed_indexes = plain_indexes if mark and selection.converts_all_rows else ()
     columns, eager_column = list(selection.columns), selection.eager_column
     eager_index = layout.column_names.index(eager_column) if eager_column else None
-    parser = CsvParser(path, layout, mark or ".", typed_indexes, eager_index)
+    parser = CsvParser(path, layout, indexes, mark or ".", typed_indexes, eager_index)
 
     def parse_lines(lines: pa.Array) -> pa.RecordBatch:
-        return parser.parse_lines(lines).select(indexes).rename_columns(columns)
+        return parser.parse_lines(lines).rename_columns(columns)
 
     for cells, row_numbers in parser.parse_rows(min(pa.cpu_count(), MAX_THREAD_COUNT)):
         if UNPARSED_COLUMN in cells.column_names:
             cells = cells.rename_columns([eager_column, UNPARSED_COLUMN])
             yield Batch(path, cells, row_numbers, mark, columns, parse_lines=parse_lines)
-            continue
-        if all(column.null_count for column in cells.columns):
-            is_filled = np.any([np.asarray(column.is_valid()) for column in cells.columns], axis=0)
-            cells, row_numbers = cells.filter(is_filled), row_numbers[is_filled]
-        yield Batch(path, cells.select(indexes).rename_columns(columns), row_numbers, mark, columns)
+        else:
+            yield Batch(path, cells.rename_columns(columns), row_numbers, mark, columns)
 
 
 def sample_numbers(
@@ -48,16 +45,17 @@ def sample_numbers(
 ) -> tuple[DecimalMark | None, set[int]]:
     """Return the decimal mark, and the columns whose first cells are unformatted or empty.
 
-    The mark is that of most numbers that have one reading, such as `0,125` or `1,234.50`.
+    An undeclared mark is that of most numbers that have one reading, such as `0,125` or `1,234.50`.
     """
     point_count = comma_count = 0
     plain_indexes = set(indexes)
     chunks = (
-        CsvParser(path, layout).parse_rows(max_chunk_bytes=_SAMPLE_CHUNK_BYTES) if indexes else ()
+        CsvParser(path, layout, indexes).parse_rows(max_chunk_bytes=_SAMPLE_CHUNK_BYTES)
+        if indexes
+        else ()
     )
-    # A chunk has no rows while a quoted cell may be open, as after Spark's `"TV 32\""`.
     for chunk_index, cells in enumerate((cells for cells, _ in chunks if len(cells)), start=1):
-        text = pa.concat_arrays(cells.select(indexes).columns).fill_null("")
+        text = pa.concat_arrays(cells.columns).fill_null("")
         is_plain = _match_cells(text, r"([-+]?[0-9.,][-+0-9eE.,]*)?", len(indexes)).all(axis=1)
         plain_indexes -= set(np.compress(~is_plain, indexes).tolist())
         point_counts, comma_counts = _count_decimal_marks(text, len(indexes))
@@ -67,6 +65,8 @@ def sample_numbers(
             or chunk_index == _MAX_SAMPLE_CHUNK_COUNT
         ):
             break
+    if layout.settings.decimal_mark:
+        return layout.settings.decimal_mark, plain_indexes
     if comma_count > point_count:
         return ",", plain_indexes
     return "." if point_count or layout.delimiter == "," else None, plain_indexes

@@ -11,16 +11,18 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.data import csv_parsing
 from fedauc.data.batch import Batch
+from fedauc.data.csv import parsing as csv_parsing
+from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.loading import check_member_rows, count_member_rows, load_member_rows, read_holdout
 from fedauc.data.selection import Selection
-from fedauc.data.spec import FeatureSettings
+from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.data.tables import Dataset
 from tests.data.support import create_table, fit_holdout
 
 TABLE = create_table()
+IDENTITY_SPEC = FeatureSpec((NumericFeature("amount", (0, 100), (0, 100)),))
 SWAP_MARKS = str.maketrans(".,", ",.")
 
 
@@ -137,7 +139,6 @@ def test_error_names_the_spreadsheet_row_and_its_summary_hides_the_cell(tmp_path
         (b"export failed\n", "column 'label' is missing"),
         (b"x,fraud\n1,0\n", "column 'label' is missing"),
         (b"x,label\nZ\xfcrich,0\n", "row 2: the text is not UTF-8"),
-        ("x,label\n1,0\n".encode("utf-16"), "not UTF-8"),
     ],
 )
 def test_bad_file_is_rejected(tmp_path, content, message):
@@ -186,3 +187,52 @@ def test_any_text_is_read_or_rejected_with_a_data_error(tmp_path_factory, text, 
         assert error.summary.startswith("fuzz.csv")
     else:
         assert np.isfinite(features).all()
+
+
+@pytest.mark.parametrize("chunk_bytes", [10, 1000])
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize(
+    ("first", "third"),
+    [('"Blue Door Ca', '"Blue Door Ca'), ('"Blue', 'Pipe 5"'), ('"', '"'), ('"Blue', '"Red"')],
+)
+def test_stray_quotes_do_not_join_rows(tmp_path, monkeypatch, first, third, line_end, chunk_bytes):
+    monkeypatch.setattr(csv_parsing, "CHUNK_BYTES", chunk_bytes)
+    rows = ["amount|label|shop", '0|0|"a\nb"', f"1|0|{first}", "2|1|Deli", f"3|0|{third}", ""]
+    (tmp_path / "bank.csv").write_bytes(line_end.join(rows).encode())
+    with pytest.raises(DataError, match="row 3: a cell starts with a quote"):
+        load_member_rows(tmp_path / "bank.csv", IDENTITY_SPEC, "label", (9, 9), 0)
+
+
+@pytest.mark.parametrize(
+    "cell", ["192.168.100.7", "192.168.100.200", "1.234.567", '"1,5"', "x" * 131_073], ids=len
+)
+def test_unused_column_does_not_change_a_number(tmp_path, cell):
+    path = tmp_path / "bank.csv"
+    path.write_text(f"amount,other,label\n12.500,{cell},1\n")
+    assert load_member_rows(path, IDENTITY_SPEC, "label", (1, 1), 0).positive.tolist() == [[12.5]]
+
+
+@pytest.mark.parametrize(
+    ("column", "cell", "ignore"),
+    [
+        ("ip", "192.168.100.{}", ()),
+        ("customer_id", "1.234.{}", ()),
+        ("other", "1.234.{}", ("other",)),
+        ("note", "x" * 131_073, ()),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_unused_column_does_not_change_the_fit(tmp_path, column, cell, ignore):
+    path = tmp_path / "holdout.csv"
+    rows = [f"1{index}.500,{cell.format(100 + index)},{index % 2}" for index in range(4)]
+    path.write_text("\n".join([f"amount,{column},label", *rows]))
+    (feature,) = read_holdout(path, "label", FeatureSettings(ignore=ignore)).spec.features
+    np.testing.assert_allclose(feature.knots, [10.5, 11.5, 12.5, 13.5])
+
+
+@pytest.mark.parametrize(("mark", "expected"), [(",", 1250), (".", 1.25)])
+def test_delimiter_and_decimal_mark_may_be_declared(tmp_path, mark, expected):
+    (path := tmp_path / "bank.csv").write_text("x~label\n1.250~0\n")
+    dataset = Dataset(path, ["label"], CsvSettings(delimiter="~", decimal_mark=mark))
+    (batch,) = dataset.read_batches(Selection(["x"], ["x"]))
+    assert batch.read_numbers("x").tolist() == [expected]

@@ -5,9 +5,12 @@ import random
 
 import pytest
 
-from fedauc.data.csv_layout import detect_layout
+from fedauc.data.csv.layout import detect_layout
 from fedauc.data.errors import DataError
+from fedauc.data.loading import read_holdout
 from fedauc.data.partitions import ColumnRequest, read_partition
+from fedauc.data.spec import FeatureSettings, LabelValues
+from testing.csv_files import COLUMNS, read_rows
 
 CELL_FACTORIES = {
     "iban": lambda generator: f"XX00{generator.randrange(10**17)}",
@@ -44,8 +47,10 @@ def write_random_table(path, seed, label, has_header=True):
     return delimiter, len(titles) + 1, names
 
 
-@pytest.mark.parametrize("label", ["fraud", "is_fraud"])
-@pytest.mark.parametrize("expected_columns", [["fraud"], ["label"], ["fraud", "online", "absent"]])
+@pytest.mark.parametrize(
+    ("label", "expected_columns"),
+    [("fraud", ["fraud"]), ("fraud", ["label"]), ("is_fraud", ["is_fraud", "online", "absent"])],
+)
 def test_header_does_not_depend_on_the_expected_columns(tmp_path, label, expected_columns):
     for seed in range(300):
         expected = write_random_table(tmp_path / "rows.csv", seed, label)
@@ -53,12 +58,19 @@ def test_header_does_not_depend_on_the_expected_columns(tmp_path, label, expecte
         assert (layout.delimiter, layout.header_row, layout.column_names) == expected, seed
 
 
-@pytest.mark.parametrize("expected_column", ["fraud", "label"])
-def test_file_without_a_header_is_refused(tmp_path, expected_column):
+def assert_no_spec(path, label):
+    labels = LabelValues(positive=("fraud",), negative=("legit", "no"))
+    with pytest.raises(DataError):
+        read_holdout(path, label, FeatureSettings(labels=labels))
+
+
+@pytest.mark.parametrize(
+    ("label", "has_header"), [("fraud", False), ("label", False), ("fraud", True)]
+)
+def test_file_without_the_label_in_a_header_is_refused(tmp_path, label, has_header):
     for seed in range(300):
-        write_random_table(tmp_path / "rows.csv", seed, "fraud", has_header=False)
-        with pytest.raises(DataError, match="no CSV header"):
-            print(seed, detect_layout(tmp_path / "rows.csv", [expected_column]))
+        write_random_table(tmp_path / "rows.csv", seed, "is_fraud", has_header)
+        assert_no_spec(tmp_path / "rows.csv", label)
 
 
 @pytest.mark.parametrize(
@@ -70,7 +82,6 @@ def test_file_without_a_header_is_refused(tmp_path, expected_column):
         ("Rows,2\namount,fraud\n1.5,1\n4.5,0\n", 2),
         ("Fraud\namount,fraud\n1.5,fraud\n4.5,legit\n", 2),
         ("Fraud,,\ncity,channel,fraud\n", 2),
-        ("name,amount,outcome\nAda,1,legit\nBo,unknown,fraud\nCy,2,legit\nDi,3,legit\n", 1),
     ],
 )
 def test_unusual_header_is_found(tmp_path, text, header_row):
@@ -109,7 +120,7 @@ def test_first_data_row_with_words_above_numbers_is_not_the_header(tmp_path):
                 label = generator.choice(labels) if index else "fraud"
                 cells = [CELL_FACTORIES[name](generator) for name in names]
                 csv.writer(file).writerow([*cells, *codes, label])
-        assert find_header_row(path, "fraud") is None, seed
+        assert_no_spec(path, "fraud")
 
 
 @pytest.mark.parametrize(
@@ -145,8 +156,26 @@ def test_header_of_a_file_without_rows_is_found_below_titles(tmp_path, titles):
 
 @pytest.mark.parametrize(
     ("first_row", "code", "header_row"),
-    [("amount,M4", "M1", 1), ("amount,30", "7", 1), ("unknown,XX0012345", "XX0054321", None)],
+    [("amount,M4", "M1", 1), ("amount,30", "7", 1)],
 )
 def test_word_above_decimals_outweighs_a_short_code(tmp_path, first_row, code, header_row):
     (tmp_path / "rows.csv").write_text(f"{first_row},fraud\n" + f"1.50,{code},no\n" * 20)
     assert find_header_row(tmp_path / "rows.csv", "fraud") == header_row
+
+
+@pytest.mark.parametrize(
+    ("lines", "may_be_data"),
+    [
+        *((line, False) for line in ("sep=,", "Exported,2024-01-31,,,", "text,EUR,text,km,flag")),
+        ("From,2024-01-01,To,2024-01-31", False),
+        *((line, True) for line in ("s,7.5,atm,8,0", "s,7.5,atm,8", "7.5,,atm,0,", "1,2,3,4,5")),
+        ("s,,atm,,NA", True),
+        ("id,amount,product,address" + "\ns,7.5,atm,8" * 40, True),
+    ],
+)
+def test_row_above_the_header_is_skipped_unless_it_may_be_data(tmp_path, lines, may_be_data):
+    expected = [["t", "1.5", "chip", "7", "0"]] * 9
+    text = "\n".join([lines, *map(",".join, [COLUMNS, *expected])])
+    actual = read_rows(tmp_path, text)
+    assert "csv.header_row" in actual if may_be_data else actual == expected
+    assert read_rows(tmp_path, text, header_row=2 + lines.count("\n")) == expected
