@@ -282,12 +282,13 @@ def test_reference_table_trains_on_no_report_row(tmp_path, feature_key, declarat
 @pytest.mark.parametrize("column_count", [8, 12, 16])
 def test_rows_that_equal_trained_rows_by_chance_stay_in_the_report(tmp_path, column_count):
     generator, spec = np.random.default_rng(0), None
-    for _ in range(4):
+    for day in range(4):
         labels = generator.random(8000) < 0.1
         flags = generator.random((column_count, 8000)) < np.where(labels, 0.3, 0.1)
         table = {f"flag_{index}": row for index, row in enumerate(flags)} | {"label": labels}
+        table = renumber_rows(pa.table(table), day * 8000)
         holdout = read_table(
-            tmp_path, table, parent_spec=spec, promoted_spec=spec, has_immutable_rows=True
+            tmp_path, table, parent_spec=spec, promoted_spec=spec, id_column=ID_COLUMN
         )
         assert np.logical_or(*mark_parts(holdout)).all()
         assert not holdout.warm_start_error
