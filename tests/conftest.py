@@ -24,7 +24,7 @@ def fix_partition_seeds(tmp_path_factory):
     prefix = re.compile(re.escape(bytes(tmp_path_factory.getbasetemp())) + rb"/[^/]+")
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(
-            "fedauc.data.partitions.xxh3_64_intdigest",
+            "fedauc.member.partition_cache.xxh3_64_intdigest",
             lambda data: xxh3_64_intdigest(prefix.sub(b"", data)),
         )
         yield

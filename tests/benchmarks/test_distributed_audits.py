@@ -33,7 +33,7 @@ def test_member_audit_detects_truncation(tmp_path: Path, file_name: str) -> None
         return json.loads(result.stdout)["first_violations"]
 
     directory = tmp_path / "members" / "bank"
-    job = JobRecord(job_id=1, new_data_job_id=1, row_count=1, partitions=[], profile=None)
+    job = JobRecord(job_id=1, new_data_job_id=1, row_count=1, partitions=[])
     save_history(directory, DataHistory(jobs=[job]))
     save_consent(directory, Consent(label="label"))
     assert list_violations() == list_violations() == []

@@ -1,8 +1,8 @@
 import pytest
 
 from fedauc.client.prediction import predict_table
+from testing.window_bank import WindowBank
 from tests.client.support import create_basis_model
-from tests.member.support import WindowBank
 
 
 @pytest.mark.parametrize(

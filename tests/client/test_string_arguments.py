@@ -11,10 +11,10 @@ from fedauc.algorithms.factory import add_module_signature
 from fedauc.algorithms.model import ModelSettings
 from fedauc.api import FedaucError, Predictor, extend_consent, predict_table, save_model
 from fedauc.data.spec import FeatureSettings, LabelValues
+from testing.window_bank import WindowBank
 from tests.client.test_model_file import MODULE_SOURCE
 from tests.data.models import create_trained_model
 from tests.data.support import create_table, fit_holdout
-from tests.member.support import WindowBank
 
 TABLE = create_table()
 

@@ -1,10 +1,11 @@
 """A small table with every supported column type."""
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedauc.data.loading import read_holdout
+from fedauc.data.loading import load_member_rows, read_holdout
 from fedauc.data.spec import FeatureSettings
 
 
@@ -45,3 +46,8 @@ def replace_column(table, name, values):
 
 def get_feature(spec, column):
     return spec.features[spec.column_names.index(column)]
+
+
+def load_unfiltered_rows(source, spec, *arguments):
+    """Load the held-out table as a member's rows, which would otherwise omit its report rows."""
+    return load_member_rows(source, msgspec.structs.replace(spec, report_filter=None), *arguments)

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from fedauc.client.onnx_export import export_onnx
 from fedauc.client.prediction import Predictor, predict_table
-from fedauc.data.loading import load_member_rows, read_holdout
+from fedauc.data.loading import read_holdout
 from fedauc.data.spec import (
     CategoricalFeature,
     FeatureSettings,
@@ -27,7 +27,7 @@ from fedauc.data.spec import (
 )
 from fedauc.data.spellings import compute_canonical_key
 from tests.data.models import create_trained_model, run_onnx
-from tests.data.support import create_table, fit_holdout
+from tests.data.support import create_table, fit_holdout, load_unfiltered_rows
 from tests.onnx_session import open_session
 
 TABLE = create_table(120)
@@ -201,7 +201,7 @@ def test_every_reader_gives_the_same_result(tmp_path_factory, reference, random)
     hashes, expected_hashes = (item.row_hashes.astype(hash_type) for item in (holdout, expected))
     np.testing.assert_array_equal(hashes, expected_hashes[order])
 
-    rows = load_member_rows(source, expected.spec, "label", (len(ROWS), len(ROWS)), 0)
+    rows = load_unfiltered_rows(source, expected.spec, "label", (len(ROWS), len(ROWS)), 0)
     for sample, mask in ((rows.positive, expected.labels), (rows.negative, ~expected.labels)):
         assert sorted(sample.tolist()) == sorted(expected.features[mask].tolist())
 

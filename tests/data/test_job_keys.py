@@ -11,7 +11,7 @@ from fedauc.data import spec as spec_module
 from fedauc.data.errors import DataError
 from fedauc.data.loading import load_member_rows, read_holdout
 from fedauc.data.spec import FeatureSettings
-from tests.data.support import create_table, replace_column, write_parquet
+from tests.data.support import create_table, load_unfiltered_rows, replace_column, write_parquet
 
 TABLE = create_table()
 INDEXES = np.arange(len(TABLE))
@@ -40,7 +40,7 @@ def test_labels_are_mapped_or_skipped(tmp_path, values, settings):
     actual = read_table(tmp_path, table, f"[labels]\n{settings}")
     np.testing.assert_array_equal(actual.labels, expected.labels)
     np.testing.assert_array_equal(actual.features, expected.features)
-    rows = load_member_rows(tmp_path / "rows.parquet", actual.spec, "label", (999, 0), 0)
+    rows = load_unfiltered_rows(tmp_path / "rows.parquet", actual.spec, "label", (999, 0), 0)
     assert rows.row_counts == (100, 100)
     assert sorted(rows.positive.tolist()) == sorted(expected.features[expected.labels].tolist())
     with pytest.raises(DataError, match=r"features\.labels"):

@@ -15,12 +15,11 @@ from fedauc.data.loading import (
     count_member_rows,
     find_holdout,
     list_member_files,
-    load_member_rows,
     read_holdout,
 )
 from fedauc.data.sources import scan_source
 from fedauc.data.spec import FeatureSettings
-from tests.data.support import create_table, fit_holdout, write_parquet
+from tests.data.support import create_table, fit_holdout, load_unfiltered_rows, write_parquet
 
 TABLE = create_table()
 TWO_ROWS = {"x": [1, 2], "label": [0, 1]}
@@ -55,7 +54,7 @@ def test_partition_columns_are_features(tmp_path):
     assert actual.spec.features == expected.spec.features
     np.testing.assert_array_equal(*(np.unique(h.features, axis=0) for h in (actual, expected)))
     # The directory of one partition still has that partition's column.
-    rows = load_member_rows(tmp_path / "rows/city=Oslo", expected.spec, "label", (999, 999), 0)
+    rows = load_unfiltered_rows(tmp_path / "rows/city=Oslo", expected.spec, "label", (999, 999), 0)
     is_selected = expected.labels & (TABLE["city"].to_numpy() == "Oslo")
     assert sorted(rows.positive.tolist()) == sorted(expected.features[is_selected].tolist())
 

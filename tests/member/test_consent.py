@@ -4,7 +4,7 @@ import pytest
 
 from fedauc.api import extend_consent
 from fedauc.member.consent import CONSENT_FILE, ConsentError, load_consent
-from tests.member.support import WindowBank
+from testing.window_bank import WindowBank
 
 
 def is_accepted(bank, label="label"):

@@ -51,10 +51,11 @@ def test_bad_uploads_are_named_and_members_follow_the_promoted_model(tmp_path):
             )
         next_day = run_job()
         declines = list_declines(next_day)
-        assert set(declines) == {unlabelled, in_cents}
-        assert "0 of" in declines[unlabelled] and "100 times larger" in declines[in_cents]
+        assert set(declines) == {in_cents}
+        assert next_day[unlabelled].data_findings[0].text.startswith("0 of")
+        assert "100 times larger" in declines[in_cents]
         assert "no new rows since job 1" in next_day[stale].data_findings[0].text
-        assert next_day[unlabelled].update_count == next_day[in_cents].update_count == 0
+        assert next_day[in_cents].update_count == 0
         assert next_day[stale].status == "participated"
 
         lines = (directory / "records/job-000001.jsonl").read_text().splitlines()

@@ -38,7 +38,7 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.training.interface import MemberPlan
 from fedauc.training.settings import TrainingSettings
-from tests.member.support import ROW_COUNT, WindowBank
+from testing.window_bank import ROW_COUNT, WindowBank
 from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
 

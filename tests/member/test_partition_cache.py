@@ -7,10 +7,11 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedauc.data import partitions
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.member import partition_cache
 from fedauc.member.data_loader import DataLoader
-from tests.member.support import ROW_COUNT, WindowBank, convert_to_cents, replace_column
+from testing.window_bank import ROW_COUNT, WindowBank, convert_to_cents, replace_column
 
 
 @pytest.fixture
@@ -75,7 +76,7 @@ def test_job_gets_the_rows_and_findings_of_a_full_read(tmp_path, monkeypatch, se
         for _ in range(2):
             apply_random_event(bank, generator)
         with monkeypatch.context() as context:
-            context.setattr(partition_cache, "HEADROOM_FACTOR", 1e6)  # Samples hold whole files.
+            context.setattr(partitions, "HEADROOM_FACTOR", 1e6)  # Samples hold whole files.
             loader = DataLoader(bank.config, is_read_only=True)
             expected = loader.load_rows(99, "label", bank.spec, bank.row_limits, 0)
         bank.run_job()

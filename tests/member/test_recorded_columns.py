@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.member.support import WindowBank
+from testing.window_bank import WindowBank
 
 
 def test_recorded_columns_omit_a_withheld_column(tmp_path):

@@ -60,6 +60,7 @@ class DaySettings:
     seed: int = 0
     is_flat: bool = False
     has_incidents: bool = True
+    unlabelled_days: range = range(0)  # On these, the largest bank reports no fraud.
 
 
 def draw_patterns(
@@ -153,11 +154,19 @@ def write_member(settings: DaySettings, bank: Bank) -> None:
     export_day = EXPORT_FAILURE_DAY - 1 if is_stale else settings.day
     days = range(max(0, settings.day - WINDOW_DAYS + 1), export_day + 1)
     member_path = settings.output_directory / "members" / bank.name
+
+    def get_label_day(day: int) -> int:
+        """Return the day up to which the partition has its labels."""
+        is_unlabelled = bank.index == 0 and day in settings.unlabelled_days
+        return -1 if is_unlabelled else min(export_day, day + len(LABEL_DELAY_PROBABILITIES) - 1)
+
+    def generate_day(day: int) -> pa.Table:
+        return generate_partition(
+            settings.seed, bank, day, get_label_day(day), settings.has_incidents
+        )
+
     if settings.is_flat:
-        tables = [
-            generate_partition(settings.seed, bank, day, export_day, settings.has_incidents)
-            for day in days
-        ]
+        tables = list(map(generate_day, days))
         write_table(pa.concat_tables(tables), member_path.with_suffix(".parquet"))
         return
     partition_days = {f"date={get_date(day)}": day for day in days}
@@ -166,9 +175,9 @@ def write_member(settings: DaySettings, bank: Bank) -> None:
             shutil.rmtree(partition)
     for name, day in partition_days.items():
         path = member_path / name / "part-0.parquet"
-        label_day = str(min(export_day, day + len(LABEL_DELAY_PROBABILITIES) - 1)).encode()
+        label_day = str(get_label_day(day)).encode()
         if not path.exists() or pq.read_metadata(path).metadata.get(b"label_day") != label_day:
-            table = generate_partition(settings.seed, bank, day, export_day, settings.has_incidents)
+            table = generate_day(day)
             write_table(table.replace_schema_metadata({b"label_day": label_day}), path)
 
 

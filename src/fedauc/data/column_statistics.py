@@ -128,7 +128,7 @@ def compare_profiles(
     column_keys: Sequence[str],
     is_coarse: bool = False,
 ) -> list[Shifts]:
-    """Return the shifts of each of `profiles`. `is_coarse` describes their shares as ranges."""
+    """Return the shifts of each of `profiles`. With `is_coarse`, no text states a share."""
     shifts: list[Shifts] = [{} for _ in profiles]
     indexes = [index for index, item in enumerate(profiles) if item.row_count >= MIN_ROW_COUNT]
     if not indexes or baseline.row_count < MIN_ROW_COUNT:
@@ -162,13 +162,13 @@ def _compare_shares(
     for index, column, field in np.argwhere(is_shifted).tolist():
         kind, change = kinds[field], changes.item(index, column, field)
         share = shares.item(index, column, field)
-        low = 25 * min(int(4 * share), 3)
-        amount = f"{low}-{low + 25}%" if is_coarse else f"{share:.0%}"
+        direction = 1 if change > 0 else -1
         text = (
-            f"{amount} of the values are {SHARE_DESCRIPTIONS[kind]}, "
+            f"{'more' if change > 0 else 'fewer'} values are {SHARE_DESCRIPTIONS[kind]} than in"
+            if is_coarse
+            else f"{share:.0%} of the values are {SHARE_DESCRIPTIONS[kind]}, "
             f"against {expected.item(column, field):.0%} in"
         )
-        direction = 1 if change > 0 else -1
         # One new value in every row is usually a calendar column, such as the month.
         is_gross = change >= GROSS_SHARE and (
             field != UNKNOWN or values.item(index, column, DISTINCT) > 1

@@ -1,6 +1,7 @@
 """Reads a member's files into encoded rows.
 
-The files are read once, and only the sampled rows are converted.
+It samples them as a member does, but without a cache and the data checks.
+Only the sampled rows are converted.
 """
 
 from collections.abc import Collection, Iterator
@@ -15,8 +16,19 @@ from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.holdout import open_holdout, read_holdout
 from fedauc.data.labels import LabelReader
+from fedauc.data.partitions import (
+    ColumnRequest,
+    JobSample,
+    Partition,
+    RowCounts,
+    SamplePlan,
+    add_counts,
+    create_request,
+    encode_sample,
+    read_partition,
+    select_sample,
+)
 from fedauc.data.rows import Holdout, MemberRows
-from fedauc.data.sampling import RowSampler
 from fedauc.data.selection import Selection, select_features
 from fedauc.data.sources import find_holdout, list_member_files
 from fedauc.data.spec import FeatureSpec, LabelValues
@@ -44,25 +56,26 @@ def load_member_rows(
     withheld_columns: Collection[str] = (),
 ) -> MemberRows:
     """Sample at most `row_limits` (positive, negative) rows from a file, directory or glob."""
-    sampler = RowSampler(row_limits, seed)
-    selection = replace(
-        select_features(spec, [label]), withheld_columns=withheld_columns, eager_column=label
-    )
-    for batch, labels in _read_source(source, selection, label, spec.labels):
-        sampler.add_batch(batch, labels)
-    encoder = Encoder(spec)
-    features = np.empty((sum(sampler.sample_sizes), spec.input_width), np.float32)
-    for batch, indexes in sampler.drain_sample():
-        features[indexes] = encoder.encode_batch(batch)
-    boundary = sampler.sample_sizes[0]
-    return MemberRows(features[:boundary], features[boundary:], sampler.row_counts)
+    request = create_request(label, spec, withheld_columns)
+    dataset = Dataset(source, [label, *spec.column_names])
+    nullable_columns = {*spec.optional_columns, *withheld_columns}
+    for table in dataset.tables:
+        table.require_columns([c for c in (label, *spec.column_names) if c not in nullable_columns])
+    return encode_sample(_sample_files(dataset.paths, request, row_limits, seed), spec, None)
 
 
 def count_member_rows(
-    source: str | Path, label: str, label_values: LabelValues | None = None
+    source: str | Path,
+    label: str,
+    label_values: LabelValues | None = None,
+    id_column: str | None = None,
 ) -> tuple[int, int]:
-    """Return the (positive, negative) row counts."""
-    parts = _read_source(source, Selection([label]), label, label_values or LabelValues())
+    """Return the (positive, negative) counts of the rows, or of the distinct IDs."""
+    label_values = label_values or LabelValues()
+    if id_column:
+        request = ColumnRequest(label, label_values, (), (), id_column=id_column)
+        return _sample_files(Dataset(source, [label]).paths, request, (0, 0), 0).row_counts
+    parts = _read_source(source, Selection([label]), label, label_values)
     return _count_classes(labels for _, labels in parts)
 
 
@@ -82,6 +95,24 @@ def check_member_rows(
             yield labels
 
     return _count_classes(check_batches())
+
+
+def _sample_files(
+    paths: list[Path], request: ColumnRequest, row_limits: RowCounts, seed: int
+) -> JobSample:
+    def read_file(index: int, plan: SamplePlan) -> Partition:
+        return read_partition(paths[index], "", request, plan, seed + (index << 64))
+
+    partitions: list[Partition] = []
+    plan = SamplePlan(row_limits, (0, 0), is_counted=False)
+    for index in range(len(paths)):
+        partitions.append(read_file(index, plan))
+        plan = plan._replace(totals=add_counts(plan.totals, partitions[-1].row_counts))
+    while (sample := select_sample(partitions, row_limits)).short_partitions:
+        plan = SamplePlan(row_limits, sample.row_counts)
+        for index in map(partitions.index, sample.short_partitions):
+            partitions[index] = read_file(index, plan.extend_sizes(partitions[index]))
+    return sample
 
 
 def _read_source(

@@ -5,28 +5,24 @@ member computes it once per file, before the job if the file is there in time.
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 from xxhash import xxh32_intdigest
 
 from fedauc.data.batch import Batch
-from fedauc.data.column_statistics import QUANTILES, Values
+from fedauc.data.column_statistics import Values
 from fedauc.data.errors import DataError
 from fedauc.data.merging import merge_small_batches
-from fedauc.data.partitions import ColumnRequest, Partition, RowCounts, create_selection
+from fedauc.data.partitions import MIN_SAMPLE_SIZE, ColumnRequest, Partition, RowCounts
 from fedauc.data.profiling import hash_categories, measure_columns, read_texts
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.tables import open_table
 
-SUMMARY_ROW_COUNT = 256  # Per class. No sample is smaller, unless it holds the whole class.
+SUMMARY_ROW_COUNT = MIN_SAMPLE_SIZE  # Per class.
 MAX_HASHED_ROW_COUNT = 4096  # A sample has all fraud rows of a partition with at most this many.
-_MIN_DEVIATION = 0.001  # Of a moment. A smaller one is a rounding error in a constant column.
 
 Column = tuple[str, bool]  # The normalized name, and whether the column is numeric.
 
@@ -39,9 +35,6 @@ class PartitionSummary:
     row_counts: RowCounts  # Of the measured rows.
     values: Values  # [column, class, field]; see `Profile`. UNKNOWN is not set.
     category_counts: list[tuple[Counter[str], Counter[str]] | None]  # By class.
-    # A cell has two standardized moments: its rank in the column, and the square of that.
-    class_differences: Values  # [column, moment]: the fraud rows' mean minus the legitimate rows'.
-    legitimate_moments: NDArray[np.float16]  # [column, moment, row], for their covariance.
     fraud_cells: Values  # [column, row], of all fraud rows up to MAX_HASHED_ROW_COUNT, or of none.
 
     def select_columns(
@@ -59,8 +52,6 @@ class PartitionSummary:
             self.row_counts,
             np.concatenate([part.values for part in parts])[indexes],
             [category_counts[index] for index in indexes],
-            np.concatenate([part.class_differences for part in parts])[indexes],
-            np.concatenate([part.legitimate_moments for part in parts])[indexes],
             np.concatenate([part.fraud_cells for part in parts])[indexes],
         )
 
@@ -86,27 +77,6 @@ def summarize_partitions(
     added = {column: name for column, name in names.items() if column not in known_columns}
     others = [_measure_samples(partitions, added)] if added else []
     return previous.select_columns(list(names), *others)
-
-
-def count_matching_rows(partition: Partition, fraud_hashes: Collection[int]) -> Counter[int]:
-    """Read the whole file, and count the rows of any label that have each of `fraud_hashes`."""
-    request, expected_hashes = partition.request, set(fraud_hashes)
-    names = _list_columns(request, partition.sample)
-    columns = request.columns or list(names.values())
-    table = open_table(Path(partition.path), [request.label, *columns])
-    counts: Counter[int] = Counter()
-    for batch in map(
-        Batch.complete_columns, table.read_batches(create_selection(request, columns))
-    ):
-        cells = np.empty((len(names), len(batch)), np.float32)
-        for index, ((_, is_numeric), name) in enumerate(names.items()):
-            if is_numeric:
-                with np.errstate(over="ignore"):  # An invalid cell is NaN, and no error.
-                    cells[index] = batch.parse_numbers(name)[0]
-            else:
-                cells[index] = hash_categories(read_texts(batch, name))
-        counts.update(filter(expected_hashes.__contains__, _hash_rows(list(names), cells)))
-    return counts
 
 
 def _hash_rows(columns: list[Column], cells: Values) -> list[int]:
@@ -160,22 +130,5 @@ def _measure_samples(partitions: Sequence[Partition], names: dict[Column, str]) 
         (positive.stop, negative.stop - boundary),
         np.stack(values, axis=1),
         category_counts,
-        *_compare_classes(cells[:, positive], cells[:, negative], values[1][:, QUANTILES]),
         cells[:, : boundary if is_complete else 0].copy(),
     )
-
-
-def _compare_classes(
-    positive: Values, negative: Values, quantiles: Values
-) -> tuple[Values, NDArray[np.float16]]:
-    """Return `class_differences` and `legitimate_moments`. `quantiles` are those of `negative`."""
-    if not (positive.shape[1] and negative.shape[1]):
-        return np.zeros((len(negative), 2), np.float32), np.zeros((len(negative), 2, 0), np.float16)
-    cells, boundary = np.hstack([positive, negative]), positive.shape[1]
-    ranks = (cells > quantiles.T[:, :, None]).sum(axis=0, dtype=np.uint8) + ~np.isnan(cells)
-    ranks = ranks.astype(np.float32)
-    ranks -= ranks.mean(axis=1, keepdims=True)
-    moments = np.stack([ranks, ranks**2], axis=1)
-    moments -= moments[..., boundary:].mean(axis=2, keepdims=True)
-    moments /= np.maximum(moments.std(axis=2, keepdims=True), _MIN_DEVIATION)
-    return moments[..., :boundary].mean(axis=2), moments[..., boundary::2].astype(np.float16)

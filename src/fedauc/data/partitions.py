@@ -1,32 +1,47 @@
 """Samples each partition, which is one file of a member, and merges the samples for a job.
 
-Every row has a pseudorandom priority that depends only on its file's path, checksum and row index.
-A job takes the rows of each class with the lowest priorities of all partitions: a uniform sample
-without replacement. A partition's sample holds its lowest priorities, so if no sample is short
-(`list_short_partitions`), the job takes exactly the rows that it would take from the whole files.
+Every row has a pseudorandom priority that depends only on its ID, or else on its file's seed and
+its index. A job takes the rows of each class with the lowest distinct priorities of all partitions:
+a uniform sample without replacement. A partition's sample holds its lowest priorities, so if no
+sample is short (`select_sample`), the job takes exactly the rows that it would take from the files.
 """
 
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batch import Batch
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
+from fedauc.data.distinct_ids import (
+    IdSketch,
+    convert_to_hashes,
+    count_distinct_ids,
+    merge_fraud_keys,
+)
 from fedauc.data.encoding import Encoder
 from fedauc.data.labels import LabelReader, list_label_spellings
 from fedauc.data.merging import merge_small_batches
+from fedauc.data.ranges import check_ranges
+from fedauc.data.report_filter import remove_report_rows
 from fedauc.data.rows import MemberRows
-from fedauc.data.sampling import RowSampler
+from fedauc.data.sampling import RowSampler, sort_distinct_rows
 from fedauc.data.selection import Selection
-from fedauc.data.spec import FeatureSpec, LabelValues, normalize_column_name
+from fedauc.data.spec import FeatureSpec, LabelValues, NumericFeature, Ranges, normalize_column_name
 from fedauc.data.tables import CsvTable, open_table
 
 RowCounts = tuple[int, int]  # Positive, negative.
+MIN_SAMPLE_SIZE = 256  # Per class, unless the partition has fewer rows.
+# With at least MIN_SAMPLE_SIZE rows, this is six standard deviations above what a job takes.
+HEADROOM_FACTOR = 1.5
+# Until a job has stated its row limits, they are taken to be this share of the rows, within bounds.
+DEFAULT_ROW_SHARE, DEFAULT_ROW_LIMIT_RANGE = 1 / 6, (1 << 10, 1 << 18)
 _ENCODED_ROW_COUNT = 1 << 13  # Per call. Bounds the encoder's temporary arrays.
 
 
@@ -38,6 +53,9 @@ class ColumnRequest(msgspec.Struct, frozen=True):
     columns: tuple[str, ...] | None = None  # None selects all.
     number_columns: tuple[str, ...] | None = None  # None until a job has named them.
     withheld_columns: tuple[str, ...] = ()  # Those of `columns` that are null, and are not read.
+    id_column: str | None = None
+    ranges: Ranges = {}
+    csv: CsvSettings = UNDECLARED
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,9 +65,10 @@ class Partition:
     request: ColumnRequest
     column_keys: frozenset[str]  # The normalized names of all columns of the file.
     label_spellings: frozenset[str]
-    row_counts: RowCounts
+    row_counts: RowCounts  # In each class, the rows of one ID count once.
     sample: Batch  # Sorted by priority. A requested column that the file lacks is null.
     priorities: NDArray[np.float64]  # In [0, 1) for positive rows, and in [1, 2) for negative ones.
+    id_sketch: IdSketch | None  # None if the request has no `id_column`.
 
     @property
     def sample_sizes(self) -> RowCounts:
@@ -70,8 +89,17 @@ class Partition:
         old = self.request
         if request == old:
             return self
-        labels = {(normalize_column_name(item.label), item.label_values) for item in (old, request)}
-        if len(labels) > 1 or request.columns is None:
+        contracts = [
+            (
+                normalize_column_name(item.label),
+                item.label_values,
+                item.id_column,
+                item.ranges,
+                item.csv,
+            )
+            for item in (old, request)
+        ]
+        if contracts[0] != contracts[1] or request.columns is None:
             return None
         cells = self.sample.cells
         names = {normalize_column_name(name): name for name in cells.column_names}
@@ -100,7 +128,7 @@ class Partition:
         """Whether `request` determines the CSV header and the decimal mark that the sample has."""
         if len(self.sample.untyped_columns) < self.sample.cells.num_columns or not len(self.sample):
             return True
-        table = open_table(Path(self.path), [request.label, *(request.columns or ())])
+        table = open_table(Path(self.path), [request.label, *(request.columns or ())], request.csv)
         columns = set(request.number_columns or ()) - set(request.withheld_columns)
         return not isinstance(table, CsvTable) or (
             set(table.list_column_keys()) == self.column_keys
@@ -108,38 +136,81 @@ class Partition:
         )
 
 
-def create_selection(request: ColumnRequest, columns: Sequence[str]) -> Selection:
-    return Selection(
-        [request.label, *columns],
-        number_columns=columns if request.number_columns is None else request.number_columns,
-        optional_columns=set(columns),
-        withheld_columns=request.withheld_columns,
-        eager_column=request.label,
+class SamplePlan(NamedTuple):
+    """Determines the sizes of a partition's sample: its share of a job's rows, with headroom."""
+
+    row_limits: RowCounts | None
+    totals: RowCounts  # The distinct rows of the source, as far as they are known.
+    min_sizes: RowCounts = (MIN_SAMPLE_SIZE, MIN_SAMPLE_SIZE)
+    is_counted: bool = True  # Whether `totals` includes the partition.
+
+    def compute_sizes(self, row_counts: RowCounts) -> RowCounts:
+        totals = self.totals if self.is_counted else add_counts(self.totals, row_counts)
+        default_limit = np.clip(DEFAULT_ROW_SHARE * sum(totals), *DEFAULT_ROW_LIMIT_RANGE)
+
+        def compute_size(index: int) -> int:
+            limit = self.row_limits[index] if self.row_limits else default_limit
+            size: int = math.ceil(
+                HEADROOM_FACTOR * limit * (row_counts[index] / max(totals[index], 1))
+            )
+            return max(size, self.min_sizes[index])
+
+        return compute_size(0), compute_size(1)
+
+    def extend_sizes(self, partition: Partition) -> "SamplePlan":
+        """Return the plan for reading a short `partition` again. It at least doubles the sample."""
+        doubled = add_counts(partition.sample_sizes, partition.sample_sizes)
+        positive, negative = map(max, self.compute_sizes(partition.row_counts), doubled)
+        return SamplePlan((0, 0), self.totals, (positive, negative))
+
+
+class JobSample(NamedTuple):
+    partitions: Sequence[Partition]
+    # By class: ascending by priority, as indexes into the partitions' concatenated samples.
+    rows: list[NDArray[np.intp]]
+    row_counts: RowCounts  # Of the distinct rows in the files.
+    short_partitions: list[Partition]  # A row that their samples lack may belong to `rows`.
+
+
+def create_request(
+    label: str, spec: FeatureSpec, withheld_columns: Collection[str] = ()
+) -> ColumnRequest:
+    numeric = (feature.column for feature in spec.features if isinstance(feature, NumericFeature))
+    return ColumnRequest(
+        *(label, spec.labels, tuple(spec.column_names), tuple(numeric)),
+        *(tuple(withheld_columns), spec.id_column, spec.ranges),
     )
 
 
 def read_partition(
-    path: Path,
-    checksum: str,
-    request: ColumnRequest,
-    max_sizes: RowCounts,
-    compute_sizes: Callable[[RowCounts], RowCounts],
+    path: Path, checksum: str, request: ColumnRequest, plan: SamplePlan, seed: int
 ) -> Partition:
-    """`compute_sizes` maps the file's row counts to the sample's sizes, at most `max_sizes`."""
-    label = request.label
-    table = open_table(path, [label, *(request.columns or ())])
+    label, id_columns = request.label, [request.id_column] if request.id_column else []
+    table = open_table(path, [label, *(request.columns or ()), *id_columns], request.csv)
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
         columns = tuple(key for key in keys if key not in ("", normalize_column_name(label)))
-    selection = create_selection(request, columns)
-    sampler = RowSampler(max_sizes, xxh3_64_intdigest(bytes(path) + checksum.encode()))
+    selection = Selection(
+        [label, *columns, *id_columns],
+        number_columns=columns if request.number_columns is None else request.number_columns,
+        optional_columns=set(columns),
+        withheld_columns=request.withheld_columns,
+        eager_column=None if id_columns or request.ranges else label,
+    )
+    max_sizes = plan._replace(is_counted=False).compute_sizes((1 << 62, 1 << 62))
+    sampler = RowSampler(max_sizes, seed, request.id_column)
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
     for batch in table.read_batches(selection):
         spellings |= list_label_spellings(batch, label)
-        sampler.add_batch(*reader.select_rows(batch))
+        batch, labels = reader.select_rows(batch)
+        check_ranges(batch, request.ranges)
+        sampler.add_batch(batch, labels)
     reader.check_spellings()
-    if result := sampler.take_sample(compute_sizes(sampler.row_counts)):
+    sketch = sampler.sketch_builder.build_sketch() if id_columns else None
+    counts = (len(sketch.fraud_keys), sketch.legitimate_count) if sketch else sampler.row_counts
+    positive_size, negative_size = map(min, plan.compute_sizes(counts), max_sizes)
+    if result := sampler.take_sample((positive_size, negative_size)):
         sample, priorities = result
         cells = sample.cells.select(columns)
         untyped_columns = list(filter(set(sample.untyped_columns).__contains__, columns))
@@ -147,62 +218,85 @@ def read_partition(
     else:
         sample = Batch(str(path), pa.record_batch({}), np.empty(0, np.int64))
         priorities = np.empty(0)
+    # An estimated count must exceed the sample's size exactly if the sample lacks a row.
+    size = int(np.count_nonzero(priorities >= 1))
+    counts = counts[0], size if sampler.is_complete(1) else max(counts[1], size + 1)
     return Partition(
         *(str(path), checksum, request, frozenset(keys), frozenset(spellings)),
-        *(sampler.row_counts, sample, priorities),
+        *(counts, sample, priorities, sketch),
     )
 
 
-def sum_row_counts(partitions: Sequence[Partition]) -> RowCounts:
-    counts = [partition.row_counts for partition in partitions]
+def add_counts(*counts: RowCounts) -> RowCounts:
     return sum(pair[0] for pair in counts), sum(pair[1] for pair in counts)
 
 
-def list_short_partitions(
-    partitions: Sequence[Partition], row_limits: RowCounts
-) -> list[Partition]:
-    """Return those whose next row, which the sample lacks, may belong to the job's sample."""
-    taken_counts = _count_taken_rows(partitions, row_limits)
-    return [
-        partition
-        for partition, counts in zip(partitions, taken_counts, strict=True)
-        if any(
-            counts[index] == size < min(partition.row_counts[index], row_limits[index])
-            for index, size in enumerate(partition.sample_sizes)
-        )
-    ]
+def sum_row_counts(partitions: Sequence[Partition]) -> RowCounts:
+    return add_counts(*(partition.row_counts for partition in partitions))
 
 
-def encode_partitions(
-    partitions: Sequence[Partition], spec: FeatureSpec, row_limits: RowCounts, seed: int
-) -> MemberRows:
-    """Return the job's sample. `seed` determines its order."""
-    taken_counts, generator = _count_taken_rows(partitions, row_limits), np.random.default_rng(seed)
-    parts = []
-    for class_index in range(2):
-        for partition, counts in zip(partitions, taken_counts, strict=True):
-            rows = partition.get_class_rows(class_index, counts[class_index])
-            for start in range(rows.start, rows.stop, _ENCODED_ROW_COUNT):
-                end = min(start + _ENCODED_ROW_COUNT, rows.stop)
-                parts.append(partition.sample.take_rows(slice(start, end)))
-    boundary, row_count = sum(counts[0] for counts in taken_counts), sum(map(len, parts))
-    indexes = np.arange(row_count)
-    generator.shuffle(indexes[:boundary])
-    generator.shuffle(indexes[boundary:])
-    encoder, features = Encoder(spec), np.empty((row_count, spec.input_width), np.float32)
-    for batch in merge_small_batches(parts):
-        features[indexes[: len(batch)]] = encoder.encode_batch(batch)
-        indexes = indexes[len(batch) :]
-    return MemberRows(features[:boundary], features[boundary:], sum_row_counts(partitions))
+def count_distinct_rows(partitions: Sequence[Partition]) -> RowCounts:
+    sketches = _list_sketches(partitions)
+    return count_distinct_ids(sketches) if sketches else sum_row_counts(partitions)
 
 
-def _count_taken_rows(partitions: Sequence[Partition], row_limits: RowCounts) -> list[RowCounts]:
-    """Return how many of the lowest priorities of each class are in each partition."""
-    counts = []
-    for class_index, limit in enumerate(row_limits):
-        parts = [item.priorities[item.get_class_rows(class_index, limit)] for item in partitions]
-        if sum(map(len, parts)) > limit:
-            threshold = np.partition(np.concatenate(parts), limit)[limit]
-            parts = [part[: part.searchsorted(threshold)] for part in parts]
-        counts.append(list(map(len, parts)))
-    return list(zip(counts[0], counts[1], strict=True))
+def select_sample(partitions: Sequence[Partition], row_limits: RowCounts) -> JobSample:
+    """Of several rows with one ID and one class, the job takes that of the last partition."""
+    priorities = _concatenate_priorities(partitions)
+    order = sort_distinct_rows(priorities)
+    if sketches := _list_sketches(partitions):
+        order = order[~np.isin(priorities[order] - 1, merge_fraud_keys(sketches))]
+    rows = np.split(order, [int(np.count_nonzero(priorities[order] < 1))])
+    counts, short_partitions = list(count_distinct_rows(partitions)), []
+    for index, limit in enumerate(row_limits):
+        rows[index] = rows[index][:limit]
+        is_full = len(rows[index]) == limit
+        max_priority = priorities[rows[index]].max(initial=-1) if is_full else math.inf
+        counts[index] = max(counts[index], limit) if is_full else len(rows[index])
+        short_partitions += [
+            item
+            for item in partitions
+            if (size := item.sample_sizes[index]) < item.row_counts[index]
+            and item.priorities[item.get_class_rows(index, size)].max(initial=-1) < max_priority
+        ]
+    return JobSample(partitions, rows, (counts[0], counts[1]), [*dict.fromkeys(short_partitions)])
+
+
+def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> MemberRows:
+    """`seed` determines the order of the rows. With None, it is that of their priorities."""
+    rows, boundary = np.concatenate(sample.rows), len(sample.rows[0])
+    targets = np.arange(len(rows))
+    if seed is not None:
+        generator = np.random.default_rng(seed)
+        generator.shuffle(targets[:boundary])
+        generator.shuffle(targets[boundary:])
+    fraud_keys = np.empty(boundary)
+    fraud_keys[targets[:boundary]] = _concatenate_priorities(sample.partitions)[sample.rows[0]]
+    targets = targets[order := rows.argsort(kind="stable")]
+    encoder, features = Encoder(spec), np.empty((len(rows), spec.input_width), np.float32)
+    for batch in merge_small_batches(_take_rows(sample.partitions, rows[order])):
+        features[targets[: len(batch)]] = encoder.encode_batch(batch)
+        targets = targets[len(batch) :]
+    member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts)
+    id_hashes = convert_to_hashes(fraud_keys) if spec.id_column else None
+    return remove_report_rows(member_rows, spec, id_hashes)
+
+
+def _take_rows(partitions: Sequence[Partition], rows: NDArray[np.intp]) -> Iterator[Batch]:
+    """`rows` are ascending indexes into the concatenated samples."""
+    offset = 0
+    for partition in partitions:
+        start, end = rows.searchsorted([offset, offset + len(partition.sample)])
+        for first in range(start, end, _ENCODED_ROW_COUNT):
+            own = rows[first : min(first + _ENCODED_ROW_COUNT, end)] - offset
+            is_contiguous = own[-1] - own[0] + 1 == len(own)  # A slice copies no cell.
+            yield partition.sample.take_rows(slice(own[0], own[-1] + 1) if is_contiguous else own)
+        offset += len(partition.sample)
+
+
+def _concatenate_priorities(partitions: Sequence[Partition]) -> NDArray[np.float64]:
+    return np.concatenate([np.empty(0), *(partition.priorities for partition in partitions)])
+
+
+def _list_sketches(partitions: Sequence[Partition]) -> list[IdSketch]:
+    return [partition.id_sketch for partition in partitions if partition.id_sketch]

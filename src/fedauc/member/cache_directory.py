@@ -17,6 +17,7 @@ import pyarrow as pa
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from fedauc.data.batch import Batch, DecimalMark
+from fedauc.data.distinct_ids import IdSketch
 from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
 from fedauc.errors import describe_error
 from fedauc.files import write_private_file
@@ -51,7 +52,8 @@ class _StoredPartition(msgspec.Struct):
     decimal_mark: DecimalMark | None
     untyped_columns: list[str]
     priorities: bytes
-    format_version: Literal[2] = 2  # Also raised when the same file would give another sample.
+    id_sketch: tuple[bytes, bytes, int, int] | None
+    format_version: Literal[3] = 3  # Also raised when the same file would give another sample.
 
 
 _Stored = TypeVar("_Stored", JobRequest, _StoredPartition)
@@ -74,6 +76,9 @@ class CacheDirectory:
             return None
         cells = pa.ipc.open_stream(stored.cells).read_next_batch()
         row_numbers = np.frombuffer(stored.row_numbers, np.int64)
+        sketch = None
+        if ids := stored.id_sketch:
+            sketch = IdSketch(np.frombuffer(ids[0]), np.frombuffer(ids[1]), *ids[2:])
         partition = Partition(
             path,
             stored.checksum,
@@ -83,11 +88,12 @@ class CacheDirectory:
             stored.row_counts,
             Batch(path, cells, row_numbers, stored.decimal_mark, stored.untyped_columns),
             np.frombuffer(stored.priorities),
+            sketch,
         )
         return partition, stored.fingerprint
 
     def write_partition(self, partition: Partition, fingerprint: Fingerprint | None) -> None:
-        sample, stream = partition.sample, pa.BufferOutputStream()
+        sample, ids, stream = partition.sample, partition.id_sketch, pa.BufferOutputStream()
         with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
             writer.write_batch(sample.cells)
         stored = _StoredPartition(
@@ -102,6 +108,7 @@ class CacheDirectory:
             sample.decimal_mark,
             list(sample.untyped_columns),
             partition.priorities.tobytes(),
+            (ids[0].tobytes(), ids[1].tobytes(), *ids[2:]) if ids else None,
         )
         self._write_file(_get_file_name(partition.path), stored)
 

@@ -25,7 +25,7 @@ MAX_LISTED_COLUMN_COUNT = 5
 # A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
 WAIVABLE_KINDS = (
     *("scale", "distribution", "missing_values", "unknown_values", "zero_values"),
-    *("label_rate", "label_signal", "label_spelling", "unchanged", "volume"),
+    *("label_rate", "label_excess", "label_spelling", "unchanged", "volume", "copies"),
 )
 
 
@@ -34,10 +34,12 @@ class ConsentError(FedaucError):
 
 
 class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: Literal[1, 2] = 2  # Format 1 has no `other_labels`.
+    format_version: Literal[1, 2, 3] = 3  # Format 2 added `other_labels`, and 3 `id_column`.
     label: str | None = None  # None until the first job, and empty if it was withdrawn.
     other_labels: list[str] = []
     columns: list[str] | None = None
+    # None until a job names one. Counts depend on its values, so a job cannot name just any column.
+    id_column: str | None = None
     allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
 
     def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
@@ -47,6 +49,11 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             raise ConsentError(
                 f"no consent to the label {label!r}; this member pinned {pinned}, and its "
                 "owner can add another with `fedauc allow --label`"
+            )
+        if not self.allows_id_column(spec.id_column):
+            raise ConsentError(
+                f"no consent to id_column {spec.id_column!r}; this member pinned "
+                f"{self.id_column!r}, and its owner can add another with `fedauc allow --column`"
             )
         columns = self.list_refused_columns(spec.column_names)
         if required := _exclude_names(columns, spec.optional_columns):
@@ -60,6 +67,11 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def allows_label(self, label: str) -> bool:
         return self.label is None or not _exclude_names([label], [self.label, *self.other_labels])
 
+    def allows_id_column(self, name: str | None) -> bool:
+        if name is None or self.id_column is None:
+            return True
+        return not _exclude_names([name], [self.id_column, *(self.columns or ())])
+
     def list_refused_columns(self, columns: Iterable[str]) -> list[str]:
         return [] if self.columns is None else _exclude_names(columns, self.columns)
 
@@ -67,14 +79,13 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         unused_columns = [
             name for name, reason in spec.ignored_columns.items() if reason in TEMPORARY_REASONS
         ]
-        return self.fill_pins(label, spec.column_names + unused_columns)
+        columns = spec.column_names + unused_columns
+        return self.fill_pins(Consent(label=label, columns=columns, id_column=spec.id_column))
 
-    def fill_pins(self, label: str | None, columns: list[str] | None) -> "Consent":
-        return msgspec.structs.replace(
-            self,
-            label=label if self.label is None else self.label,
-            columns=columns if self.columns is None else self.columns,
-        )
+    def fill_pins(self, pins: "Consent") -> "Consent":
+        names = [name for name in ("label", "columns", "id_column") if getattr(self, name) is None]
+        fields = {name: getattr(pins, name) for name in ("format_version", *names)}
+        return msgspec.structs.replace(self, **fields)
 
     def allows_finding(self, kind: str, column: str) -> bool:
         names = [kind, f"{kind}:{column}"]
@@ -104,7 +115,7 @@ def load_consent(directory: Path) -> Consent:
         consent = Consent()
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ConsentError(f"{CONSENT_FILE}: {error}") from error
-    return consent.fill_pins("", []) if is_pinned else consent
+    return consent.fill_pins(Consent(label="", columns=[]) if is_pinned else Consent())
 
 
 def save_consent(directory: Path, consent: Consent) -> None:
@@ -125,7 +136,7 @@ def modify_consent(directory: Path, modify: Callable[[Consent], Consent]) -> Con
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         previous = load_consent(directory)
         consent = modify(previous)
-        if consent != msgspec.structs.replace(previous, format_version=consent.format_version):
+        if consent != previous:
             save_consent(directory, consent)
         return consent
 
@@ -157,6 +168,7 @@ def extend_consent(
             label=previous.label,
             other_labels=_merge_names(previous.other_labels, added_labels),
             columns=None if previous.columns is None else _merge_names(previous.columns, columns),
+            id_column=previous.id_column,
             allowed_findings=_merge_names(previous.allowed_findings, findings),
         )
 

@@ -6,6 +6,7 @@ Rows reach the disk only after a job has named the columns, and only those with 
 
 import shlex
 import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,7 +14,14 @@ from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
 from fedauc.data.errors import DataError
-from fedauc.data.partitions import ColumnRequest, Partition, RowCounts, encode_partitions
+from fedauc.data.partitions import (
+    ColumnRequest,
+    Partition,
+    RowCounts,
+    create_request,
+    encode_sample,
+    select_sample,
+)
 from fedauc.data.rows import MemberRows, remove_copies
 from fedauc.data.sources import (
     SourceFiles,
@@ -21,16 +29,15 @@ from fedauc.data.sources import (
     describe_skipped_files,
     scan_source,
 )
-from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
+from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.tables import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
-from fedauc.member.baselines import Baselines
 from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, Fingerprint, JobRequest
 from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, modify_consent
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
-from fedauc.member.partition_cache import PartitionCache, read_statuses
+from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_statuses
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
@@ -50,11 +57,12 @@ class DataFaultError(FedaucError):
 
 class CheckedRows(NamedTuple):
     rows: MemberRows
+    row_counts: RowCounts  # With the fraud rows that the job's report filter removed from `rows`.
     job: JobRecord
     findings: list[LocalFinding]  # Faults first, and steady findings last.
     columns: list[str]
     pinned_consent: Consent
-    history: DataHistory  # The earlier jobs, and the faults with those of `job`.
+    history: DataHistory  # Without `job`.
     has_new_data: bool
     # The state before the rows were read.
     consent: Consent
@@ -140,23 +148,21 @@ class DataLoader:
         row_limits: RowCounts,
         seed: int,
         attempt_id: str = "",
+        row_ceilings: RowCounts | None = None,
     ) -> CheckedRows:
         """Changes only the cache, so a job that never starts leaves no trace."""
         min_limit = MIN_SAMPLE_FACTOR * min(self._config.min_class_rows, MAX_BATCH_ROWS)
         row_limits = max(row_limits[0], min_limit), max(row_limits[1], min_limit)
         consent = self._load_consent()
         withheld_columns = consent.check_job(label, spec)
-        request = ColumnRequest(
-            label,
-            spec.labels,
-            tuple(spec.column_names),
-            tuple(
-                feature.column for feature in spec.features if isinstance(feature, NumericFeature)
-            ),
-            tuple(withheld_columns),
-        )
+        request = create_request(label, spec, withheld_columns)
         pinned_label = normalize_column_name(consent.label or label)
         history = self._history.select_earlier_jobs(job_id, attempt_id, pinned_label)
+        job = JobRecord(job_id=job_id, attempt_id=attempt_id, label=normalize_column_name(label))
+
+        def check_entries(entries: list[CacheEntry]) -> CheckResult:
+            return check_partitions(job, entries, spec, row_ceilings, consent, history)
+
         self._is_job_waiting.set()
         with self._cache_lock:
             self._is_job_waiting.clear()
@@ -165,8 +171,8 @@ class DataLoader:
             self._cache.clear_errors()
             self._cache.update_entries(files.paths, request, row_limits)
             try:
-                rows, result = self._select_rows(
-                    job_id, files, history, request, spec, consent, row_limits, seed
+                rows, counts, result = self._select_rows(
+                    files, check_entries, spec, row_limits, seed
                 )
             finally:
                 if self._config.cache == "off":
@@ -180,14 +186,14 @@ class DataLoader:
             raise errors[0]
         findings = result.findings + self._list_source_findings(history, files, errors, request)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
-        job = replace(
-            result.job, attempt_id=attempt_id, skipped_file_count=len(files.skipped_paths)
-        )
+        job = replace(result.job, skipped_file_count=len(files.skipped_paths))
+        filtered_count = counts[0] - rows.row_counts[0]
         rows = remove_copies(rows, self._config.min_class_rows)
         columns = [name for name in spec.column_names if name not in withheld_columns]
+        counts = rows.row_counts[0] + filtered_count, rows.row_counts[1]
         return CheckedRows(
-            *(rows, job, findings, columns, consent.pin_job(label, spec)),
-            *(replace(history, faults=result.faults), result.has_new_data, consent, statuses),
+            *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
+            *(history, result.has_new_data, consent, statuses),
         )
 
     def is_current(self, checked: CheckedRows) -> bool:
@@ -200,14 +206,14 @@ class DataLoader:
         return self._load_consent() == expected
 
     def register_rows(self, checked: CheckedRows) -> DataReport:
-        """Pin the job's columns, and make its partitions a baseline, both in memory."""
+        """Pin the job's columns, and add it to the history, both in memory."""
         history, job = checked.history, checked.job
         self._history = history.append_job(job) if checked.is_usable else history
         self._unsaved_consent = checked.pinned_consent
         self._has_unsaved_state = True
         return DataReport(
             job_id=job.job_id,
-            row_counts=checked.rows.row_counts,
+            row_counts=checked.row_counts,
             data_digest=history.compute_digest(checked.checksum),
             findings=[message for message, _ in checked.findings[:MAX_FINDING_COUNT]],
             has_new_data=checked.has_new_data,
@@ -222,7 +228,7 @@ class DataLoader:
                     return None
                 self._has_unsaved_state = False
                 pins = self._unsaved_consent
-                modify_consent(directory, lambda stored: stored.fill_pins(pins.label, pins.columns))
+                modify_consent(directory, lambda stored: stored.fill_pins(pins))
                 self._unsaved_consent = Consent()
                 save_history(directory, self._history)
             except (OSError, ConsentError) as error:
@@ -241,15 +247,12 @@ class DataLoader:
 
     def _select_rows(
         self,
-        job_id: int,
         files: SourceFiles,
-        history: DataHistory,
-        request: ColumnRequest,
+        check_entries: Callable[[list[CacheEntry]], CheckResult],
         spec: FeatureSpec,
-        consent: Consent,
         row_limits: RowCounts,
         seed: int,
-    ) -> tuple[MemberRows, CheckResult]:
+    ) -> tuple[MemberRows, RowCounts, CheckResult]:
         """Adds the partitions that lack a column or have an invalid cell to the cache's errors."""
         cache = self._cache
         required_columns = [name for name in spec.column_names if name not in spec.optional_columns]
@@ -259,13 +262,12 @@ class DataLoader:
                 cache.errors[name] = _create_column_error(entry.partition, required_columns)
         while True:
             names = [name for name in map(str, files.paths) if name not in cache.errors]
-            entries = [cache.entries[name] for name in names]
-            baselines = Baselines(history, request, [entry.partition for entry in entries])
-            unreadable = [*cache.errors, *(str(error.path) for error in files.errors)]
             try:
-                result = check_partitions(job_id, entries, unreadable, baselines, spec, consent)
-                if not cache.extend_samples(result.partitions, row_limits):
-                    return encode_partitions(result.partitions, spec, row_limits, seed), result
+                result = check_entries([cache.entries[name] for name in names])
+                sample = select_sample(result.partitions, row_limits)
+                cache.extend_samples(sample, row_limits)
+                if not sample.short_partitions:
+                    return encode_sample(sample, spec, seed), sample.row_counts, result
             except DataError as error:
                 if error.path is None or error.path not in names:
                     raise
@@ -299,7 +301,11 @@ class DataLoader:
     def _predict_job(self) -> JobRequest:
         """Return the last job as far as today's consent allows it, or else a guess."""
         consent, job = self._load_consent(), self._last_job
-        if job and consent.allows_label(job.request.label):
+        if (
+            job
+            and consent.allows_label(job.request.label)
+            and consent.allows_id_column(job.request.id_column)
+        ):
             withheld_columns = tuple(consent.list_refused_columns(job.request.columns or ()))
             return replace(job, request=replace(job.request, withheld_columns=withheld_columns))
         columns = None if consent.columns is None else tuple(consent.columns)
@@ -307,7 +313,7 @@ class DataLoader:
 
     def _load_consent(self) -> Consent:
         unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
-        return load_consent(self._config.directory).fill_pins(unsaved.label, unsaved.columns)
+        return load_consent(self._config.directory).fill_pins(unsaved)
 
 
 def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:

@@ -6,14 +6,13 @@
 - A sample is the partition's share of the last job's row limits, with some headroom.
 """
 
-import math
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import xxhash
+from xxhash import xxh3_64_intdigest, xxh3_128
 
 from fedauc.data.errors import DataError
 from fedauc.data.partition_summary import (
@@ -24,19 +23,18 @@ from fedauc.data.partition_summary import (
 )
 from fedauc.data.partitions import (
     ColumnRequest,
+    JobSample,
     Partition,
     RowCounts,
-    list_short_partitions,
+    SamplePlan,
+    add_counts,
+    count_distinct_rows,
     read_partition,
-    sum_row_counts,
 )
 from fedauc.data.tables import report_read_errors
 from fedauc.member.cache_directory import CacheDirectory, Fingerprint
 
-# With at least SUMMARY_ROW_COUNT rows, this is six standard deviations above what a job takes.
-HEADROOM_FACTOR = 1.5
-# Until a job has stated its row limits, they are taken to be this share of the rows, within bounds.
-DEFAULT_ROW_SHARE, DEFAULT_ROW_LIMIT_RANGE = 1 / 6, (1 << 10, 1 << 18)
+MIN_SAMPLE_SIZES = MAX_HASHED_ROW_COUNT, SUMMARY_ROW_COUNT
 # A file system may give two writes within this time the same timestamps.
 TIMESTAMP_RESOLUTION_SECONDS = 2.0
 _READ_BYTES = 1 << 16
@@ -57,6 +55,7 @@ class PartitionCache:
         self._directory = directory
         self._failed_reads: dict[str, tuple[Fingerprint | None, ColumnRequest]] = {}
         self._unused_paths: Collection[str] = ()  # The last job left these partitions out.
+        self._totals: tuple[list[object], RowCounts] = [], (0, 0)  # A memo of `_count_used_rows`.
 
     def update_entries(
         self,
@@ -74,27 +73,23 @@ class PartitionCache:
         for path in changed_paths:
             if is_cancelled():
                 return
-            totals = self._read_entry(path, request, row_limits, totals)
-        for entry in self.entries.values():
-            sizes = _compute_sample_sizes(entry.partition.row_counts, totals, row_limits)
-            if sum(entry.partition.sample_sizes) > 2 * sum(sizes):
+            # A file with IDs may only repeat rows that are already counted.
+            is_counted = bool(request.id_column)
+            plan = SamplePlan(row_limits, totals, MIN_SAMPLE_SIZES, is_counted)
+            totals = add_counts(totals, self._read_entry(path, request, plan))
+        plan = SamplePlan(row_limits, self._count_used_rows(), MIN_SAMPLE_SIZES)
+        for name, entry in self.entries.items():
+            counts, is_counted = entry.partition.row_counts, name not in self._unused_paths
+            sizes = plan._replace(is_counted=is_counted).compute_sizes(counts)
+            if sum(entry.partition.sample_sizes) > 2 * sum(map(min, sizes, counts)):
                 entry.partition = entry.partition.shrink_sample(sizes)
 
-    def extend_samples(self, partitions: Sequence[Partition], row_limits: RowCounts) -> bool:
-        """Read those of a job's `partitions` again whose samples are short. Return if any was."""
-        self._unused_paths = self.entries.keys() - {partition.path for partition in partitions}
-        short_partitions, totals = (
-            list_short_partitions(partitions, row_limits),
-            sum_row_counts(partitions),
-        )
-        for partition in short_partitions:
-            counts, old_sizes = partition.row_counts, partition.sample_sizes
-            sizes = _compute_sample_sizes(counts, totals, row_limits)
-            other_counts = totals[0] - counts[0], totals[1] - counts[1]
-            if sizes[0] <= old_sizes[0] and sizes[1] <= old_sizes[1]:  # Short by chance.
-                other_counts = 0, 0
-            self._read_entry(Path(partition.path), partition.request, row_limits, other_counts)
-        return bool(short_partitions)
+    def extend_samples(self, sample: JobSample, row_limits: RowCounts) -> None:
+        """Read the short partitions of a job's `sample` again."""
+        self._unused_paths = self.entries.keys() - {item.path for item in sample.partitions}
+        plan = SamplePlan(row_limits, sample.row_counts, MIN_SAMPLE_SIZES)
+        for item in sample.short_partitions:
+            self._read_entry(Path(item.path), item.request, plan.extend_sizes(item))
 
     def clear_errors(self) -> None:
         """Without this, `update_entries` does not try an unchanged file again."""
@@ -115,8 +110,11 @@ class PartitionCache:
             mapping.pop(name, None)
 
     def _count_used_rows(self) -> RowCounts:
-        entries = (entry for name, entry in self.entries.items() if name not in self._unused_paths)
-        return sum_row_counts([entry.partition for entry in entries])
+        used = [e.partition for name, e in self.entries.items() if name not in self._unused_paths]
+        key: list[object] = [(partition.checksum, partition.request) for partition in used]
+        if key != self._totals[0]:
+            self._totals = key, count_distinct_rows(used)
+        return self._totals[1]
 
     def _reuse_entry(self, path: Path, request: ColumnRequest) -> bool:
         """Return whether the file need not be read. If it must be, it has no entry afterwards."""
@@ -149,30 +147,16 @@ class PartitionCache:
         self.entries[name] = CacheEntry(fingerprint, partition, summary, is_stored)
         return True
 
-    def _read_entry(
-        self,
-        path: Path,
-        request: ColumnRequest,
-        row_limits: RowCounts | None,
-        other_counts: RowCounts,
-    ) -> RowCounts:
-        """Return the sum of the file's row counts and `other_counts`, those of the other files."""
-
-        def add_counts(counts: RowCounts) -> RowCounts:
-            return counts[0] + other_counts[0], counts[1] + other_counts[1]
-
-        def compute_sizes(counts: RowCounts) -> RowCounts:
-            return _compute_sample_sizes(counts, add_counts(counts), row_limits)
-
-        name, fingerprint, unbounded = str(path), None, (1 << 62, 1 << 62)
+    def _read_entry(self, path: Path, request: ColumnRequest, plan: SamplePlan) -> RowCounts:
+        """Return the file's row counts, which are 0 after an error."""
+        name, fingerprint = str(path), None
         self._remove_entry(name)
         try:
             with report_read_errors(name):
                 fingerprint, status = _read_fingerprint(path), _read_status(path)
-                max_sizes = _compute_sample_sizes(unbounded, unbounded, row_limits)
-                max_sizes = max(max_sizes[0], MAX_HASHED_ROW_COUNT), max_sizes[1]
                 checksum = compute_checksum(path)
-                partition = read_partition(path, checksum, request, max_sizes, compute_sizes)
+                seed = xxh3_64_intdigest(bytes(path) + checksum.encode())
+                partition = read_partition(path, checksum, request, plan, seed)
                 if _read_status(path) != status:
                     raise DataError("the file changed while it was read", path)
             summary = summarize_partitions([partition])
@@ -181,13 +165,13 @@ class PartitionCache:
             error.__cause__ = error.__context__ = None
             self.errors[name] = error.with_traceback(None)
             self._failed_reads[name] = fingerprint, request
-            return other_counts
+            return 0, 0
         self.entries[name] = CacheEntry(fingerprint, partition, summary)
-        return add_counts(partition.row_counts)
+        return partition.row_counts
 
 
 def compute_checksum(path: Path) -> str:
-    checksum = xxhash.xxh3_128()
+    checksum = xxh3_128()
     with path.open("rb", buffering=0) as file:
         while block := file.read(_READ_BYTES):
             checksum.update(block)
@@ -212,17 +196,3 @@ def _read_fingerprint(path: Path) -> Fingerprint | None:
     """Return None for a file so new that another write may not change its status."""
     status = _read_status(path)
     return status if abs(time.time() - status[-1] / 1e9) > TIMESTAMP_RESOLUTION_SECONDS else None
-
-
-def _compute_sample_sizes(
-    row_counts: RowCounts, totals: RowCounts, row_limits: RowCounts | None
-) -> RowCounts:
-    def compute_size(index: int) -> int:
-        count, total, (low, high) = row_counts[index], totals[index], DEFAULT_ROW_LIMIT_RANGE
-        default_limit = min(max(DEFAULT_ROW_SHARE * sum(totals), low), high)
-        limit = row_limits[index] if row_limits else default_limit
-        size = math.ceil(HEADROOM_FACTOR * limit * (count / max(total, count, 1)))
-        return min(max(size, SUMMARY_ROW_COUNT), count)
-
-    is_hashed = row_counts[0] <= MAX_HASHED_ROW_COUNT
-    return row_counts[0] if is_hashed else compute_size(0), compute_size(1)

@@ -36,10 +36,11 @@ class _MemberHistory:
 
     @property
     def row_counts(self) -> tuple[int, int] | None:
-        """Declared counts set the weights, so they override the report unless they are empty."""
-        if self.report and not any(self.declared_row_counts or ()):
-            return self.report.row_counts
-        return self.declared_row_counts
+        """Declared counts set the weights, so they override lower ones of the report."""
+        if self.report is None:
+            return self.declared_row_counts
+        positive, negative = map(max, self.report.row_counts, self.declared_row_counts or (0, 0))
+        return positive, negative
 
 
 class MemberOutcomes:

@@ -26,10 +26,11 @@ def enroll_consortium(
     files: dict[str, Path],
     label: str,
     label_values: LabelValues | None = None,
+    id_column: str | None = None,
 ) -> None:
     def read_ceilings(path: Path) -> tuple[int, int] | None:
         try:
-            return compute_row_ceilings(count_member_rows(path, label, label_values))
+            return compute_row_ceilings(count_member_rows(path, label, label_values, id_column))
         except (DataError, OSError):
             return None  # The member reports the error itself when it declines the job.
 
@@ -55,8 +56,10 @@ class LocalMembers:
         self._files = files
         self._start_group = start_group
 
-    def enroll_members(self, label: str, label_values: LabelValues | None = None) -> None:
-        enroll_consortium(self._deployment_directory, self._files, label, label_values)
+    def enroll_members(
+        self, label: str, label_values: LabelValues | None = None, id_column: str | None = None
+    ) -> None:
+        enroll_consortium(self._deployment_directory, self._files, label, label_values, id_column)
 
     def start(
         self, settings: SimulationSettings, spec: JobSpec, is_audited: bool, gate_path: Path | None

@@ -194,7 +194,10 @@ class _Simulation:
             self._scenario, self._worker_count, self._modules, self._settings.worker_host_count
         )
         await asyncio.to_thread(
-            self._members.enroll_members, self._spec.label, self._spec.features.labels
+            self._members.enroll_members,
+            self._spec.label,
+            self._spec.features.labels,
+            self._spec.id_column,
         )
         await supervise_task(self._cluster.wait_until_healthy(0), lambda: "no leader was elected")
         has_cluster_faults = bool(self._scenario.list_cluster_faults())

@@ -8,7 +8,7 @@ import pytest
 from fedauc.data.csv.layout import detect_layout
 from fedauc.data.errors import DataError
 from fedauc.data.loading import read_holdout
-from fedauc.data.partitions import ColumnRequest, read_partition
+from fedauc.data.partitions import ColumnRequest, SamplePlan, read_partition
 from fedauc.data.spec import FeatureSettings, LabelValues
 from testing.csv_files import COLUMNS, read_rows
 
@@ -93,10 +93,10 @@ def test_sample_is_not_reused_if_a_request_finds_another_header(tmp_path):
     path = tmp_path / "label=0" / "rows.csv"
     path.parent.mkdir()
     path.write_text("Export,March\ncity,channel\nOslo,chip\n")
-    partition = read_partition(path, "", ColumnRequest("label"), (9, 9), lambda counts: counts)
+    partition = read_partition(path, "", ColumnRequest("label"), SamplePlan((9, 9), (0, 0)), 0)
     assert partition.convert_sample(ColumnRequest("label", columns=("city", "channel"))) is None
     request = ColumnRequest("label", columns=("city", "channel"))
-    assert read_partition(path, "", request, (9, 9), lambda counts: counts).row_counts == (0, 1)
+    assert read_partition(path, "", request, SamplePlan((9, 9), (0, 0)), 0).row_counts == (0, 1)
 
 
 def find_header_row(path, label):

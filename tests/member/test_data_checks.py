@@ -1,5 +1,6 @@
 """The data checks on a sliding window: a fault leaves out its partitions, and nothing else."""
 
+import json
 import os
 
 import msgspec
@@ -12,7 +13,9 @@ import pytest
 from fedauc.api import extend_consent
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
-from tests.member.support import DAY_COUNT, ROW_COUNT, WindowBank, convert_to_cents, replace_column
+from fedauc.errors import FedaucError
+from fedauc.member.data_history import HISTORY_FILE
+from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, convert_to_cents, replace_column
 
 WINDOW_ROW_COUNT = DAY_COUNT * ROW_COUNT
 CONTINUOUS_COLUMNS, TEXT_COLUMNS = ["amount", "age_days", "risk"], ["channel", "country"]
@@ -32,17 +35,29 @@ def change_fraud_rows(column, function):
 @pytest.mark.parametrize(
     ("expected", "change"),
     [
+        ("scale:amount", lambda c: {"amount": 10 * c["amount"]}),
+        ("unknown_values:channel", lambda c: {"channel": np.char.add("X", c["channel"])}),
+        ("missing_values:velocity", lambda c: {"velocity": c["velocity"] * np.nan}),
+        ("distribution:amount", lambda c: {"amount": -c["amount"]}),
+        ("distribution:velocity", lambda c: {"velocity": 0 * c["velocity"] - 999}),
+        ("label_rate", lambda c: {"label": ~c["label"]}),
+        ("scale:amount", change_fraud_rows("amount", lambda cells: cells * 100)),
+        ("missing_values:risk", change_fraud_rows("risk", lambda cells: cells * np.nan)),
+    ],
+)
+def test_drift_is_a_new_finding_on_its_first_day_and_then_steady(bank, expected, change):
+    assert bank.run_day(change) == {expected: False} and not bank.report.findings[0].is_steady
+    bank.restart()
+    bank.run_day()
+    assert all(finding.is_steady for finding in bank.report.findings)
+    assert bank.row_count == WINDOW_ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("expected", "change"),
+    [
         (["scale:amount"], convert_to_cents),
-        (["unknown_values:channel"], lambda c: {"channel": np.char.add("X", c["channel"])}),
-        (["missing_values:velocity"], lambda c: {"velocity": c["velocity"] * np.nan}),
-        (["distribution:amount"], lambda c: {"amount": -c["amount"]}),
-        (["distribution:velocity"], lambda c: {"velocity": 0 * c["velocity"] - 999}),
         (["scale:amount", "scale:risk"], lambda c: {"amount": c["risk"], "risk": c["amount"]}),
-        (["label_signal"], lambda c: {"label": np.roll(c["label"], 1)}),
-        (["label_rate"], lambda c: {"label": ~c["label"]}),
-        (["label_rate"], lambda c: {"label": 0 * c["label"]}),
-        (["scale:amount"], change_fraud_rows("amount", lambda cells: cells * 100)),
-        (["missing_values:risk"], change_fraud_rows("risk", lambda cells: cells * np.nan)),
         (["unreadable"], lambda c: {"risk": None}),
         (["unreadable"], lambda c: {"risk": c["channel"]}),
         (["unreadable"], lambda c: {"label": np.where(c["label"], "F", "N")}),
@@ -97,7 +112,7 @@ def draw_valid_change(generator):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_exactly_the_corrupted_partitions_are_left_out(tmp_path, seed):
+def test_corrupted_partitions_are_named_and_valid_ones_are_used(tmp_path, seed):
     bank, generator = WindowBank(tmp_path, seed, day_count=5), np.random.default_rng([1, seed])
     assert bank.run_job() == {}
     valid_row_counts = [ROW_COUNT] * 5
@@ -107,10 +122,11 @@ def test_exactly_the_corrupted_partitions_are_left_out(tmp_path, seed):
         if is_corrupted:
             column, corrupt = draw_corruption(generator)
             findings = bank.run_day(lambda c, name=column, f=corrupt: {name: f(c[name])}, **counts)
-            assert [name.split(":")[1] for name in findings if findings[name]] == [column]
+            assert column in {f.column for f in bank.report.findings if not f.is_steady}
+            row_count *= not any(findings.values())
         else:
             bank.run_day(draw_valid_change(generator), **counts)
-        valid_row_counts = [*valid_row_counts[1:], 0 if is_corrupted else row_count]
+        valid_row_counts = [*valid_row_counts[1:], row_count]
         assert bank.row_count == sum(valid_row_counts)
 
 
@@ -130,8 +146,8 @@ def test_salaries_and_card_testing_are_no_fault(tmp_path, amount, label):
 
 
 def test_new_fraud_pattern_is_no_fault(bank):
-    findings = bank.run_day(lambda c: {"label": c["age_days"] > np.quantile(c["age_days"], 0.95)})
-    assert "label_signal" not in findings and bank.row_count == WINDOW_ROW_COUNT
+    bank.run_day(lambda c: {"label": c["age_days"] > np.quantile(c["age_days"], 0.95)})
+    assert bank.row_count == WINDOW_ROW_COUNT
 
 
 def test_stopped_export_is_a_finding_while_retention_goes_on(bank):
@@ -159,46 +175,11 @@ def test_copy_in_another_format_is_a_finding(bank):
     assert bank.run_day() == {"volume": False}
 
 
-def test_one_of_many_baselines_makes_a_shift_steady(tmp_path):
-    def remove_risk(columns):
-        return {"risk": columns["risk"] * np.nan}
-
-    bank, counts = WindowBank(tmp_path, day_count=0), {"row_count": 60, "fraud_count": 3}
-    for index in range(70):
-        bank.add_day(remove_risk if index == 11 else None, **counts)
-    bank.run_job()
-    assert bank.run_day(remove_risk, **counts) == {}
-    assert bank.run_day(convert_to_cents, **counts) == {"scale:amount": True}
-
-
 def test_one_file_that_only_loses_rows_is_a_finding(tmp_path):
     bank = WindowBank(tmp_path, day_count=1, row_count=6000, fraud_count=300)
     bank.run_job()
     pq.write_table(pq.ParquetFile(bank.paths[0]).read()[200:], bank.paths[0])
     assert bank.run_job() == {"unchanged": False}
-
-
-def test_labels_may_arrive_late_but_not_vanish(tmp_path):
-    def write_labels(path, has_labels):
-        table = tables.setdefault(path, pq.ParquetFile(path).read())
-        pq.write_table(replace_column(table, "label", table["label"].to_numpy() & has_labels), path)
-
-    bank, tables = WindowBank(tmp_path), {}
-    for _ in range(3):
-        write_labels(bank.paths[-1], True)
-        bank.add_day()
-        write_labels(bank.paths[-1], False)
-        assert bank.run_job() == {}
-    write_labels(bank.paths[2], False)
-    assert bank.run_job() == {"label_rate": True}
-    assert bank.row_count == (len(bank.paths) - 1) * ROW_COUNT
-
-
-def test_label_feed_that_stops_at_a_small_bank_is_a_finding(tmp_path):
-    bank = WindowBank(tmp_path, fraud_count=3)
-    for _ in range(7):
-        assert bank.run_day(fraud_count=3) == {}
-    assert [bank.run_day(fraud_count=0) for _ in range(3)] == [{}, {}, {"label_rate": False}]
 
 
 @pytest.mark.parametrize(("row_count", "file_count"), [(16, 1), (4, 6)])
@@ -208,7 +189,7 @@ def test_investigation_unit_is_checked_despite_few_rows(tmp_path, row_count, fil
     assert not any(bank.run_job().values())
     for _ in range(file_count):
         bank.add_day(lambda c: {"risk": c["risk"] * np.nan}, **counts)
-    assert bank.run_job()["missing_values:risk"] and bank.row_count == DAY_COUNT * row_count
+    assert bank.run_job() == {"missing_values:risk": False}
 
 
 def test_column_that_a_bank_always_lacks_is_steady_and_may_appear(tmp_path):
@@ -253,16 +234,6 @@ def test_added_file_of_fraud_cases_is_no_fault(bank):
     assert not any(bank.run_day(row_count=50, fraud_count=50).values())
 
 
-@pytest.mark.parametrize(("factor", "is_fault"), [(99, False), (100, True), (1000, False)])
-def test_fault_in_the_last_day_of_a_single_file_is_a_finding(tmp_path, factor, is_fault):
-    bank = WindowBank(tmp_path, day_count=1)
-    days = [bank.draw_table(row_count=200, fraud_count=9) for _ in range(30)]
-    for change in None, None, *[lambda c: {"amount": c["amount"] * factor}] * 2:
-        days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
-        pq.write_table(pa.concat_tables(days), bank.paths[0])
-        assert bank.run_job() == ({"scale:amount": is_fault} if change else {})
-
-
 def test_unit_change_of_all_tables_leaves_out_the_old_unit(bank):
     bank.fit_spec(convert_to_cents)
     assert bank.run_day(convert_to_cents) == {"scale:amount": True}
@@ -288,13 +259,14 @@ def test_column_that_all_tables_drop_is_no_finding(bank):
 )
 def test_wrong_held_out_table_is_a_finding_with_a_direction(bank, expected, change):
     bank.fit_spec(change)
-    assert bank.run_day() == {expected: False}
+    assert bank.run_day() == {expected: change is convert_to_cents}
     (finding,) = bank.report.findings
     assert finding.is_gross and finding.direction == -1
-    assert finding.is_steady == (finding.kind != "scale")
+    bank.run_job()
+    assert bank.report.findings[-1].direction == -1  # A retry must not lose the evidence.
 
 
-def test_waived_partitions_become_a_baseline(bank):
+def test_waived_partitions_are_used(bank):
     assert bank.run_day(convert_to_cents) == {"scale:amount": True}
     extend_consent(bank.directory, findings=["scale:amount"])
     assert bank.run_day(convert_to_cents) == {"scale:amount": False}
@@ -357,3 +329,159 @@ def test_finding_does_not_count_the_rows_with_a_chosen_value(tmp_path):
         return bank.report.findings
 
     assert report_findings(0) == report_findings(3) == report_findings(9)
+
+
+def test_findings_do_not_separate_two_shares_within_one_quarter(tmp_path):
+    def report_findings(known_count):
+        def change(columns):
+            is_known = np.arange(200) < known_count
+            return {"channel": np.where(is_known, "chip", np.char.add("X", columns["channel"]))}
+
+        options = {"day_count": 1, "change": change, "row_count": 200, "fraud_count": 0}
+        bank = WindowBank(tmp_path / str(known_count), **options)
+        bank.run_job()
+        return bank.report.findings
+
+    assert report_findings(75) == report_findings(95)
+
+
+def set_placeholder(columns):
+    return {"velocity": 0 * columns["velocity"] - 999}
+
+
+def remove_values(column, share, factor=1):
+    def change(columns):
+        is_missing = np.arange(len(columns[column])) % 100 < 100 * share
+        return {column: np.where(is_missing, np.nan, factor * columns[column])}
+
+    return change
+
+
+def test_newer_history_format_is_refused_and_kept(tmp_path):
+    bank, text, message = WindowBank(tmp_path, day_count=1), json.dumps({"format_version": 5}), ""
+    (tmp_path / HISTORY_FILE).write_text(text)
+    try:
+        bank.restart()
+        bank.run_job()
+    except FedaucError as error:
+        message = str(error)
+    assert (tmp_path / HISTORY_FILE).read_text() == text and "format_version 5" in message
+
+
+@pytest.mark.parametrize("reused_job_id", [1, 2, 3])
+def test_reused_job_id_keeps_the_history(tmp_path, reused_job_id):
+    bank = WindowBank(tmp_path, day_count=2)
+    bank.run_job(job_id=3)
+    assert bank.run_job(job_id=reused_job_id) == {"unchanged": False}
+    assert not bank.report.has_new_data
+    bank.add_day(set_placeholder)
+    assert bank.run_job(job_id=reused_job_id) == {"distribution:velocity": False}
+
+
+@pytest.mark.parametrize(
+    ("column", "change"),
+    [("velocity", set_placeholder), ("amount", remove_values("amount", 0, -1))],
+)
+def test_first_job_reports_a_partition_with_disjoint_values(tmp_path, column, change):
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.add_day(change)
+    assert bank.run_job() == {f"distribution:{column}": False}
+
+
+@pytest.mark.parametrize("is_waived", [False, True])
+def test_permitted_missing_values_hide_no_other_fault(tmp_path, is_waived):
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.fit_spec(optional=() if is_waived else ("amount",))
+    extend_consent(tmp_path, findings=["missing_values:amount"] * is_waived)
+    bank.run_job()
+    assert "scale:amount" in bank.run_day(remove_values("amount", 0.7, 100))
+    assert bank.run_day(remove_values("amount", 0.5, 100))["scale:amount"]
+
+
+def test_heavy_tailed_column_in_cents_in_all_partitions_is_a_fault(tmp_path):
+    bank = WindowBank(tmp_path, day_count=3, change=lambda c: {"amount": 100 * c["amount"] ** 2.2})
+    bank.fit_spec(lambda c: {"amount": c["amount"] ** 2.2})
+    assert bank.run_job() == {"scale:amount": True} and bank.row_count == 0
+
+
+def test_rarer_label_is_no_fault(tmp_path):
+    def add_label(columns):
+        return {"takeover": columns["label"] & (columns["label"].cumsum() <= 20)}
+
+    counts = {"row_count": 3000, "fraud_count": 300}
+    bank = WindowBank(tmp_path, day_count=0)
+    extend_consent(tmp_path, label="takeover")
+    for label in "label", "takeover", "label", "takeover":
+        bank.add_day(add_label, **counts)
+        assert bank.run_job(label) == {}
+        bank.delete_oldest_day()
+
+
+def test_truncated_csv_file_is_reported_but_a_new_empty_one_is_not(tmp_path):
+    bank = WindowBank(tmp_path)
+    pyarrow.csv.write_csv(bank.draw_table(), path := bank.paths[-1].with_name("more.csv"))
+    assert bank.run_job() == {}
+    path.with_name("none.csv").touch()
+    assert bank.run_day() == {}
+    path.write_text("")
+    assert bank.run_day() == {"volume": False}
+
+
+@pytest.mark.parametrize("bad_day_count", [1, 10])
+def test_negated_days_in_a_single_file_are_not_used(tmp_path, bad_day_count):
+    bank = WindowBank(tmp_path, day_count=1, row_count=6000, fraud_count=300)
+    bank.fit_spec(ranges={"amount": (0, np.inf)})
+    bank.run_job()
+    changes = [None] * (30 - bad_day_count) + [lambda c: {"amount": -c["amount"]}] * bad_day_count
+    days = [bank.draw_table(change, row_count=200, fraud_count=10) for change in changes]
+    pq.write_table(pa.concat_tables(days), bank.paths[0])
+    row = 6001 - 200 * bad_day_count
+    with pytest.raises(DataError, match=rf"row {row}, column 'amount': outside .* \[0, inf\]"):
+        bank.run_job()
+
+
+def test_constant_column_is_a_fault_in_a_first_job(tmp_path):
+    bank = WindowBank(tmp_path, day_count=3)
+    bank.fit_spec(ranges={"velocity": (0, 1000)})
+    bank.add_day(set_placeholder)
+    assert bank.run_job() == {"unreadable": True} and bank.row_count == 3 * ROW_COUNT
+    assert bank.report.findings[0].text.endswith("'velocity': outside features.ranges [0, 1000]")
+
+
+def test_partly_repaired_first_export_in_cents_is_not_used(tmp_path):
+    bank = WindowBank(tmp_path, day_count=0)
+    bank.fit_spec(ranges={"amount": (0, 20_000)})
+    table = bank.draw_table(None, 6000, 300)
+    for cent_count in 6000, 1500:
+        amounts = table["amount"].to_numpy().copy()
+        amounts[:cent_count] = (100 * amounts[:cent_count]).round()
+        with pytest.raises(DataError, match=r"outside features\.ranges"):
+            bank.count_excluded_rows({"window": replace_column(table, "amount", amounts)})
+    assert bank.count_excluded_rows({"window": table}) == 0
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+def test_range_covers_cached_files_and_rows_outside_the_sample(tmp_path, suffix):
+    bank = WindowBank(tmp_path, day_count=1)
+    table, bank.row_limits = bank.draw_table(None, 20_000, 1000), (20, 20)
+    risks = np.r_[table["risk"].to_numpy()[3:], np.nan, 1.1, 1.2]
+    write_table = pq.write_table if suffix == ".parquet" else pyarrow.csv.write_csv
+    write_table(replace_column(table, "risk", risks), bank.paths[0].with_name(f"other{suffix}"))
+    for ranges, is_used in ({}, True), ({"risk": (0, 1.1)}, False), ({"risk": (0, 1.2)}, True):
+        bank.fit_spec(ranges=ranges)
+        bank.run_job()
+        assert bank.row_count == ROW_COUNT + 20_000 * is_used
+
+
+def test_range_replaces_the_unit_rule(bank):
+    bank.fit_spec(ranges={"amount": (0, 1e9)})
+    assert bank.run_day(convert_to_cents) == {"scale:amount": False}
+
+
+def test_file_with_five_times_the_fraud_ceiling_is_left_out(tmp_path):
+    bank = WindowBank(tmp_path, fraud_count=5)
+    bank.row_ceilings = 60, 2 * WINDOW_ROW_COUNT
+    assert bank.run_day(fraud_count=300) == {}
+    assert bank.run_day(lambda c: {"label": ~c["label"]})["label_excess"]
+    bank.row_ceilings = 4, 2 * WINDOW_ROW_COUNT  # No file fits it.
+    assert not any(bank.run_job().values())

@@ -1,0 +1,155 @@
+"""A column's difference from the held-out table is a finding, and only another unit is a fault.
+
+See journal/decisions/stateless-member-checks.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedauc.data.column_statistics import (
+    DISTINCT,
+    EXTREME_MAGNITUDES,
+    GROSS_SHARE,
+    MAGNITUDES,
+    MIN_ROW_COUNT,
+    UNIT_FACTOR,
+    UNKNOWN,
+    Profile,
+    Shift,
+    Values,
+    compare_profiles,
+)
+from fedauc.data.partition_summary import PartitionSummary, summarize_partitions
+from fedauc.data.partitions import Partition, sum_row_counts
+from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
+from fedauc.data.spec import MAX_TEXT_LENGTH, CategoricalFeature, FeatureSpec, normalize_column_name
+from fedauc.member.partition_cache import CacheEntry
+from fedauc.member.partition_finding import PartitionFinding
+from fedauc.protocol.data_report import DataFinding
+
+# The operator chooses the categories, so an exact share of unknown values would answer any count
+# query. It is rounded down to a multiple of this before any check uses it.
+UNKNOWN_SHARE_STEP = 1 / 4
+MAX_GROUP_COUNT = 8  # Of consecutive partitions that are too small to be checked alone.
+
+
+class _Result(NamedTuple):
+    """The shift of one column in one class of one partition, or of a group of small ones."""
+
+    partitions: list[Partition]
+    class_index: int
+    values: Values
+    kind: str
+    shift: Shift
+
+
+def check_columns(entries: Sequence[CacheEntry], spec: FeatureSpec) -> Iterator[PartitionFinding]:
+    """Yield at most one finding per kind and column. `entries` have rows, and are in path order."""
+    if not (entries and spec.statistics):
+        return
+    columns = list(map(normalize_column_name, spec.column_names))
+    holdout = spec.statistics.create_profile(columns)
+    partitions = [entry.partition for entry in entries]
+    for (kind, column), results in _compare_entries(entries, spec, holdout, columns).items():
+        if kind == "missing_values" and column in map(normalize_column_name, spec.optional_columns):
+            continue
+        faults = []
+        if kind == "scale" and column not in map(normalize_column_name, spec.ranges):
+            faults = _list_unit_faults(results, holdout.values[columns.index(column)], partitions)
+        # Files that a column divides, as by date, differ from the table in both directions.
+        if kind != "distribution" or len({item.shift.direction for item in results}) == 1:
+            yield _summarize_results(column, faults or results, bool(faults), partitions)
+
+
+def _compare_entries(
+    entries: Sequence[CacheEntry], spec: FeatureSpec, holdout: Profile, columns: list[str]
+) -> dict[tuple[str, str], list[_Result]]:
+    """Return the most severe result of each partition's column, by kind and column."""
+    large = [entry for entry in entries if sum(entry.partition.row_counts) >= MIN_ROW_COUNT]
+    groups, summaries = [[entry.partition] for entry in large], [entry.summary for entry in large]
+    if small := [e.partition for e in entries if sum(e.partition.row_counts) < MIN_ROW_COUNT]:
+        group_count = np.clip(sum(sum_row_counts(small)) // (2 * MIN_ROW_COUNT), 1, MAX_GROUP_COUNT)
+        for indexes in np.array_split(np.arange(len(small)), group_count):
+            groups.append([small[index] for index in indexes])
+            summaries.append(summarize_partitions(groups[-1]))
+    values, candidates = _stack_values(summaries, spec), defaultdict(list)
+    for class_index in 1, 0:
+        row_counts = (summary.row_counts[class_index] for summary in summaries)
+        profiles = list(map(Profile, row_counts, values[:, :, class_index]))
+        for index, shifts in enumerate(
+            compare_profiles(profiles, holdout, columns, is_coarse=True)
+        ):
+            for (kind, column), shift in shifts.items():
+                fields = profiles[index].values[columns.index(column)]
+                if _is_notable(result := _Result(groups[index], class_index, fields, kind, shift)):
+                    # Missing values may be permitted, so they must not hide another shift.
+                    candidates[index, column, kind == "missing_values"].append(result)
+    results = defaultdict(list)
+    for (_, column, _), items in candidates.items():
+        result = max(items, key=lambda item: item.shift.is_gross)
+        results[result.kind, column].append(result)
+    return results
+
+
+def _stack_values(summaries: Sequence[PartitionSummary], spec: FeatureSpec) -> Values:
+    """Return [summary, column, class, field], with the shares of the values that `spec` lacks."""
+    values = np.stack([summary.values for summary in summaries])
+    for index, feature in enumerate(spec.features):
+        if isinstance(feature, CategoricalFeature):
+            samples = [counts for item in summaries for counts in item.category_counts[index] or ()]
+            shares = np.reshape(measure_unknown_shares(samples, feature), (-1, 2))
+            values[:, index, :, UNKNOWN] = shares // UNKNOWN_SHARE_STEP * UNKNOWN_SHARE_STEP
+    return values
+
+
+def _is_notable(result: _Result) -> bool:
+    if result.class_index == 1:  # Customer bases differ moderately in most columns.
+        return result.kind != "distribution" or result.shift.is_gross
+    # The table's statistics describe legitimate rows, from which fraud rows may differ widely.
+    if result.kind == "scale":
+        return result.shift.direction * result.shift.size >= UNIT_FACTOR
+    return result.kind in ("missing_values", "unknown_values") and result.shift.is_gross
+
+
+def _list_unit_faults(
+    results: list[_Result], holdout_values: Values, partitions: list[Partition]
+) -> list[_Result]:
+    results = [
+        item
+        for item in results
+        if item.class_index == 1
+        and item.shift.size >= UNIT_FACTOR
+        and item.values[DISTINCT] >= MIN_TAIL_DISTINCT_COUNT
+    ]
+    if len(results) == sum(item.row_counts[1] >= MIN_TAIL_DISTINCT_COUNT for item in partitions):
+        return results
+    # One of several partitions may hold the table's largest amounts, such as wire transfers.
+    low, high = holdout_values[EXTREME_MAGNITUDES]
+    return [item for item in results if not low <= item.values[MAGNITUDES][1] <= high]
+
+
+def _summarize_results(
+    column: str, results: list[_Result], is_fault: bool, partitions: list[Partition]
+) -> PartitionFinding:
+    worst = max(results, key=lambda item: (item.shift.is_gross, item.class_index, item.shift.size))
+    shift = worst.shift
+    alike = [item for item in results if item.shift.direction == shift.direction]
+    row_count = sum(sum_row_counts(item.partitions)[item.class_index] for item in alike)
+    # Only a difference of most rows that lasts until the newest file is evidence about the table.
+    is_widespread = 2 * row_count > sum(sum_row_counts(partitions)) and any(
+        partitions[-1] in item.partitions for item in alike
+    )
+    rows = " in fraud rows" if worst.class_index == 0 else ""
+    message = DataFinding(
+        kind=worst.kind,
+        column=column[:MAX_TEXT_LENGTH],
+        text=f"column {column!r:.200}{rows}: {shift.description} the held-out table",
+        is_fault=is_fault,
+        direction=shift.direction if is_widespread else 0,
+        is_gross=shift.is_gross or (worst.kind == "missing_values" and shift.size >= GROSS_SHARE),
+    )
+    level = None if is_fault else 1 + is_widespread + 2 * message.is_gross
+    return PartitionFinding(message, [p for item in results for p in item.partitions], level)

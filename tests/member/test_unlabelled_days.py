@@ -1,0 +1,81 @@
+"""The rule against lost labels, on counts and on a member's files."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from fedauc.api import extend_consent
+from fedauc.member.unlabelled_days import list_unlabelled_paths, parse_day
+from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, set_labels
+
+
+def list_unlabelled_days(fraud_counts):
+    counts = {f"day={day}/rows.csv": (count, 10_000) for day, count in enumerate(fraud_counts)}
+    return [parse_day(path)[0] for path in list_unlabelled_paths(dict(sorted(counts.items())))]
+
+
+@pytest.mark.parametrize(
+    ("path", "expected"),
+    [
+        ("/export-2027-01-01/date=2026-10-21/part-20270101.parquet", (2026, 10, 21)),
+        ("/data/year=2026/month=9/day=3/hour=4/rows.csv", (2026, 9, 3)),
+        ("/data/region=7/Txn_Date=20261021/rows.csv", (2026, 10, 21)),
+        ("/data/2026/10/21/rows.csv", (2026, 10, 21)),
+        ("/data/cards_20261021T0400.csv.gz", (2026, 10, 21)),
+        ("/data/day-12-5f3a.parquet", (12,)),
+        ("/data/channel=3/part-00011.parquet", ()),
+    ],
+)
+def test_day_of_a_path(path, expected):
+    assert parse_day(path) == expected
+
+
+@pytest.mark.parametrize("daily_count", [12, 30, 3000])
+def test_ten_lost_days_are_found_at_any_position(daily_count):
+    generator = np.random.default_rng(daily_count)
+    for start in range(21):
+        counts = 1 + generator.poisson(daily_count, 30)
+        assert list_unlabelled_days(counts) == []
+        counts[start : start + 10] //= 50
+        assert list_unlabelled_days(counts) == list(range(start, start + 10))
+
+
+def test_sparse_fraud_and_single_attacks_leave_no_day_out():
+    generator = np.random.default_rng(0)
+    for _ in range(300):
+        counts = generator.poisson(10 ** generator.uniform(-2, 2), 30)
+        start = generator.integers(30)
+        counts[start : start + generator.integers(8)] += generator.integers(500)
+        assert list_unlabelled_days(counts) == []
+
+
+def test_files_of_one_day_count_together():
+    counts = {
+        f"day={day}/label={label}/rows.csv": (100 * label, 9000 * (1 - label))
+        for day in range(9)
+        for label in (0, 1)
+    }
+    assert list_unlabelled_paths(counts) == []
+    del counts["day=4/label=1/rows.csv"]
+    assert list_unlabelled_paths(counts) == ["day=4/label=0/rows.csv"]
+
+
+def test_lost_labels_stay_out_from_a_first_job_until_their_repair(tmp_path):
+    bank = WindowBank(tmp_path, fraud_count=60)
+    tables = {path: pq.ParquetFile(path).read() for path in bank.paths[2:4]}
+    for lost_count, (path, table) in enumerate(tables.items(), 1):
+        pq.write_table(set_labels(table, False), path)
+        for is_steady in False, True:
+            assert bank.run_job()["label_rate"] and bank.report.findings[0].is_steady == is_steady
+            assert bank.row_count == (DAY_COUNT - lost_count) * ROW_COUNT
+    for path, table in tables.items():
+        pq.write_table(table, path)
+    assert bank.run_job() == {} and bank.row_count == DAY_COUNT * ROW_COUNT
+
+
+def test_newest_day_needs_twice_the_evidence_and_may_be_allowed(tmp_path):
+    assert WindowBank(tmp_path / "small", fraud_count=60).run_day(fraud_count=0) == {}
+    bank = WindowBank(tmp_path / "large", fraud_count=100)
+    assert bank.run_day(fraud_count=0) == {"label_rate": True}
+    extend_consent(bank.directory, findings=["label_rate"])
+    assert not any(bank.run_job().values()) and bank.row_count == DAY_COUNT * ROW_COUNT
