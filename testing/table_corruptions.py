@@ -60,16 +60,19 @@ ROW_CHANGES: dict[str, Callable[[Generator, Array, Array], Array]] = {
     "filtered": lambda generator, values, labels: np.argsort(values)[len(values) // 2 :],
 }
 CORRUPTIONS = [*COLUMN_CHANGES, *LABEL_CHANGES, *ROW_CHANGES, "dropped", "swapped", "text"]
+ALL_CORRUPTIONS = [*CORRUPTIONS, "mildly_filtered"]  # That one resembles drift.
 
 
 def corrupt_table(table: pa.Table, corruption: str, seed: int) -> tuple[pa.Table, list[str]]:
     """Return the changed table, and the one to five numeric columns that were drawn."""
-    generator = np.random.default_rng([seed, CORRUPTIONS.index(corruption)])
+    generator = np.random.default_rng([seed, ALL_CORRUPTIONS.index(corruption)])
     numeric = [field.name for field in table.schema if pa.types.is_floating(field.type)]
     count = max(generator.choice([1, 2, 5]), 2 * (corruption == "swapped"))
     names = generator.choice(numeric, count, replace=False).tolist()
     columns = {name: table[name] for name in table.column_names}
     values, labels = [columns[name].to_numpy() for name in names], table["label"].to_numpy() == 1
+    if corruption == "mildly_filtered":
+        return table.take(np.argsort(values[0])[len(table) // 4 :]), names[:1]
     if corruption in ROW_CHANGES:
         return table.take(ROW_CHANGES[corruption](generator, values[0], labels)), names[:1]
     if corruption in LABEL_CHANGES:

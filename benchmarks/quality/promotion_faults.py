@@ -5,6 +5,7 @@
 A first job on a correct table is promoted. Each later job gets new held-out rows with one seeded
 corruption, and starts warm or cold in turn. Every model is measured on a third, correct table.
 With --first-job, nothing is promoted beforehand, so only the members can contradict the table.
+With --only and --repeats, it measures how often one corruption is refused.
 """
 
 import argparse
@@ -21,7 +22,7 @@ from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 from fedauc.errors import FedaucError
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Job
-from testing.table_corruptions import CORRUPTIONS, corrupt_table, measure_quality
+from testing.table_corruptions import ALL_CORRUPTIONS, CORRUPTIONS, corrupt_table, measure_quality
 
 FALSE_POSITIVE_RATE = 0.001
 UNOPPOSED_FIRST_TRIAL = "the job has promote = false; no version was promoted before"
@@ -47,12 +48,12 @@ async def run_cases(directory: Path, arguments: argparse.Namespace) -> None:
     write_consortium(directory / "data", settings)
     rows = pq.read_table(directory / "data/holdout.parquet")
     size, path, test_path = (
-        len(rows) // 4,
+        arguments.table_rows,
         directory / "holdout.parquet",
         directory / "test.parquet",
     )
     pq.write_table(rows[:size], path)
-    pq.write_table(rows[2 * size :], test_path)
+    pq.write_table(rows[len(rows) // 2 :], test_path)
     counts: Counter[str] = Counter()
     async with run_deployment(directory, directory / "data", JobSpec(), 1) as deployment:
         client, is_first = deployment.client, arguments.first_job
@@ -60,7 +61,9 @@ async def run_cases(directory: Path, arguments: argparse.Namespace) -> None:
         model = await client.get_model(first.last_version)
         expected = measure_quality(model, test_path, FALSE_POSITIVE_RATE)
         print(f"correct table: {expected}")
-        for index, corruption in enumerate(sorted(CORRUPTIONS * arguments.repeats)):
+        for index, corruption in enumerate(
+            sorted((arguments.only or CORRUPTIONS) * arguments.repeats)
+        ):
             table, names = corrupt_table(
                 rows[size : 2 * size], corruption, 1000 * arguments.seed + index
             )
@@ -105,6 +108,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--repeats", type=int, default=2)
     parser.add_argument("--first-job", action="store_true")
+    parser.add_argument("--only", action="append", choices=ALL_CORRUPTIONS)
+    parser.add_argument("--table-rows", type=int, default=52_000, help="At most the default.")
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_cases(Path(directory), parser.parse_args()))
 

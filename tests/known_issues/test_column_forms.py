@@ -8,19 +8,6 @@ import pytest
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
 from testing.category_tables import compute_digests
-from tests.client.test_table_verdicts import create_models, create_table, list_verdicts
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter shifts the scores alike")
-def test_sliding_window_with_a_strong_periodic_column_is_accepted(tmp_path):
-    def create_window(first_day):
-        table, generator = create_table(first_day), np.random.default_rng([1, first_day])
-        days = generator.uniform(first_day, first_day + 2, len(table))
-        return table.append_column("periodic", [np.cos(2 * np.pi * days / 7)])
-
-    for day in range(7):
-        models = create_models(create_window(day), tmp_path / "first.parquet", periodic=1.0)
-        assert list_verdicts(models, create_window(day + 1), tmp_path) == [False] * 3, day
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="inherited digests are not folded")

@@ -118,8 +118,9 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
     ("new_aucs", "score_count", "margin", "is_promoted"),
     [
         ((0.83, 0.815), 2000, 0.02, True),
-        ((0.815, 0.815), 2000, 0.002, False),
-        ((0.815, 0.815), 2000, 0.02, False),
+        ((0.815, 0.815), 2000, 0.002, True),  # Within two standard errors.
+        ((0.81, 0.81), 2000, 0.002, False),
+        ((0.81, 0.81), 2000, 0.02, False),
         ((0.815, 0.815), 20_000, 0.002, False),
     ],
 )
@@ -161,27 +162,6 @@ def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system,
     run_job(system, warm_start_version=4, rounds=3)
     member_aucs = (0.83,) * 4 + (0.81, 0.81, 0.825)
     assert review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.7).is_promoted
-
-
-@pytest.mark.parametrize(
-    ("earlier_auc", "member_auc", "is_promoted"),
-    [(0.7, 0.77, False), (0.7, 0.8, False), (0.7, 0.87, True), (0.95, 0.8, True)],
-)
-def test_large_gain_on_the_table_must_appear_on_the_members_rows(
-    system, monkeypatch, earlier_auc, member_auc, is_promoted
-):
-    run_job(system)
-    read_version = system.coordinator.archive.read_version
-
-    def read_version_with_auc(version):
-        record, data = read_version(version)
-        metrics = msgspec.structs.replace(record.metrics, auc=0.95 if version > 4 else earlier_auc)
-        return msgspec.structs.replace(record, metrics=metrics), data
-
-    monkeypatch.setattr(system.coordinator.archive, "read_version", read_version_with_auc)
-    member_aucs = (0.8,) * 4 + (member_auc,) * 4
-    promotion = review_with_member_aucs(system, monkeypatch, member_aucs, auc=0.95)
-    assert promotion.is_promoted == is_promoted, promotion.reason
 
 
 def test_member_whose_share_falls_because_another_returns_is_not_called_absent():
@@ -325,3 +305,12 @@ def test_model_that_ranks_the_members_rows_wrongly_is_not_promoted(system):
 def test_significant_loss_beyond_the_tolerance_is_refused(value, margin, expected):
     difference = Estimate(value, margin / 2, value - margin, value + margin)
     assert is_difference_acceptable(difference) == expected
+
+
+def test_sampling_error_of_one_round_does_not_prevent_a_promotion(monkeypatch):
+    run_job(system := System(ROW_COUNTS))
+    difference = Estimate(0, 0.001, -0.002, 0.002)
+    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
+    run_job(system, warm_start_version=4, rounds=3)
+    aucs = (0.83,) * 4 + (0.822, 0.822, 0.819)
+    assert review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted

@@ -77,9 +77,9 @@ def test_optional_column_that_hardly_changes_the_alerts_meets_no_objection(syste
     assert not promotion.column_faults and "optional" not in promotion.reason
 
 
-def test_first_job_is_promoted_but_names_the_optional_column():
+def test_first_model_whose_alerts_need_an_optional_column_is_not_promoted():
     promotion = run_job(System(ROW_COUNTS), optional_columns=("b",))
-    assert promotion.is_promoted and "without the optional 'b'" in promotion.reason
+    assert not promotion.is_promoted and "without the optional 'b'" in promotion.reason
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])
@@ -93,12 +93,14 @@ def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(s
     assert run_job(system, optional_columns=("b",)).is_promoted == is_accepted
 
 
-def test_optional_column_of_a_model_that_0_3_promoted_is_accepted(system, monkeypatch):
+def test_optional_column_of_a_model_that_0_3_promoted_needs_one_promotion(system, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(promotion_module, "list_needed_columns", lambda *_: [])
         assert run_job(system, optional_columns=("b",)).is_promoted
     jobs = system.coordinator.state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
+    assert not run_job(system, optional_columns=("b",)).is_promoted
+    promote_version(system, system.coordinator.state.version, "accept")
     assert run_job(system, optional_columns=("b",)).is_promoted
 
 
@@ -124,6 +126,7 @@ def test_optional_columns_whose_effects_cancel_are_needed():
 def test_needed_optional_column_does_not_accept_the_others():
     system, columns = System(ROW_COUNTS), ("a", "b")
     first = run_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=columns)
-    assert first.is_promoted and [key[1] for key in first.column_faults] == ["a"]
+    assert [key[1] for key in first.column_faults] == ["a"]
+    promote_version(system, system.coordinator.state.version, "accept")
     second = run_job(system, optional_columns=columns)
     assert not second.is_promoted and "without the optional 'b'," in second.reason

@@ -13,7 +13,6 @@ from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.algorithms.thresholds import has_alert_threshold
 from fedauc.client.holdout_checks import (
-    classify_truncations,
     list_column_findings,
     list_score_findings,
 )
@@ -46,8 +45,7 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     try:
         findings += list_column_findings(model, holdout, spec.features.ignore)
         scores = _score_report_rows(spec, model, holdout)
-        findings = classify_truncations(findings, model, scores)
-        findings += list_score_findings(model, scores)
+        findings += list_score_findings(model, holdout, scores)
     except DataError as data_error:
         error = data_error.anonymous_summary  # The log must not hold a cell of the table.
     except FedaucError as scoring_error:

@@ -4,7 +4,6 @@ import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.client.baseline import score_baseline
-from fedauc.client.holdout_checks import list_copy_findings
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.submission import check_chunk_count, read_job_table, resolve_warm_start
 from fedauc.data.spec import FeatureSpec
@@ -38,7 +37,6 @@ def check_job(
         create_spec_model(settings, holdout.spec)  # Checks the parameter count.
     scored = score_baseline(spec, promoted, holdout) if promoted else None
     findings, error = (scored.findings, scored.baseline.error) if scored else ([], "")
-    findings += list_copy_findings(holdout)
     return JobCheck(
         feature_spec=create_member_spec(holdout.spec),
         row_counts=(int(holdout.labels.sum()), int((~holdout.labels).sum())),

@@ -1,17 +1,19 @@
-"""Decides whether a job's last version replaces the promoted one. That needs evidence:
+"""A job's last version replaces the promoted one only if five rules hold.
 
-1. The job asks for it, and both models were scored on the same rows, with the same label.
-2. The new version is not worse on those rows.
-3. The rows can be trusted: they resemble the promoted version's table, and the members' files.
-4. No large holder of fraud rows is newly absent.
+1. Comparable: both models were scored on the same rows, which are enough. The AUC is above chance,
+   and the alerts newly need no optional column.
+2. Not worse: neither the AUC nor the recall is lower on those rows.
+3. Control: the promoted model's AUC and alert rates on those rows match its record.
+4. Members agree: their rows and their findings do not contradict the held-out table.
+5. Holders present: no large holder of fraud rows is newly absent.
 
 The promoted model may have another feature spec, and only the operator has the raw held-out table.
-So the client scores the report rows with that model, and submits the scores and its findings.
+So the client scores the report rows with that model, and submits the scores and the findings of
+`client/holdout_checks.py`. See journal/decisions/five-promotion-rules.md.
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from statistics import NormalDist
 
 import msgspec
@@ -26,10 +28,9 @@ from fedauc.algorithms.thresholds import (
     is_recall_lost,
 )
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
-from fedauc.errors import FedaucError
 from fedauc.masking.plan import MIN_GROUP_ROWS
 from fedauc.protocol.data_report import DataFinding, DataReport
-from fedauc.protocol.operator_messages import Job, Promotion
+from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
     FindingKey,
@@ -48,7 +49,6 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
 from fedauc.rounds.state import ReplicatedState
-from fedauc.training.equivalent_weights import has_equivalent_weights
 from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import list_needed_columns
 
@@ -59,8 +59,6 @@ MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.
 SCORE_TOLERANCE = 1e-4  # The rounding of the same weights under two feature specs.
 MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the members' rows.
-# Of a held-out AUC gain above `MAX_UNCONFIRMED_GAIN`, the members' rows must show this share.
-MAX_UNCONFIRMED_GAIN, MIN_CONFIRMED_GAIN_SHARE = 0.05, 1 / 3
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_ABSENT_ROUND_COUNT = 8  # A holder without an update in this many last rounds is absent.
@@ -93,10 +91,11 @@ def decide_promotion(
     promotion = _compare_models(job, chunks, is_interface_unchanged, shard_scores, auc)
     spec, sample = job.feature_spec, [chunks[digest] for digest in _sample_chunks(job)]
     needed = list_needed_columns(job.model_settings, spec, weights, sample) if sample else []
+    unneeded = [column for column in spec.optional_columns if column not in needed]
     return msgspec.structs.replace(
         promotion,
         column_faults=[(OPTIONAL_COLUMN, column, 0) for column in needed],
-        unneeded_columns=[c for c in spec.optional_columns if c not in needed] or msgspec.UNSET,
+        unneeded_columns=unneeded if spec.optional_columns else msgspec.UNSET,
     )
 
 
@@ -133,6 +132,8 @@ def _compare_models(
     )
     if is_promoted and (loss := next(_compare_recalls((positive, negative), scores), "")):
         is_promoted, reason = False, f"{loss}; {reason}"
+    if baseline.caveat and not is_promoted:
+        reason += f"; its AUC is an upper bound: version {baseline.version} {baseline.caveat}"
     return Promotion(is_promoted, reason, baseline.version, baseline_auc, difference)
 
 
@@ -189,18 +190,17 @@ def prepare_review(
     job, versions = state.jobs[-1], set()
     if job.last_version > job.start_version:
         versions = {job.start_version + 1, *list_versions(job.last_version)}
-    if earlier := _find_better_baseline(record, archive) or _find_weak_baseline(record, archive):
+    if earlier := _find_better_baseline(record, archive):
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
     indexes = [job.start_index, *state.report_indexes]
-    if state.promoted_version and record.promotion and _has_optional_columns(record.promotion):
-        indexes.append((promoted := archive.find_job(state.promoted_version)).start_index)
-        if unmeasured := _read_unmeasured_job(promoted, archive):
-            indexes += [unmeasured.chunk_indexes[digest] for digest in _sample_chunks(unmeasured)]
-            versions.add(state.promoted_version)
-    if earlier:
-        indexes.append(archive.get_job(earlier.job_id).start_index)
+    if (
+        state.promoted_version
+        and record.promotion
+        and record.promotion.unneeded_columns is not msgspec.UNSET
+    ):
+        indexes.append(archive.find_job(state.promoted_version).start_index)
     copy = ArchiveCopy(archive, indexes, versions)
     return lambda: review_promotion(record, copy.state, copy, proposals)
 
@@ -218,36 +218,30 @@ def review_promotion(
         if isinstance(item, MembersReported) and item.job_id == job.job_id
         for name, report in item.reports.items()
     }
-    findings = job.table_findings + list_majority_findings(reports.values())
-    # Only a promoted model can show that members' values beyond the table's range are harmless.
-    is_first = not state.promoted_version
-    faults = [
-        (item, _get_fault_key(item, index >= len(job.table_findings)))
-        for index, item in enumerate(findings)
-        if item.is_fault or (is_first and item.kind == "scale")
-    ]
+    member_faults = _find_majority_faults(reports.values(), state)
+    earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
+    # An operator who promoted a job despite a column's fault has accepted it while it lasts.
+    accepted_keys = earlier.column_faults if earlier else []
     accepted_columns = _list_accepted_columns(promotion, state, archive)
-    accepted_keys = [
-        *_list_accepted_faults(state, archive),
-        *((OPTIONAL_COLUMN, column, 0) for column in accepted_columns),
-    ]
-    unneeded_columns = _list_unneeded_columns(promotion, accepted_columns, state, archive)
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
-    dependence = list(_describe_dependence([k for k in optional_keys if k not in accepted_keys]))
     absent_shares = _find_absent_holders(record, job, state, archive)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
+        # Rules 1 and 3.
+        *(f"held-out table: {item.text}" for item in job.table_findings if item.is_fault),
+        *_describe_dependence([key[1] for key in optional_keys if key[1] not in accepted_columns]),
+        *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
+        # Rule 2, beside `promotion.is_promoted`.
+        *_check_accumulated_loss(promotion, job, archive),
+        # Rule 4. fedauc 0.3 stored the key of an accepted fault without its prefix.
         *(
             f"held-out table: {fault.text}"
-            for fault, key in faults
+            for key, fault in member_faults.items()
             if key not in accepted_keys and get_finding_key(fault) not in accepted_keys
         ),
-        *([] if is_first else dependence),  # No bank has alerts to lose before the first promotion.
-        *([] if record.metrics.auc >= MIN_AUC else [f"the held-out AUC is below {MIN_AUC}"]),
         *_check_member_auc(record, job, archive),
-        *_check_member_gain(record, job, archive),
-        *_check_accumulated_loss(promotion, job, archive),
-        *_check_recorded_aucs(record, promotion, reports, state, archive),
+        *_check_recorded_aucs(record, promotion, archive),
+        # Rule 5.
         *(_describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
     if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
@@ -256,71 +250,41 @@ def review_promotion(
         promotion,
         is_promoted=promotion.is_promoted and not objections,
         is_unchanged=promotion.is_unchanged and not objections,
-        reason="; ".join([*objections, promotion.reason, *(dependence if is_first else [])]),
-        column_faults=[key for fault, key in faults if fault.column] + optional_keys,
+        reason="; ".join([*objections, promotion.reason]),
+        column_faults=[*member_faults, *optional_keys],
         absent_members=list(absent_shares),
-        unneeded_columns=unneeded_columns if _has_optional_columns(promotion) else msgspec.UNSET,
+        unneeded_columns=promotion.unneeded_columns
+        and [column for column in promotion.unneeded_columns if column not in accepted_columns],
     )
     return msgspec.structs.replace(record, promotion=promotion)
 
 
-def _get_fault_key(fault: DataFinding, is_from_members: bool) -> FindingKey:
-    """An accepted difference at the members must not cover a later change of the table."""
-    kind, column, direction = get_finding_key(fault)
-    return f"member_{kind}" if is_from_members else kind, column, direction
-
-
-def _list_accepted_faults(state: ReplicatedState, archive: Archive) -> list[FindingKey]:
-    """An operator who promoted a job despite a column's fault has accepted it while it lasts."""
-    earlier = archive.find_job(state.promoted_version).promotion if state.promoted_version else None
-    return earlier.column_faults if earlier else []
-
-
-def _has_optional_columns(promotion: Promotion) -> bool:
-    is_dependent = any(key[0] == OPTIONAL_COLUMN for key in promotion.column_faults)
-    return is_dependent or bool(promotion.unneeded_columns)
+def _find_majority_faults(
+    reports: Collection[DataReport], state: ReplicatedState
+) -> dict[FindingKey, DataFinding]:
+    return {
+        (f"member_{item.kind}", item.column, item.direction): item
+        for item in list_majority_findings(reports)
+        # Only a promoted model can show that members' values beyond the table's range are harmless.
+        if item.is_fault or (item.kind == "scale" and not state.promoted_version)
+    }
 
 
 def _list_accepted_columns(
     promotion: Promotion, state: ReplicatedState, archive: Archive
 ) -> set[str]:
-    """Return the optional columns that the promoted model or a predecessor may have needed."""
-    if not (state.promoted_version and _has_optional_columns(promotion)):
+    """Return the optional columns that the promoted model or a predecessor was measured to need."""
+    if not state.promoted_version or promotion.unneeded_columns is msgspec.UNSET:
         return set()
     earlier = archive.find_job(state.promoted_version)
+    if earlier.promotion is None or earlier.promotion.unneeded_columns is msgspec.UNSET:
+        return set()
     spec = archive.read_description(earlier).feature_spec
-    unneeded_columns = (earlier.promotion and earlier.promotion.unneeded_columns) or []
-    if job := _read_unmeasured_job(earlier, archive):
-        chunks = [archive.read_chunk(job.chunk_indexes[digest]) for digest in _sample_chunks(job)]
-        weights = archive.read_version(state.promoted_version)[0].snapshot.weights
-        with suppress(FedaucError):  # Its PyTorch module may no longer be installed.
-            needed = list_needed_columns(job.model_settings, spec, weights, chunks)
-            unneeded_columns = [column for column in spec.optional_columns if column not in needed]
-    return set(spec.optional_columns).intersection(spec.column_names).difference(unneeded_columns)
+    return set(spec.optional_columns).difference(earlier.promotion.unneeded_columns)
 
 
-def _read_unmeasured_job(job: Job, archive: Archive) -> JobStarted | None:
-    """Return the record of a job with optional columns, if its release did not measure them."""
-    is_unmeasured = job.promotion and job.promotion.unneeded_columns is msgspec.UNSET
-    if not is_unmeasured or job.format_version != RECORD_FORMAT_VERSION:
-        return None
-    record = archive.read_job(job)
-    return record if record.feature_spec.optional_columns else None
-
-
-def _list_unneeded_columns(
-    promotion: Promotion, accepted_columns: set[str], state: ReplicatedState, archive: Archive
-) -> list[str]:
-    """An acceptance outlasts a model that does not need the column only if a need was measured."""
-    earlier = archive.find_job(state.promoted_version).promotion if accepted_columns else None
-    if earlier is None or earlier.unneeded_columns is msgspec.UNSET:
-        keys = earlier.column_faults if earlier else []
-        accepted_columns = {c for c in accepted_columns if (OPTIONAL_COLUMN, c, 0) in keys}
-    return [c for c in promotion.unneeded_columns or () if c not in accepted_columns]
-
-
-def _describe_dependence(keys: list[FindingKey]) -> Iterator[str]:
-    if names := ", ".join(repr(column) for _, column, _ in keys):
+def _describe_dependence(columns: list[str]) -> Iterator[str]:
+    if names := ", ".join(map(repr, columns)):
         yield (
             f"at a bank without the optional {names:.200}, the alert rate would change by a factor "
             f"of {MAX_ALERT_RATE_FACTOR:g} or more"
@@ -379,11 +343,7 @@ def _check_accumulated_loss(
 
 
 def _check_recorded_aucs(
-    record: VersionCommitted,
-    promotion: Promotion,
-    reports: Mapping[str, DataReport],
-    state: ReplicatedState,
-    archive: Archive,
+    record: VersionCommitted, promotion: Promotion, archive: Archive
 ) -> Iterator[str]:
     """A damaged column lowers both models alike on the table, but only the new one at members."""
     version, difference = promotion.baseline_version, promotion.auc_difference
@@ -402,8 +362,7 @@ def _check_recorded_aucs(
     if not (comparison := _compare_member_aucs(old_versions, new_versions)):
         return
     old, new, standard_error = comparison
-    is_repeated = _is_measurement_repeated(record, earlier, reports, state, archive)
-    if old - new > MAX_AUC_LOSS + (2 * standard_error if is_repeated else 0):
+    if old - new > max(MAX_AUC_LOSS, 2 * standard_error):
         yield (
             f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
             f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
@@ -411,76 +370,14 @@ def _check_recorded_aucs(
         )
 
 
-def _is_measurement_repeated(
-    record: VersionCommitted,
-    earlier: VersionCommitted,
-    reports: Mapping[str, DataReport],
-    state: ReplicatedState,
-    archive: Archive,
-) -> bool:
-    """Return whether members scored the same files with equivalent weights for both versions.
-
-    The true AUCs on their rows are then equal, so the estimates differ by sampling error alone.
-    """
-    summary = archive.get_job(record.job_id)
-    job, parent = archive.read_job(summary), archive.get_job(earlier.job_id)
-    names = (state.roster[update.member_index].name for update in record.updates)
-    return (
-        summary.parent_version == earlier.version
-        and all(
-            name in reports
-            and state.is_data_unchanged(name, reports[name].data_digest, earlier.job_id)
-            for name in names
-        )
-        and archive.read_description(parent).feature_spec.features == job.feature_spec.features
-        and has_equivalent_weights(job.plan, job.snapshot.weights, record.snapshot.weights)
-    )
-
-
-def _check_member_gain(
-    record: VersionCommitted, job: JobStarted, archive: Archive
-) -> Iterator[str]:
-    """A column that leaks the table's labels raises the AUC on the table, but not at members."""
-    if not (earlier := _find_weak_baseline(record, archive)):
-        return
-    assert record.promotion and record.promotion.auc_difference
-    # A version's scores are its parent's, which in a short job has only a part of the gain.
-    versions = _list_final_versions(record, archive)
-    parents = [_measure_parent(item, job, archive) for item in versions]
-    auc = float(np.mean([parent[0] if parent else earlier.metrics.auc for parent in parents]))
-    gain = min(auc - earlier.metrics.auc, record.promotion.auc_difference.low)
-    if gain <= MAX_UNCONFIRMED_GAIN:
-        return
-    if comparison := _compare_member_aucs(_list_final_versions(earlier, archive), versions):
-        old, new, standard_error = comparison
-        if new - old + 2 * standard_error < MIN_CONFIRMED_GAIN_SHARE * gain:
-            yield (
-                f"held-out table: since version {earlier.version}, the AUC rose from "
-                f"{earlier.metrics.auc:.3f} to {auc:.3f} on it, but went from {old:.3f} to "
-                f"{new:.3f} on the members' rows"
-            )
-
-
 def _find_better_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
     """Return the version that `record` would replace, if its recorded AUC is clearly higher."""
-    earlier = _read_baseline(record, archive)
-    return earlier if earlier and earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS else None
-
-
-def _find_weak_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
-    """Return the version that `record` would replace, if it is far worse on the same rows."""
-    difference = record.promotion and record.promotion.auc_difference
-    is_weak = difference and difference.low > MAX_UNCONFIRMED_GAIN
-    return _read_baseline(record, archive) if is_weak else None
-
-
-def _read_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
-    if not (
-        record.promotion and record.promotion.is_promoted and record.promotion.baseline_version
-    ):
+    promotion = record.promotion
+    if not (promotion and promotion.is_promoted and promotion.baseline_version):
         return None
-    earlier = archive.read_version(record.promotion.baseline_version)[0]
-    return earlier if isinstance(earlier, VersionCommitted) else None
+    earlier = archive.read_version(promotion.baseline_version)[0]
+    is_better = earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS
+    return earlier if is_better and isinstance(earlier, VersionCommitted) else None
 
 
 def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
