@@ -41,8 +41,17 @@ probably explains most of covid's gain.
 | stops | .8390, .8397, .8363 | .8401, .8395 | | .8395, .8409, .8402 |
 
 The recall at 0.1% rose on card_window (.232 to .297 and .308), **and fell on the other three:** instant_scams .240 to .216,
-bank_pilot .224 and .240 to .215 and .204, `cards` .176 and .196 to .172 and .162. The cause is not traced. Rare countries and
-currencies lost their indicators, and so their interactions, which trees could restore.
+bank_pilot .224 and .240 to .215 and .204, `cards` .176 and .196 to .172 and .162.
+Five unused seeds of bank_pilot (11 to 15) confirm that loss. Listing either kind of column restores only part of it:
+
+| bank_pilot | Median AUC (worst) | Median recall (worst) |
+|---|---|---|
+| Digests | .9303 (.9294) | .232 (.223) |
+| Buckets | .9300 (.9292) | .211 (.203) |
+| Country, category and channel public, so that their rare values have indicators | .9296 (.9289) | .220 (.213) |
+| Merchant public | .9307 (.9301) | .221 (.209) |
+
+Rare values have only an additive effect now. Measure this again once trees can give them interactions.
 
 **Wrong guess: more buckets are free.** With 32 buckets per value, uniform had .8388 with 32,768 buckets, and .8360 with 65,536,
 although collisions halved. The Kronecker factors averaged over empty buckets. So an occupied bucket's gradient looked larger
