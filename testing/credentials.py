@@ -19,7 +19,9 @@ from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Role
-from fedauc.transport.endpoints import CredentialsRejectedError, connect
+from fedauc.transport.endpoints import CredentialsRejectedError, TransportError, connect
+
+CONNECT_TIMEOUT_SECONDS = 120
 
 
 def enroll_copy(
@@ -33,8 +35,16 @@ def enroll_copy(
     address = ("127.0.0.1", 9) if role == "worker" else None
     applicant = Applicant(role, name, output_directory=output_directory, address=address)
     enroll_applicants(deployment, [applicant], cluster_allowlist=cluster_allowlist)
-    copy_directory = Path(mkdtemp(dir=deployment)) / "copy"
-    return Credentials(shutil.copytree(get_output_directory(deployment, applicant), copy_directory))
+    return copy_credentials(get_output_directory(deployment, applicant), deployment)
+
+
+def copy_credentials(directory: Path, parent_directory: Path) -> Credentials:
+    """Omit caches and temporary files, which a running process can delete during the copy."""
+    copy_directory = Path(mkdtemp(dir=parent_directory))
+    for pattern in ("*.pem", "*.toml", "*.json"):
+        for path in directory.glob(pattern):
+            shutil.copy(path, copy_directory)
+    return Credentials(copy_directory)
 
 
 def is_refused_as_revoked(
@@ -46,11 +56,17 @@ def is_refused_as_revoked(
         arguments = address.host, port, credentials, CONTROL_LIMITS, replica_id
         (await connect(*arguments, lambda connection: None)).abort("the test has ended")
 
-    try:
-        asyncio.run(open_connection())
-    except CredentialsRejectedError as error:
-        return "is revoked" in str(error)
-    return False
+    deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
+    while True:
+        try:
+            asyncio.run(open_connection())
+            return False
+        except CredentialsRejectedError as error:
+            return "is revoked" in str(error)
+        except TransportError:  # The port may not listen yet, or limit the connection rate.
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
 
 
 def list_cutoff_serials(role: Role, name: str, cutoff_ms: int) -> list[int]:

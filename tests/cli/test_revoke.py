@@ -9,6 +9,7 @@ import pytest
 from fedauc.cli.revoke import revoke_identity
 from fedauc.client import key_changes
 from fedauc.client.async_cluster import AsyncCluster
+from fedauc.client.connection import RequestError
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import (
     Applicant,
@@ -18,8 +19,9 @@ from fedauc.deployment.provisioning import (
 )
 from fedauc.deployment.roster import load_roster, mark_revoked
 from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import KeyChange
 from fedauc.rounds.records import MembersEnrolled, decode_record
-from testing.credentials import enroll_copy
+from testing.credentials import enroll_copy, shift_wall_clock
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 
@@ -145,3 +147,59 @@ def test_repetition_of_an_unconfirmed_revocation_keeps_the_replacement(
     if first_error:
         assert run_revoke(second_error) == (1, False)
     assert run_revoke(None) == (2, True)
+
+
+@pytest.mark.parametrize("clock_error_seconds", [-600, 600])
+def test_revocation_with_a_wrong_clock_and_a_stale_roster_keeps_the_order(
+    cluster, tmp_path, clock_error_seconds
+):
+    name = f"clock_{clock_error_seconds}"
+    enroll_operator = partial(enroll_copy, cluster.directory, "operator", name)
+    enroll_operator(tmp_path / "first")
+    shutil.copytree(cluster.directory / "operator", tmp_path / "operator")
+    earlier = enroll_operator(tmp_path / "earlier")
+    with shift_wall_clock(clock_error_seconds):
+        revoke_identity(tmp_path, name, "operator")
+    allowlist = wait_until(lambda: key_changes.fetch_allowlist(cluster.directory / "operator"))
+    later = enroll_operator(tmp_path / "later", allowlist)
+    assert (cluster.is_revoked(earlier), cluster.is_revoked(later)) == (True, False)
+
+
+def test_enrollment_follows_a_revocation_after_a_fast_clock_is_corrected(cluster, tmp_path):
+    enroll_operator = partial(enroll_copy, cluster.directory, "operator", "bob")
+    enroll_operator()
+    with shift_wall_clock(9 * 3600):
+        revoke_identity(cluster.directory, "bob", "operator")
+    assert not cluster.is_revoked(second := enroll_operator())
+    shutil.copytree(cluster.directory / "operator", tmp_path / "operator")
+    revoke_identity(tmp_path, "bob", "operator")
+    assert cluster.is_revoked(second)
+    allowlist = wait_until(lambda: key_changes.fetch_allowlist(cluster.directory / "operator"))
+    assert not cluster.is_revoked(enroll_operator(None, allowlist))
+
+
+def test_repeated_serials_do_not_revoke_a_later_key(cluster):
+    enroll_copy(cluster.directory, "operator", "repeated")
+    cluster.client.revoke(serials := cluster.client.list_serials("operator", "repeated"))
+    later = enroll_copy(cluster.directory, "operator", "repeated")
+    cluster.client.revoke(serials)
+    assert not cluster.is_revoked(later)
+
+
+def test_invalid_revocation_is_refused_and_changes_nothing(cluster):
+    def fetch_allowlist():
+        return wait_until(lambda: key_changes.fetch_allowlist(cluster.directory / "operator"))
+
+    expected, valid_serials = fetch_allowlist(), cluster.client.list_serials("member", "valid")
+    changes = (
+        KeyChange("replica", "0", 1),
+        KeyChange("member", "", 1),
+        KeyChange("member", "a", 1, (0,)),
+    )
+    for serial in (2**64, -(2**70), *map(key_changes.encode_revocation, changes)):
+        with pytest.raises(RequestError):
+            cluster.client.revoke([*valid_serials, serial])
+    for role in ("replica", "bank"):
+        with pytest.raises(RequestError, match="role must be"):
+            cluster.client.list_serials(role, "0")
+    assert fetch_allowlist() == expected

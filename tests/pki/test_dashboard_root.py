@@ -1,11 +1,14 @@
 import ssl
+from urllib.parse import urlsplit
 
 import pytest
+from cryptography import x509
 
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment
 from fedauc.pki.authority import Authority, decode_key, encode_certificate
 from fedauc.pki.certificates import Credentials, read_certificate
+from testing.credentials import enroll_copy
 
 
 def is_server_trusted(authority_path, server_context, host):
@@ -38,3 +41,14 @@ def test_dashboard_root_authenticates_only_the_hosts_of_the_replicas(tmp_path, r
         context = Credentials(replica).get_dashboard_context()
         assert is_server_trusted(operator / "ca.pem", context, host)
         assert not is_server_trusted(root_path, context, host)
+
+
+def test_each_uri_of_a_replica_certificate_has_a_host(tmp_path):
+    """Go refuses a URI without a host under a root with name constraints."""
+    create_deployment(tmp_path, [ReplicaAddress("localhost", 1, 2, 3)])
+    for output_directory in (None, tmp_path / "replacement"):
+        directory = enroll_copy(tmp_path, "replica", "0", output_directory).directory
+        extensions = read_certificate(directory / "certificate.pem").extensions
+        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        uris = names.get_values_for_type(x509.UniformResourceIdentifier)
+        assert [urlsplit(uri).hostname for uri in uris] == ["key.invalid"]
