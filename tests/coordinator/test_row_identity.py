@@ -1,12 +1,17 @@
 """Warm starts on replica processes, with and without a declared row identity."""
 
+import asyncio
+from contextlib import closing
+
 import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import FedaucError, JobSpec
+from fedauc.client.async_cluster import AsyncCluster
+from fedauc.rounds.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import renumber_rows, scale_columns, write_table
-from tests.coordinator.live_cluster import run_cluster
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 
 
 def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds(tmp_path):
@@ -39,3 +44,22 @@ def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds
         assert run_job(changed, id_column=ID_COLUMN) == (True, "")
         is_warm, text = run_job(renumber_rows(changed, 10**6), id_column=ID_COLUMN)
         assert not is_warm and "version 5 trained on" in text
+
+
+async def list_records(operator_directory):
+    with closing(AsyncCluster(operator_directory, TIMEOUT_SECONDS)) as client:
+        return [decode_record(entry) async for entry in client.iterate_records()]
+
+
+def test_members_do_not_train_on_their_copies_of_report_rows(tmp_path):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        client = cluster.client
+        spec = JobSpec(holdout=tmp_path / "data/members", rounds=1, quorum_fraction=1)
+        client.wait_for_job(client.submit_job(spec).job_id)
+        metrics, report = client.get_model(1).metrics, client.get_job_report()
+        records = asyncio.run(list_records(cluster.directory / "operator"))
+    (version,) = (record for record in records if isinstance(record, VersionCommitted))
+    for index, histogram in enumerate((metrics.positive_histogram, metrics.negative_histogram)):
+        reference_count = sum(item.row_counts[index] for item in report.members) - sum(histogram)
+        trained_count = sum(update.row_counts[index] for update in version.updates)
+        assert 0.95 * reference_count < trained_count <= reference_count

@@ -3,12 +3,13 @@ import pyarrow as pa
 import pytest
 
 from fedauc.data.hash_filter import create_hash_filter
+from fedauc.data.holdout_split import extend_report_filter
+from fedauc.data.loading import load_member_rows
 from fedauc.data.report_filter import remove_report_rows
-from fedauc.data.row_ids import hash_ids
 from fedauc.data.rows import MemberRows
 from fedauc.protocol.compressed_spec import compress_spec, decompress_spec
 from testing.card_tables import ID_COLUMN
-from testing.split_tables import create_window, mark_parts, read_table, scale_columns
+from testing.split_tables import create_window, mark_parts, read_table, scale_columns, write_table
 
 
 @pytest.mark.parametrize("hash_count", [1, 90, 5000])
@@ -25,21 +26,33 @@ def test_filters_of_a_growing_table_share_their_false_matches():
 
 
 @pytest.mark.parametrize("id_column", [None, ID_COLUMN])
-def test_member_keeps_no_fraud_row_of_the_report(tmp_path, id_column):
+@pytest.mark.parametrize(("member_count", "has_both_classes"), [(12, True), (10**5, False)])
+def test_member_keeps_no_report_row(tmp_path, id_column, member_count, has_both_classes):
     table = create_window(0, 10)
     holdout = read_table(tmp_path, table, optional=["x0"], id_column=id_column)
-    spec, is_report = decompress_spec(compress_spec(holdout.spec)), mark_parts(holdout)[0]
+    spec = decompress_spec(compress_spec(extend_report_filter(holdout, member_count).spec))
     copy = scale_columns(table, ["x1"] if id_column else []).drop_columns("x0")
-    member = read_table(tmp_path, copy, optional=["x0"], spec=spec)
-    labels, ids = member.labels, hash_ids(holdout.batches[0], ID_COLUMN)
-    rows = MemberRows(member.features[labels], member.features[~labels], (labels.sum(), 7))
+    features, labels = (
+        read_table(tmp_path, copy, optional=["x0"], spec=spec).features,
+        holdout.labels,
+    )
+    is_removed = mark_parts(holdout)[0] & (labels | has_both_classes)
 
-    kept = remove_report_rows(rows, spec, ids[labels] if id_column else None)
+    path = write_table(tmp_path / "member.parquet", copy)
+    rows = load_member_rows(path, spec, "label", (len(copy), len(copy)), 0)
 
-    reference_rows = {row.tobytes() for row in member.features[labels & ~is_report]}
-    assert {row.tobytes() for row in kept.positive} <= reference_rows
-    assert kept.row_counts == (len(kept.positive), 7)
-    assert len(kept.positive) > 0.95 * len(reference_rows)
+    assert rows.row_counts == (len(rows.positive), len(rows.negative))
+    for sample, is_class in ((rows.positive, labels), (rows.negative, ~labels)):
+        expected = {row.tobytes() for row in features[is_class & ~is_removed]}
+        assert {row.tobytes() for row in sample} <= expected and len(sample) > 0.95 * len(expected)
+
+
+def test_false_match_removes_no_frequent_row(tmp_path):
+    holdout = read_table(tmp_path, create_window(0, 10))
+    rows = holdout.features[holdout.labels & mark_parts(holdout)[0]][:2].repeat([3, 40], axis=0)
+    assert (
+        remove_report_rows(MemberRows(rows, rows, (43, 43)), holdout.spec, None).row_counts[0] == 40
+    )
 
 
 @pytest.mark.parametrize("column_count", [4, 9, 12, 24])

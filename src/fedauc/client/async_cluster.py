@@ -183,11 +183,18 @@ class AsyncCluster:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
         from fedauc.client.job_upload import JobUpload
 
+        member_count = len(self._connection.config.read_roster())
         while True:
             parent, promoted = await self._get_job_models(spec)
             try:
                 upload = JobUpload(
-                    self._call_leader, self._upload_window, spec, parent, promoted, enrollment
+                    self._call_leader,
+                    self._upload_window,
+                    spec,
+                    parent,
+                    promoted,
+                    enrollment,
+                    member_count,
                 )
                 return await upload.submit_job(request_id)
             except RequestError as error:

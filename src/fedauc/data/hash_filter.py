@@ -16,6 +16,7 @@ FALSE_MATCH_RATE = 0.01
 class HashFilter(msgspec.Struct, frozen=True):
     prefix_bit_count: int
     prefix_gaps: bytes  # uint32: the differences of the sorted prefixes, which compress well.
+    has_both_classes: bool = False  # Otherwise all its hashes are those of fraud rows.
 
     def __post_init__(self) -> None:
         if (

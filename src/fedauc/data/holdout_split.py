@@ -1,11 +1,13 @@
 """A report row is one that neither the job's rule selects nor an earlier model has trained on."""
 
-from dataclasses import dataclass
+import dataclasses
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedauc.data.batch import Batch
+from fedauc.data.encoding import Encoder
 from fedauc.data.hashed_table import HashedTable
 from fedauc.data.report_filter import create_report_filter, hash_inputs
 from fedauc.data.row_hashes import (
@@ -15,19 +17,24 @@ from fedauc.data.row_hashes import (
     exclude_columns,
     mark_frequent_rows,
 )
+from fedauc.data.row_ids import hash_ids
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec
-from fedauc.data.split import UNUSED_ROW_HASH, Split, SplitRule
+from fedauc.data.split import UNUSED_ROW_HASH, Split, SplitRule, mark_report_rows
 from fedauc.data.split_rules import SplitSettings, create_rule, inherit_rule, require_identity
+from fedauc.data.threads import create_array_executor
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
 
 MAX_MOVED_SHARE = 0.05  # Of the report's fraud rows. Fewer matches may be recurring fraud.
 # If more fraud rows than this equal exactly one other row, rows of two tables match by chance too.
 MAX_PAIRED_SHARE = 0.01
 MAX_TRAINED_HASH_COUNT = 1 << 16
+# Limits of a filter with legitimate rows. A row takes about 1.3 bytes, and each member gets a copy.
+MAX_FILTER_ROW_COUNT = 1 << 19
+MAX_SENT_ROW_COUNT = 40_000_000
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class SplitHoldout(Holdout):
     """Both texts are messages of a `RowIdentityError`."""
 
@@ -67,17 +74,8 @@ def split_table(
         is_used = reference_hashes != UNUSED_ROW_HASH
         trained_hashes.append(_list_trained_hashes(reference, is_used, spec))
 
-    if spec.id_column:
-        fraud_hashes = table.hash_ids(spec.id_column)[table.labels]
-    else:
-        rows = Holdout(spec, table.batches, table.labels, hashes)
-        fraud_hashes = hash_inputs(rows.encode_rows(np.flatnonzero(table.labels)), spec)
-    spec = replace(
-        spec,
-        split=_describe_split(table, rule, trained_hashes, parent),
-        report_filter=create_report_filter(spec, fraud_hashes, is_report[table.labels]),
-    )
-    return SplitHoldout(
+    spec = replace(spec, split=_describe_split(table, rule, trained_hashes, parent))
+    holdout = SplitHoldout(
         spec,
         table.batches,
         table.labels,
@@ -86,6 +84,34 @@ def split_table(
         warm_start_error=warm_start_error,
         baseline_caveat=caveat,
     )
+    return _set_report_filter(holdout, is_report, [table.labels])
+
+
+def extend_report_filter(holdout: SplitHoldout, member_count: int) -> SplitHoldout:
+    """Add the report's legitimate rows to the filter, if `member_count` copies are affordable."""
+    assert holdout.spec.split is not None
+    fraction = holdout.spec.split.rules[0].reference_fraction
+    is_report = mark_report_rows(holdout.row_hashes, holdout.labels, fraction)
+    row_count = int(is_report.sum())
+    if row_count > MAX_FILTER_ROW_COUNT or row_count * member_count > MAX_SENT_ROW_COUNT:
+        return holdout
+    return _set_report_filter(holdout, is_report, [holdout.labels, ~holdout.labels])
+
+
+def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mask]) -> SplitHoldout:
+    spec, encoder, parts = holdout.spec, Encoder(holdout.spec), []
+
+    def hash_batch(batch: Batch) -> Hashes:
+        if spec.id_column:
+            return hash_ids(batch, spec.id_column)
+        return hash_inputs(encoder.encode_batch(batch), spec)
+
+    with create_array_executor() as executor:
+        for mask in classes:
+            hashes = executor.map(hash_batch, holdout.take_rows(np.flatnonzero(mask)))
+            parts.append((np.concatenate(list(hashes)), is_report[mask]))
+    report_filter = create_report_filter(spec, parts)
+    return dataclasses.replace(holdout, spec=replace(spec, report_filter=report_filter))
 
 
 def _find_moved_rows(table: HashedTable, rule: SplitRule, parent: FeatureSpec) -> Mask:

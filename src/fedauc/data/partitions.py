@@ -270,15 +270,15 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
         generator = np.random.default_rng(seed)
         generator.shuffle(targets[:boundary])
         generator.shuffle(targets[boundary:])
-    fraud_keys = np.empty(boundary)
-    fraud_keys[targets[:boundary]] = _concatenate_priorities(sample.partitions)[sample.rows[0]]
+    keys = np.empty(len(rows))
+    keys[targets] = _concatenate_priorities(sample.partitions)[rows] % 1
     targets = targets[order := rows.argsort(kind="stable")]
     encoder, features = Encoder(spec), np.empty((len(rows), spec.input_width), np.float32)
     for batch in merge_small_batches(_take_rows(sample.partitions, rows[order])):
         features[targets[: len(batch)]] = encoder.encode_batch(batch)
         targets = targets[len(batch) :]
     member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts)
-    id_hashes = convert_to_hashes(fraud_keys) if spec.id_column else None
+    id_hashes = convert_to_hashes(keys) if spec.id_column else None
     return remove_report_rows(member_rows, spec, id_hashes)
 
 

@@ -1,47 +1,67 @@
 """No member trains on a fraud row of the report, even if its own files hold that row.
 
-A row is recognized by its ID if the job has an `id_column`, and else by its encoded inputs.
+A row is recognized by its ID if the job has an `id_column`, and else by its encoded inputs. The
+report's legitimate rows are covered too if the larger filter is affordable.
 """
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from fedauc.data.hash_filter import HashFilter, create_hash_filter
+from fedauc.data.row_hashes import MAX_COPY_COUNT
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
 
-# The share of fraud rows that occur twice in the held-out table estimates the share of new fraud
-# rows that equal one of its unique rows by chance (Good-Turing). Members would lose those.
+# The share of a class's rows that occur twice in the held-out table estimates the share of new rows
+# that equal one of its unique rows by chance (Good-Turing). Members would lose those.
 MAX_CHANCE_MATCH_SHARE = 0.05
 
 
 def create_report_filter(
-    spec: FeatureSpec, fraud_hashes: NDArray[np.uint64], is_report: NDArray[np.bool_]
+    spec: FeatureSpec, classes: list[tuple[NDArray[np.uint64], NDArray[np.bool_]]]
 ) -> HashFilter | None:
-    """`fraud_hashes` are from `hash_ids` if `spec` has an `id_column`, else from `hash_inputs`."""
-    if not spec.id_column:
-        _, indexes, counts = np.unique(fraud_hashes, return_inverse=True, return_counts=True)
-        if np.mean(counts[indexes] == 2) > MAX_CHANCE_MATCH_SHARE:
-            return None
-        is_report = is_report & (counts[indexes] == 1)
-    hashes = np.unique(fraud_hashes[is_report & (fraud_hashes != 0)])
-    return create_hash_filter(hashes) if len(hashes) else None
+    """`classes` has the hashes and the report mask of the fraud rows, and perhaps of the others.
+
+    The hashes are from `hash_ids` if `spec` has an `id_column`, and else from `hash_inputs`.
+    """
+    parts = []
+    for hashes, is_report in classes:
+        if not spec.id_column:
+            _, indexes, counts = np.unique(hashes, return_inverse=True, return_counts=True)
+            if np.mean(counts[indexes] == 2) > MAX_CHANCE_MATCH_SHARE:
+                break
+            is_report = is_report & (counts[indexes] == 1)
+        parts.append(np.unique(hashes[is_report]))
+    if not any(map(len, parts)):
+        return None
+    return replace(create_hash_filter(np.concatenate(parts)), has_both_classes=len(parts) == 2)
 
 
 def remove_report_rows(
-    rows: MemberRows, spec: FeatureSpec, positive_id_hashes: NDArray[np.uint64] | None
+    rows: MemberRows, spec: FeatureSpec, id_hashes: NDArray[np.uint64] | None
 ) -> MemberRows:
-    """`positive_id_hashes` are those of `rows.positive`, or None if `spec` has no `id_column`."""
-    if spec.report_filter is None:
+    """`id_hashes` are those of the positive and then the negative rows, given an `id_column`."""
+    if (report_filter := spec.report_filter) is None:
         return rows
-    hashes = hash_inputs(rows.positive, spec) if positive_id_hashes is None else positive_id_hashes
-    is_kept = ~spec.report_filter.match_hashes(hashes) | (hashes == 0)
-    if is_kept.all():
-        return rows
-    positive_count = rows.row_counts[0] * int(is_kept.sum()) // len(is_kept)
+    samples, counts = [rows.positive, rows.negative], list(rows.row_counts)
+    for index, sample in enumerate(samples[: 1 + report_filter.has_both_classes]):
+        if id_hashes is None:
+            hashes = hash_inputs(sample, spec)
+        else:
+            hashes = np.split(id_hashes, [len(rows.positive)])[index]
+        is_removed = report_filter.match_hashes(hashes) & (hashes != 0)
+        # Many equal rows are no copies of a unique report row, and a false match would lose all.
+        _, indexes, copy_counts = np.unique(
+            hashes[is_removed], return_inverse=True, return_counts=True
+        )
+        is_removed[is_removed] = copy_counts[indexes] <= MAX_COPY_COUNT
+        if is_removed.any():
+            samples[index] = sample[~is_removed]
+            counts[index] = counts[index] * len(samples[index]) // len(sample)
     return rows._replace(
-        positive=rows.positive[is_kept], row_counts=(positive_count, rows.row_counts[1])
+        positive=samples[0], negative=samples[1], row_counts=(counts[0], counts[1])
     )
 
 

@@ -57,7 +57,7 @@ class DataFaultError(FedaucError):
 
 class CheckedRows(NamedTuple):
     rows: MemberRows
-    row_counts: RowCounts  # With the fraud rows that the job's report filter removed from `rows`.
+    row_counts: RowCounts  # With the rows that the job's report filter removed from `rows`.
     job: JobRecord
     findings: list[LocalFinding]  # Faults first, and steady findings last.
     columns: list[str]
@@ -187,10 +187,10 @@ class DataLoader:
         findings = result.findings + self._list_source_findings(history, files, errors, request)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
-        filtered_count = counts[0] - rows.row_counts[0]
+        filtered = counts[0] - rows.row_counts[0], counts[1] - rows.row_counts[1]
         rows = remove_copies(rows, self._config.min_class_rows)
         columns = [name for name in spec.column_names if name not in withheld_columns]
-        counts = rows.row_counts[0] + filtered_count, rows.row_counts[1]
+        counts = rows.row_counts[0] + filtered[0], rows.row_counts[1] + filtered[1]
         return CheckedRows(
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
             *(history, result.has_new_data, consent, statuses),
