@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedauc.api import FedaucError, load_model
 from fedauc.client.submission import read_job_holdout
 from fedauc.protocol.job import load_job_spec
-from fedauc.rounds.records import RECORD_FORMAT_VERSION
+from fedauc.rounds.records import FIRST_NATIVE_FORMAT_VERSION
 from fedauc.training import trainer
 from fedauc.training.holdout import compute_report_mask
 from tests.support import wait_until
@@ -34,7 +34,7 @@ def root(release, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def is_job_resumable(release):
-    return JOB_FORMAT_VERSIONS[release] == (RECORD_FORMAT_VERSION, trainer.FORMAT_VERSION)
+    return JOB_FORMAT_VERSIONS[release] == (FIRST_NATIVE_FORMAT_VERSION, trainer.FORMAT_VERSION)
 
 
 @pytest.fixture(scope="module")

@@ -17,6 +17,7 @@ from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.replication.interface import ReplicatedLog
 from fedauc.rounds.records import (
+    FIRST_NATIVE_FORMAT_VERSION,
     RECORD_FORMAT_VERSION,
     ChunkStored,
     DecodedRecord,
@@ -70,7 +71,7 @@ class Archive:
 
     def read_job(self, job: Job) -> JobStarted:
         """Raises `TrainingError` for a job of an earlier record format."""
-        if job.format_version != RECORD_FORMAT_VERSION:
+        if job.format_version < FIRST_NATIVE_FORMAT_VERSION:
             raise TrainingError(
                 f"fedauc was upgraded during the job, from record format {job.format_version} to "
                 f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"

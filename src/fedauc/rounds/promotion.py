@@ -41,7 +41,7 @@ from fedauc.rounds.member_evidence import (
 )
 from fedauc.rounds.quorum import DEPLETED_SHARE
 from fedauc.rounds.records import (
-    RECORD_FORMAT_VERSION,
+    FIRST_NATIVE_FORMAT_VERSION,
     JobStarted,
     MembersReported,
     Record,
@@ -162,7 +162,7 @@ def has_same_interface(job: JobStarted, archive: Archive) -> bool:
     earlier = archive.read_description(archive.find_job(job.baseline.version))
     old, new = earlier.feature_spec, job.feature_spec
     return (
-        earlier.format_version == RECORD_FORMAT_VERSION
+        earlier.format_version >= FIRST_NATIVE_FORMAT_VERSION
         and set(old.column_names) <= set(new.column_names)
         and set(old.column_names).intersection(new.optional_columns) <= set(old.optional_columns)
         and _list_hidden_columns(old) == _list_hidden_columns(new) & set(old.column_names)

@@ -25,7 +25,8 @@ from fedauc.rounds import records_archived as archived
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import Snapshot, TrainingPlan
 
-RECORD_FORMAT_VERSION = 3
+RECORD_FORMAT_VERSION = 4
+FIRST_NATIVE_FORMAT_VERSION = 3  # Later formats only add fields, so the same structs decode them.
 GENESIS_DIGEST = bytes(32)
 _FORMAT_1_PROMOTION = Promotion(True, "fedauc 0.1.0 exported the newest finished job")
 
@@ -214,7 +215,7 @@ def decode_record(entry: bytes) -> DecodedRecord | None:
                 f"record format {envelope.format_version} needs a newer fedauc; "
                 f"this release reads formats 1 to {RECORD_FORMAT_VERSION}"
             )
-        if (format_version := envelope.format_version) < RECORD_FORMAT_VERSION:
+        if (format_version := envelope.format_version) < FIRST_NATIVE_FORMAT_VERSION:
             if envelope.type == "JobStarted":
                 return _upgrade_job(entry, format_version)
             if envelope.type == "VersionCommitted":

@@ -15,8 +15,8 @@ from fedauc.rounds.member_evidence import (
     compute_fraud_shares,
 )
 from fedauc.rounds.records import (
+    FIRST_NATIVE_FORMAT_VERSION,
     GENESIS_DIGEST,
-    RECORD_FORMAT_VERSION,
     AllowlistRecord,
     ArchivedVersion,
     CertificatesRevoked,
@@ -97,7 +97,7 @@ class ReplicatedState(msgspec.Struct):
 
     def is_newest_job_loadable(self) -> bool:
         """Return whether there is a job, and this release can read its training state."""
-        return bool(self.jobs) and self.jobs[-1].format_version == RECORD_FORMAT_VERSION
+        return bool(self.jobs) and self.jobs[-1].format_version >= FIRST_NATIVE_FORMAT_VERSION
 
     def list_active_members(self) -> dict[str, int]:
         """Return the roster index of each member whose newest certificate is not revoked."""

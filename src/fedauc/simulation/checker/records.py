@@ -2,7 +2,7 @@
 
 import msgspec
 
-RECORD_FORMAT_VERSION = 3
+RECORD_FORMAT_VERSION = 4
 GENESIS_DIGEST = bytes(32)
 
 
