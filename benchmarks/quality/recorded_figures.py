@@ -1,11 +1,14 @@
 """Compares the figures that jobs record with those of an untouched test table.
 
     python -m benchmarks.quality.recorded_figures DATA_DIR RUN_DIR [--seeds S...] [--days N]
-        [--overlap] [--job-line 'id_column = "transaction_id"']
+        [--overlap] [--control] [--job-line 'id_column = "transaction_id"']
 
 DATA_DIR has members/*.parquet, holdout.parquet and test.parquet, with an `event_time` column. Each
 job prints one line of JSON, and the last line has the mean optimism. The exit status is 1 if that
 exceeds 0.005 AUC or 0.05 recall at 0.1% false positives.
+
+The report rows are a sample, so they may be easier than the test table for every model. With
+--control, a first job without reference rows measures that part of the optimism.
 """
 
 import argparse
@@ -19,10 +22,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from benchmarks.quality.week.deployment import Deployment
-from fedauc.api import Cluster, evaluate_model
+from fedauc.algorithms.metrics import Metrics
+from fedauc.api import Cluster, TrainedModel, evaluate_model
 from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.protocol.operator_messages import Job
 from fedauc.simulation.ceilings import compute_row_ceilings
 
 MAX_OPTIMISM = {"auc": 0.005, "recall_at_0_1_percent": 0.05}
@@ -74,6 +80,21 @@ def list_jobs(arguments: argparse.Namespace) -> Iterator[tuple[str, pa.Table, pa
         yield f"seed = {seed}\npromote = false", holdout, test
 
 
+def run_job(cluster: Cluster, directory: Path, lines: list[str]) -> tuple[Job, TrainedModel]:
+    (directory / "job.toml").write_text("\n".join(['holdout = "holdout.parquet"', *lines]))
+    job = cluster.wait_for_job(cluster.submit_job(directory / "job.toml").job_id)
+    return job, cluster.get_model(job.last_version)
+
+
+def pair_figures(recorded: Metrics, model: TrainedModel, test: pa.Table) -> dict[str, list[float]]:
+    pair = recorded, evaluate_model(model, test, all_rows=True).metrics
+    return {key: [round(getattr(metrics, key), 4) for metrics in pair] for key in MAX_OPTIMISM}
+
+
+def compute_optimism(results: list[dict[str, list[float]]]) -> dict[str, float]:
+    return {key: -float(np.diff([item[key] for item in results]).mean()) for key in MAX_OPTIMISM}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
@@ -81,24 +102,30 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=range(5), help="One cold job each.")
     parser.add_argument("--days", type=int, default=0, help="Daily jobs on a sliding window.")
     parser.add_argument("--overlap", action="store_true", help="Members hold the held-out rows.")
+    parser.add_argument("--control", action="store_true")
     parser.add_argument("--job-line", action="append", default=[])
-    arguments, results = parser.parse_args(), []
+    arguments, results, control_results, control = parser.parse_args(), [], [], None
     with ExitStack() as stack:
         deployment = Deployment(directory := arguments.run_directory.absolute(), stack)
         start_members(deployment, arguments.data_directory.absolute(), arguments.overlap)
         cluster = stack.enter_context(Cluster(directory / "consortium/operator"))
         for line, holdout, test in list_jobs(arguments):
             pq.write_table(holdout, directory / "holdout.parquet")
-            lines = ['holdout = "holdout.parquet"', line, *arguments.job_line]
-            (directory / "job.toml").write_text("\n".join(lines))
-            cluster.wait_for_job(cluster.submit_job(directory / "job.toml").job_id)
-            model = cluster.get_model((job := cluster.list_jobs()[-1]).last_version)
-            pair = model.metrics, evaluate_model(model, test, all_rows=True).metrics
-            results.append({key: [round(getattr(m, key), 4) for m in pair] for key in MAX_OPTIMISM})
-            outcome = {"is_warm": bool(job.parent_version), "outcome": job.promotion.outcome}
-            print(json.dumps(outcome | {"recorded_and_test": results[-1]}), flush=True)
-    means = {key: -float(np.diff([item[key] for item in results]).mean()) for key in MAX_OPTIMISM}
-    print(json.dumps({"mean_optimism": means}))
+            if arguments.control and not control:
+                lines = ["reference_fraction = 0", "promote = false", *arguments.job_line]
+                control = run_job(cluster, directory, lines)[1]
+            job, model = run_job(cluster, directory, [line, *arguments.job_line])
+            results.append(pair_figures(model.metrics, model, test))
+            output = {"is_warm": bool(job.parent_version), "outcome": job.promotion.outcome}
+            output["recorded_and_test"] = results[-1]
+            if control:
+                spec = replace(control.feature_spec, split=model.feature_spec.split)
+                metrics = evaluate_model(replace(control, feature_spec=spec), holdout).metrics
+                control_results.append(pair_figures(metrics, control, test))
+                output["control"] = control_results[-1]
+            print(json.dumps(output), flush=True)
+    means = compute_optimism(results)
+    print(json.dumps({"optimism": means, "control": control and compute_optimism(control_results)}))
     sys.exit(int(any(means[key] > limit for key, limit in MAX_OPTIMISM.items())))
 
 
