@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedauc.api import compare_models, evaluate_model, load_model, save_model
 from fedauc.cli.evaluate import show_comparison, show_evaluation
-from fedauc.client.evaluation import UNCHANGED_VALUES_NOTE
+from fedauc.client.evaluation import UNCHANGED_DAYS_NOTE, UNCHANGED_VALUES_NOTE
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import (
     NUMBER_COLUMNS,
@@ -48,7 +48,8 @@ def test_declared_rows_are_found_after_any_change_of_values(tmp_path, key, table
     for change in VALUE_CHANGES.values():
         assert_selection(model, change(table), is_report)
         assert_selection(model, change(table)[100:200], is_report[100:200])
-    assert evaluate_model(model, table).note == ""
+    is_split_by_day = key == "id_column" and table is WINDOW
+    assert evaluate_model(model, table).note == (UNCHANGED_DAYS_NOTE if is_split_by_day else "")
 
 
 @pytest.mark.parametrize(

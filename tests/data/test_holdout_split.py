@@ -314,6 +314,24 @@ def test_equal_feature_rows_are_divided_between_the_parts(tmp_path):
     assert np.abs(np.bincount(cells, is_report - 0.5)).max() <= 3
 
 
+def test_growth_of_a_burst_of_equal_fraud_rows_moves_none_of_them(tmp_path):
+    labels = TABLE["label"].to_numpy()
+    indexes = np.r_[np.arange(len(TABLE)), [labels.argmin()] * 60, [labels.argmax()] * 80]
+    table = set_column(TABLE.take(indexes), "label", np.r_[labels, [True] * 140])
+    expected, hashes = (read_table(tmp_path, item).row_hashes for item in (table[:-40], table))
+    assert np.array_equal(hashes[:-40], expected)
+
+
+@pytest.mark.parametrize(("recurring_count", "is_warm"), [(10, True), (150, False)])
+def test_exactly_recurring_fraud_is_accepted(tmp_path, recurring_count, is_warm):
+    spec = read_table(tmp_path, TABLE, id_column=ID_COLUMN).spec
+    recurring = TABLE.filter(TABLE["label"])[:recurring_count]
+    table = renumber_rows(pa.concat_tables([recurring, create_table(1)]), 10**6)
+    holdout, report, _ = read_next_table(tmp_path, table, spec, id_column=ID_COLUMN)
+    assert (not holdout.warm_start_error) == is_warm
+    assert not holdout.baseline_error and len(report) > 0.45 * len(table)
+
+
 def test_many_copies_of_each_row_stay_together(tmp_path):
     hashes = read_table(tmp_path, pa.concat_tables([TABLE[:50]] * 100)).row_hashes
     assert (hashes.reshape(100, 50) == hashes[:50]).all()

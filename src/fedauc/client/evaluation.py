@@ -32,6 +32,7 @@ from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
 
 UNCHANGED_VALUES_NOTE = "this assumes that no row's values have changed since the training"
+UNCHANGED_DAYS_NOTE = "this assumes that no row's date has changed since the training"
 
 
 class ThresholdOutcome(msgspec.Struct, frozen=True):
@@ -192,6 +193,8 @@ def _select_untrained_rows(results: list[_ScoredRows]) -> tuple[Mask | None, str
         is_untrained &= ~mark_trained_rows(split, rows.hashes.__getitem__, rows.labels)
         if not all(rule.id_column or rule.split_column for rule in split.list_selecting_rules()):
             note = UNCHANGED_VALUES_NOTE
+        elif any(rule.time_column for rule in split.list_selecting_rules()):
+            note = note or UNCHANGED_DAYS_NOTE
     return is_untrained, note
 
 
