@@ -13,7 +13,7 @@ from fedauc.data.spec import FeatureSettings
 from fedauc.deployment.config import MemberConfig
 from fedauc.member.data_loader import DataLoader
 
-ROW_LIMITS = (256, 256)
+ROW_LIMITS = 256, 4096
 
 
 def create_loader(directory: Path, source: Path) -> DataLoader:

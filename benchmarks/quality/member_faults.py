@@ -63,6 +63,7 @@ def run_case(mistake: str, layout: str, fraud_count: int, seed: int) -> tuple[bo
     with tempfile.TemporaryDirectory() as directory:
         bank = WindowBank(Path(directory), seed, day_count=0)
         bank.row_ceilings = 18 * fraud_count, 18 * ROW_COUNT  # 1.5 times the window.
+        bank.row_limits = 1000, 4000
         counts = bank.generator.poisson(fraud_count, DAY_COUNT + 1)
         days = [bank.draw_table(None, ROW_COUNT, count) for count in counts]
         export_days(bank, days[:-1], 0, layout)

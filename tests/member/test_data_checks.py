@@ -485,3 +485,14 @@ def test_file_with_five_times_the_fraud_ceiling_is_left_out(tmp_path):
     assert bank.run_day(lambda c: {"label": ~c["label"]})["label_excess"]
     bank.row_ceilings = 4, 2 * WINDOW_ROW_COUNT  # No file fits it.
     assert not any(bank.run_job().values())
+
+
+@pytest.mark.parametrize(("factor", "kind"), [(100, "scale"), (-1, "distribution")])
+def test_mistake_in_the_last_day_of_a_single_file_is_a_finding(tmp_path, factor, kind):
+    bank = WindowBank(tmp_path, day_count=1)
+    bank.row_limits = 1000, 3000
+    days = [bank.draw_table(row_count=200, fraud_count=9) for _ in range(30)]
+    for change in None, None, *[lambda c: {"amount": c["amount"] * factor}] * 2:
+        days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
+        pq.write_table(pa.concat_tables(days), bank.paths[0])
+        assert bank.run_job() == ({f"{kind}:amount": False} if change else {})

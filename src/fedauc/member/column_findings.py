@@ -5,6 +5,7 @@ See journal/decisions/stateless-member-checks.md.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +24,7 @@ from fedauc.data.column_statistics import (
     compare_profiles,
 )
 from fedauc.data.partition_summary import PartitionSummary, summarize_partitions
-from fedauc.data.partitions import Partition, sum_row_counts
+from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
 from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
 from fedauc.data.spec import MAX_TEXT_LENGTH, CategoricalFeature, FeatureSpec, normalize_column_name
 from fedauc.member.partition_cache import CacheEntry
@@ -33,6 +34,8 @@ from fedauc.protocol.data_report import DataFinding
 # The operator chooses the categories, so an exact share of unknown values would answer any count
 # query. It is rounded down to a multiple of this before any check uses it.
 UNKNOWN_SHARE_STEP = 1 / 4
+FILE_END_SHARE = 1 / 64  # Less than the smallest day of a month.
+MIN_END_SAMPLE_SIZE, MAX_END_SAMPLE_SIZE = 1 << 10, 1 << 14
 MAX_GROUP_COUNT = 8  # Of consecutive partitions that are too small to be checked alone.
 
 
@@ -46,14 +49,19 @@ class _Result(NamedTuple):
     shift: Shift
 
 
-def check_columns(entries: Sequence[CacheEntry], spec: FeatureSpec) -> Iterator[PartitionFinding]:
+def check_columns(
+    entries: Sequence[CacheEntry], spec: FeatureSpec, row_limits: RowCounts
+) -> Iterator[PartitionFinding]:
     """Yield at most one finding per kind and column. `entries` have rows, and are in path order."""
     if not (entries and spec.statistics):
         return
     columns = list(map(normalize_column_name, spec.column_names))
     holdout = spec.statistics.create_profile(columns)
     partitions = [entry.partition for entry in entries]
-    for (kind, column), results in _compare_entries(entries, spec, holdout, columns).items():
+    groups, summaries = _group_entries(entries, row_limits)
+    for (kind, column), results in _compare_groups(
+        groups, summaries, spec, holdout, columns
+    ).items():
         if kind == "missing_values" and column in map(normalize_column_name, spec.optional_columns):
             continue
         faults = []
@@ -64,10 +72,10 @@ def check_columns(entries: Sequence[CacheEntry], spec: FeatureSpec) -> Iterator[
             yield _summarize_results(column, faults or results, bool(faults), partitions)
 
 
-def _compare_entries(
-    entries: Sequence[CacheEntry], spec: FeatureSpec, holdout: Profile, columns: list[str]
-) -> dict[tuple[str, str], list[_Result]]:
-    """Return the most severe result of each partition's column, by kind and column."""
+def _group_entries(
+    entries: Sequence[CacheEntry], row_limits: RowCounts
+) -> tuple[list[list[Partition]], list[PartitionSummary]]:
+    """The end of a single file is a group without partitions, so it can leave none out."""
     large = [entry for entry in entries if sum(entry.partition.row_counts) >= MIN_ROW_COUNT]
     groups, summaries = [[entry.partition] for entry in large], [entry.summary for entry in large]
     if small := [e.partition for e in entries if sum(e.partition.row_counts) < MIN_ROW_COUNT]:
@@ -75,6 +83,21 @@ def _compare_entries(
         for indexes in np.array_split(np.arange(len(small)), group_count):
             groups.append([small[index] for index in indexes])
             summaries.append(summarize_partitions(groups[-1]))
+    size = min(entries[0].partition.row_counts[1], row_limits[1], MAX_END_SAMPLE_SIZE)
+    if len(entries) == 1 and size >= MIN_END_SAMPLE_SIZE:
+        groups.append([])
+        summaries.append(_summarize_file_end(entries[0].partition, size))
+    return groups, summaries
+
+
+def _compare_groups(
+    groups: list[list[Partition]],
+    summaries: list[PartitionSummary],
+    spec: FeatureSpec,
+    holdout: Profile,
+    columns: list[str],
+) -> dict[tuple[str, str], list[_Result]]:
+    """Return the most severe result of each group's column, by kind and column."""
     values, candidates = _stack_values(summaries, spec), defaultdict(list)
     for class_index in 1, 0:
         row_counts = (summary.row_counts[class_index] for summary in summaries)
@@ -94,6 +117,15 @@ def _compare_entries(
     return results
 
 
+def _summarize_file_end(partition: Partition, sample_size: int) -> PartitionSummary:
+    """Describe the last legitimate rows: the newest day, if the file is a month in date order."""
+    rows = np.r_[partition.get_class_rows(1, sample_size)]
+    order = partition.sample.row_numbers[rows].argsort()
+    rows = np.sort(rows[order[-int(FILE_END_SHARE * sample_size) :]])
+    sample, priorities = partition.sample.take_rows(rows), partition.priorities[rows]
+    return summarize_partitions([replace(partition, sample=sample, priorities=priorities)])
+
+
 def _stack_values(summaries: Sequence[PartitionSummary], spec: FeatureSpec) -> Values:
     """Return [summary, column, class, field], with the shares of the values that `spec` lacks."""
     values = np.stack([summary.values for summary in summaries])
@@ -107,7 +139,7 @@ def _stack_values(summaries: Sequence[PartitionSummary], spec: FeatureSpec) -> V
 
 def _is_notable(result: _Result) -> bool:
     if result.class_index == 1:  # Customer bases differ moderately in most columns.
-        return result.kind != "distribution" or result.shift.is_gross
+        return result.shift.is_gross or (result.kind != "distribution" and bool(result.partitions))
     # The table's statistics describe legitimate rows, from which fraud rows may differ widely.
     if result.kind == "scale":
         return result.shift.direction * result.shift.size >= UNIT_FACTOR
@@ -121,6 +153,7 @@ def _list_unit_faults(
         item
         for item in results
         if item.class_index == 1
+        and item.partitions
         and item.shift.size >= UNIT_FACTOR
         and item.values[DISTINCT] >= MIN_TAIL_DISTINCT_COUNT
     ]
@@ -134,15 +167,26 @@ def _list_unit_faults(
 def _summarize_results(
     column: str, results: list[_Result], is_fault: bool, partitions: list[Partition]
 ) -> PartitionFinding:
-    worst = max(results, key=lambda item: (item.shift.is_gross, item.class_index, item.shift.size))
+    worst = max(
+        results,
+        key=lambda item: (
+            item.shift.is_gross,
+            bool(item.partitions),
+            item.class_index,
+            item.shift.size,
+        ),
+    )
     shift = worst.shift
     alike = [item for item in results if item.shift.direction == shift.direction]
     row_count = sum(sum_row_counts(item.partitions)[item.class_index] for item in alike)
     # Only a difference of most rows that lasts until the newest file is evidence about the table.
-    is_widespread = 2 * row_count > sum(sum_row_counts(partitions)) and any(
-        partitions[-1] in item.partitions for item in alike
+    is_widespread = (
+        bool(worst.partitions)
+        and 2 * row_count > sum(sum_row_counts(partitions))
+        and any(partitions[-1] in item.partitions for item in alike)
     )
     rows = " in fraud rows" if worst.class_index == 0 else ""
+    rows = rows if worst.partitions else " in the file's last rows"
     message = DataFinding(
         kind=worst.kind,
         column=column[:MAX_TEXT_LENGTH],

@@ -44,6 +44,7 @@ def check_partitions(
     job: JobRecord,
     entries: Sequence[CacheEntry],
     spec: FeatureSpec,
+    row_limits: RowCounts,
     row_ceilings: RowCounts | None,
     consent: Consent,
     history: DataHistory,
@@ -51,7 +52,10 @@ def check_partitions(
     """`job` has only its IDs and its label. `entries` are the readable files, in path order."""
     filled = [entry for entry in entries if any(entry.partition.row_counts)]
     partitions = [entry.partition for entry in filled]
-    findings = [*check_labels(partitions, spec, row_ceilings), *check_columns(filled, spec)]
+    findings = [
+        *check_labels(partitions, spec, row_ceilings),
+        *check_columns(filled, spec, row_limits),
+    ]
     faulty = {
         partition
         for message, affected, _ in findings

@@ -161,7 +161,7 @@ class DataLoader:
         job = JobRecord(job_id=job_id, attempt_id=attempt_id, label=normalize_column_name(label))
 
         def check_entries(entries: list[CacheEntry]) -> CheckResult:
-            return check_partitions(job, entries, spec, row_ceilings, consent, history)
+            return check_partitions(job, entries, spec, row_limits, row_ceilings, consent, history)
 
         self._is_job_waiting.set()
         with self._cache_lock:
