@@ -155,3 +155,12 @@ def test_first_job_with_an_id_column_pins_it(bank):
     extend_consent(bank.directory, columns=["position"])
     bank.run_job()
     assert bank.row_count == 2
+
+
+def test_unequally_repeated_rows_give_the_sample_of_the_original_file(bank):
+    ids, path = np.arange(5000), bank.directory / "data" / "rows.parquet"
+    write_file(bank, path.name, ids, ids % 10 == 0)
+    expected = load_member_rows(path, SPEC, "label", (300, 2000), 0)
+    pq.write_table(pq.read_table(path).take(ids.repeat(1 + ids % 13)), path)
+    actual = load_member_rows(path, SPEC, "label", (300, 2000), 0)
+    np.testing.assert_equal(tuple(actual), tuple(expected))

@@ -3,12 +3,14 @@
 import json
 from pathlib import Path
 
+import numpy as np
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import JobError, JobSpec, load_model
 from fedauc.data.loading import count_member_rows, list_member_files
+from fedauc.data.spec import FeatureSettings
 from tests.coordinator.live_cluster import run_cluster
 from tests.member.test_model_file_faults import get_member_model
 from tests.support import wait_until
@@ -101,3 +103,32 @@ def test_changes_of_all_tables_pass_with_a_cold_start_and_one_manual_promotion(t
             assert job.promotion.outcome == "not promoted"
             client.promote_version(job.last_version)
             assert run_job("latest").promotion.outcome != "not promoted"
+
+
+def test_members_count_an_id_once_and_apply_the_ranges(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        client, files = cluster.client, list_member_files(tmp_path / "data")
+        row_counts = {name: count_member_rows(path, "label") for name, path in files.items()}
+        negated = min(files, key=lambda name: sum(row_counts[name]))
+        for name, path in (files | {"holdout": cluster.holdout}).items():
+            rows = np.arange(len(table := pq.read_table(path)))
+            table = table.append_column("reference_id", [[f"{name}-{row}" for row in rows]])
+            if name != "holdout":
+                table = table.take(rows.repeat(1 + rows % 13))
+            pq.write_table(multiply_column(table, "amount", -1 if name == negated else 1), path)
+        spec = JobSpec(
+            holdout=cluster.holdout,
+            rounds=3,
+            id_column="reference_id",
+            features=FeatureSettings(ranges={"amount": (0, np.inf)}),
+            quorum_weight_fraction=0.05,
+        )
+        client.wait_for_job(client.submit_job(spec).job_id)
+        for member in client.get_job_report().members:
+            if member.name == negated:
+                assert member.detail.endswith("column 'amount': outside features.ranges [0, inf]")
+            else:
+                assert (member.status, member.row_counts) == (
+                    "participated",
+                    row_counts[member.name],
+                )

@@ -87,8 +87,6 @@ class ReplicatedState(msgspec.Struct):
     manual_promotions: list[ManualPromotion] = []
     report_indexes: list[int] = []  # The log indexes of the newest job's `MembersReported`.
     members_with_new_data: set[str] = set()  # In the newest job.
-    # By name: the newest data digest, and the ID of the job since which it is unchanged.
-    data_digests: dict[str, tuple[str, int]] = {}
     # Each member's newest declaration in a finished job, unless it was empty or was revoked.
     usual_row_counts: dict[int, tuple[int, int]] = {}
 
@@ -111,11 +109,6 @@ class ReplicatedState(msgspec.Struct):
         if allowlist == Allowlist():
             return set()
         return {item.name for item in self.roster if allowlist.is_revoked(item.create_identity())}
-
-    def is_data_unchanged(self, name: str, data_digest: str, since_job_id: int) -> bool:
-        """Return whether the member has reported only `data_digest` since that job."""
-        known_digest, first_job_id = self.data_digests.get(name, ("", 0))
-        return bool(data_digest) and data_digest == known_digest and first_job_id <= since_job_id
 
     def apply_record(self, record: DecodedRecord | None, entry: bytes) -> None:
         """Apply the next committed `entry`, which decodes to `record`."""
@@ -143,9 +136,6 @@ class ReplicatedState(msgspec.Struct):
                 self.members_with_new_data.update(
                     name for name, report in record.reports.items() if report.has_new_data
                 )
-                for name, report in record.reports.items():
-                    if not self.is_data_unchanged(name, report.data_digest, job.job_id):
-                        self.data_digests[name] = report.data_digest, job.job_id
                 self.report_indexes.append(self.applied_index)
                 self._update_job()
             case VersionPromoted():
