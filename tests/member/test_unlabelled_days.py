@@ -79,3 +79,7 @@ def test_newest_day_needs_twice_the_evidence_and_may_be_allowed(tmp_path):
     assert bank.run_day(fraud_count=0) == {"label_rate": True}
     extend_consent(bank.directory, findings=["label_rate"])
     assert not any(bank.run_job().values()) and bank.row_count == DAY_COUNT * ROW_COUNT
+
+
+def test_late_labels_of_the_newest_day_hide_no_lost_day():
+    assert list_unlabelled_days([90, 0, 90, 5]) == [1]

@@ -54,10 +54,11 @@ def list_unlabelled_paths(row_counts: Mapping[str, RowCounts]) -> list[str]:
     legitimate_counts[-1] *= NEWEST_DAY_WEIGHT
     is_low, unlabelled_paths = rates <= MAX_KEPT_LABEL_SHARE * np.median(rates), []
     for is_candidate, indexes in groupby(range(len(days)), is_low.item):
-        other_rates = np.delete(rates, run := list(indexes))
+        run = list(indexes)
         min_count = max(MIN_OTHER_DAY_COUNT, MIN_OTHER_DAY_SHARE * len(days))
-        if not is_candidate or len(other_rates) < min_count:
+        if not is_candidate or len(days) - len(run) < min_count:
             continue
+        other_rates = np.delete(rates, [*run, -1])  # The newest day's rate is not final.
         # Fraud comes in bursts, so a mean would overestimate the rate of a day without one.
         expected = np.quantile(other_rates, 0.25, method="lower") * legitimate_counts[run].sum()
         if expected >= max(
