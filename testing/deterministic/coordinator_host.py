@@ -101,14 +101,14 @@ class CoordinatorHost:
             send=self._send_to_workers,
             send_to_peer=send_to_peer,
             peer_timeout_seconds=ELECTION_TIMEOUT_SECONDS,
-            is_peer_responsive=process.node.is_peer_responsive,
+            is_peer_responsive=process.log.is_peer_responsive,
             start_task=self._start_task,
             draw_secret=scheduler.random.randbytes,
             sign_key=lambda key: bytes([process.replica_id]),
             get_monotonic_time=process.get_time,
             get_wall_time=lambda: scheduler.now,
         )
-        self.coordinator = Coordinator(environment, process.node, checkpoint, self._save_checkpoint)
+        self.coordinator = Coordinator(environment, process.log, checkpoint, self._save_checkpoint)
         self.workers = [self._create_worker(index) for index in range(worker_count)]
 
     def handle_change(self) -> None:

@@ -49,6 +49,11 @@ class SimulatedDisk:
         self.sync_count = 0
         self._background_files: list[_File] = []
 
+    @property
+    def has_unsynced_changes(self) -> bool:
+        files = self._files.values()
+        return bool(self._unsynced_links) or any(file.unsynced_changes for file in files)
+
     def list_files(self) -> list[str]:
         return list(self._files)
 

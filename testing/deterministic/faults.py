@@ -226,5 +226,5 @@ class FaultInjector:
 
     def _impair_replica(self) -> None:
         if process := self._cluster.processes.get(self._draw_replica()):
-            process.node.set_impairment("a simulated fault")
-            self._scheduler.call_later(self._draw_outage_seconds(), process.node.set_impairment, "")
+            process.log.set_impairment("a simulated fault")
+            self._scheduler.call_later(self._draw_outage_seconds(), process.log.set_impairment, "")

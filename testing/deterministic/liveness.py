@@ -57,7 +57,7 @@ def check_liveness(
     conditions = cluster.conditions
     cluster.conditions = Conditions(conditions.max_delay_seconds, conditions.max_sync_seconds)
     for process in list(cluster.processes.values()):
-        process.node.set_impairment("")
+        process.log.set_impairment("")
         process.resume()
 
 
@@ -81,7 +81,7 @@ def _inject_lasting_fault(cluster: Cluster, replica_id: int, name: str) -> None:
     elif process and name == "pause":
         process.pause()
     elif process and name == "impairment":
-        process.node.set_impairment("a simulated fault")
+        process.log.set_impairment("a simulated fault")
     else:
         if name == "crash":
             cluster.stop_replica(replica_id)

@@ -26,12 +26,15 @@ class LogWorkload:
         checker = self._cluster.checker
         committed_count = len(checker.committed)
         self._scheduler.run_until(lambda: len(checker.committed) > committed_count, "a new commit")
+        self.stop_requests()
+
+    def stop_requests(self) -> None:
         self._is_active = False
 
     def check_results(self) -> None:
         for process in self._cluster.processes.values():
             for index in range(1, process.store.commit_index + 1):
-                self._cluster.checker.check_commit(process.node, index)
+                self._cluster.checker.check_commit(process.node, index, process.log.read_entry)
 
     def _send_requests(self, gap_seconds: float | None = None) -> None:
         if not self._is_active:
@@ -44,8 +47,9 @@ class LogWorkload:
         self._scheduler.call_later(delay_seconds, self._send_requests, gap_seconds)
 
     def _call_log(self, replica_id: int) -> None:
-        node, random = self._cluster.processes[replica_id].node, self._scheduler.random
-        if node.leader and self._is_active and not node.state.host_impairment:
+        node, random = self._cluster.processes[replica_id].log.node, self._scheduler.random
+        is_leader = node and node.leader and not node.leader.final_index
+        if node and is_leader and self._is_active and not node.state.host_impairment:
             for _ in range(random.choice((0, 1, 1, 1, 4))):
                 node.propose_entry(random.randbytes(random.randrange(1, 200)))
             node.confirm_leadership(lambda: self._cluster.counts.update(["confirmed read"]))

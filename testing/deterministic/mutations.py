@@ -1,17 +1,14 @@
 """Deliberate bugs, patched in from outside, that show that the simulation can fail."""
 
 import dataclasses
-from collections.abc import Callable
-from contextlib import AbstractContextManager
-from typing import Any, NamedTuple
-from unittest.mock import patch
+from typing import Any
 
 import msgspec
 
 from fedauc.masking.leader import LeaderAggregator
 from fedauc.member.promoted_model import PromotionFollower
 from fedauc.member.session import MemberSession
-from fedauc.replication import chain, election, records, startup
+from fedauc.replication import chain, records, startup
 from fedauc.replication.election import Election
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
@@ -28,20 +25,8 @@ from fedauc.rounds.roles import _Epoch
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.subscriptions import Subscriptions
 from fedauc.training import planner
-from testing.deterministic.schedule import WorkloadName
-
-
-class Mutation(NamedTuple):
-    workload_name: WorkloadName
-    target: object  # A class or a module.
-    method_name: str
-    replacement: Callable[..., Any]  # Receives the original method, then the call's arguments.
-
-    def patch_method(self) -> AbstractContextManager[object]:
-        original = getattr(self.target, self.method_name)
-        return patch.object(
-            self.target, self.method_name, lambda *arguments: self.replacement(original, *arguments)
-        )
+from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
+from testing.deterministic.mutation import Mutation
 
 
 def _skip_recovery(original: Any, node: Any) -> None:
@@ -154,6 +139,7 @@ def _promote_every_job(original: Any, *arguments: object) -> object:
 
 
 MUTATIONS = {
+    **GENERATION_MUTATIONS,
     "no-promotion-order": Mutation(
         "system", PromotionFollower, "handle_promotion", _accept_any_promotion
     ),
@@ -190,9 +176,6 @@ MUTATIONS = {
         chain,
         "link_record",
         lambda original, record, successor: record.stored_record or original(record, successor),
-    ),
-    "recover-elects-any-log": Mutation(
-        "recover", election, "can_support_candidate", lambda *arguments: True
     ),
     "no-handover": Mutation("log", Leader, "find_successor", lambda original, leader: None),
     "no-deduplication": Mutation("system", Subscriptions, "_find_receipt", _treat_retry_as_new),

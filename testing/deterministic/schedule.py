@@ -5,17 +5,15 @@ from typing import Literal, NamedTuple
 
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
+from testing.deterministic.generation_schedule import GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
-from testing.deterministic.machine_schedule import MachineSchedule
-from testing.deterministic.override_schedule import run_override_schedule
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
 
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
-# "files" is "log" with `FileFaults`, "recover" is `run_override_schedule`, and "machines" is
-# `MachineSchedule`.
-WorkloadName = Literal["log", "files", "recover", "machines", "system", "training"]
+# "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
+WorkloadName = Literal["log", "files", "generations", "system", "training"]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
 FAULT_SECONDS = 8.0
@@ -30,15 +28,13 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     """Even seeds run three replicas and odd seeds five. Any exception is a violation."""
     scheduler = Scheduler(seed)
     cluster = Cluster(scheduler, replica_count=5 if seed % 2 else 3)
-    if workload_name == "recover":
-        run_override_schedule(cluster)
-    elif workload_name == "machines":
-        MachineSchedule(cluster).run_steps()
+    if workload_name == "generations":
+        GenerationSchedule(cluster).run_steps()
     else:
         uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
         _run_fault_schedule(cluster, workload_name, uses_real_engine)
     counts, checker = cluster.counts, cluster.checker
-    counts["election"] = len(checker.leader_logs)
+    counts["election"] = checker.count_elections()
     counts["committed entry"] = len(checker.committed)
     counts["event"] = scheduler.event_count
     return ScheduleResult(counts, [entry.data for entry in checker.committed])
@@ -67,5 +63,5 @@ def _run_fault_schedule(
     scheduler.run_until(
         lambda: not injector.damage.list_damaged_replicas() and cluster.has_converged(), "recovery"
     )
-    checker.check_final_disks()
+    checker.check_final_disks(cluster.initial_generation)
     workload.check_results()

@@ -16,9 +16,9 @@ def run_recover(tmp_path, answer):
     return result, service.get_status().role
 
 
-def test_recover_states_the_risk_and_skips_recovery(tmp_path):
+def test_recover_states_the_risk_and_seals_the_directory(tmp_path):
     result, role = run_recover(tmp_path, "y\n")
-    assert (result.exit_code, role) == (0, "follower")
+    assert (result.exit_code, role) == (0, "sealed")
     assert "committed versions and receipts are lost" in result.output
 
 

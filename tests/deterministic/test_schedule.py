@@ -13,7 +13,7 @@ MAX_MUTATION_SEED_COUNT = 2000
 
 
 @pytest.mark.parametrize("first_seed", range(0, 80, 10))
-@pytest.mark.parametrize("workload_name", ["log", "files", "recover", "machines", "system"])
+@pytest.mark.parametrize("workload_name", ["log", "files", "generations", "system"])
 def test_schedules_have_no_violation(workload_name, first_seed):
     for seed in range(first_seed, first_seed + 10):
         assert run_schedule(seed, workload_name).counts["committed entry"] > 0, f"seed {seed}"
@@ -68,9 +68,9 @@ def test_false_attempt_is_detected(monkeypatch, field_name, change_value, expect
 def test_removal_of_crash_vectors_is_detected():
     # Very few schedules reach a forgotten vote. If the seeds' schedules change, search again:
     # python -m benchmarks.faults.deterministic_simulation --mutation no-crash-vectors
-    run_schedule(34673, "log")
+    run_schedule(40857, "log")
     with MUTATIONS["no-crash-vectors"].patch_method(), pytest.raises(ViolationError, match="lacks"):
-        run_schedule(34673, "log")
+        run_schedule(40857, "log")
 
 
 @pytest.mark.parametrize(
@@ -82,7 +82,6 @@ def test_removal_of_crash_vectors_is_detected():
         ("truncate-at-damage", "lacks committed entry", 851),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
-        ("recover-elects-any-log", "lacks committed entry", 9),
         ("no-handover", "liveness: a commit", 7),
         (
             "no-deduplication",

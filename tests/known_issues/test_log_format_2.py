@@ -7,7 +7,6 @@ from tests.replication.test_adjacent_format_2_headers import (
     check_adjacent_header_repair,
     skip_terms,
 )
-from tests.replication.test_discarded_histories import force_election
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a header of format 2 names no predecessor"
@@ -30,7 +29,7 @@ def test_copied_backup_is_detected_if_the_next_segment_begins_a_term():
     cluster.intercept = None
     for _ in range(6):
         cluster.commit_entry(b"committed")
-    force_election(cluster)
+    cluster.force_election()
     cluster.read_from_all(cluster.commit_entry(b"committed"))
     cluster.stop_replica(restored_id)
     for name, content in backup.items():

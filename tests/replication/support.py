@@ -1,11 +1,12 @@
 """A simulated cluster that a test drives step by step. The log's invariants are always checked."""
 
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from copy import deepcopy
 
 from fedauc.replication import records
 from fedauc.replication.interface import EntryUnavailableError
-from testing.deterministic.cluster import Cluster
-from testing.deterministic.override_schedule import stop_and_override
+from testing.deterministic.cluster import Cluster, list_machines
+from testing.deterministic.operator import Operator
 from testing.deterministic.scheduler import Scheduler
 
 DROP = 1e9  # As a delay returned by `Cluster.intercept`.
@@ -21,47 +22,129 @@ def read_available_entries(store):
 
 
 class ScriptedCluster(Cluster):
-    def __init__(self, replica_count, seed=0):
+    def __init__(self, replica_count, seed=0, archive_url=None):
+        """With an `archive_url`, which may be empty, the cluster is in generation 1."""
         super().__init__(Scheduler(seed), replica_count)
+        self.operator = Operator(self)
         self.start_all_replicas()
         self.wait_for_convergence()
+        if archive_url is not None:
+            self.change_generation(range(replica_count), archive_url)
+            self.wait_for_convergence()
 
     def get_status(self, replica_id):
-        return self.processes[replica_id].node.get_status()
+        return self.processes[replica_id].log.get_status()
 
     def list_leader_first(self):
-        leader_id = self.find_leader().replica_id
-        return sorted(range(self.replica_count), key=lambda replica_id: replica_id != leader_id)
+        leader_index = self.find_leader(self.operator.pin).machine_index
+        return sorted(list_machines(self.operator.pin), key=lambda index: index != leader_index)
 
     def wait_until(self, condition):
         self.scheduler.run_until(condition, "the test's condition", step_seconds=0.001)
 
     def wait_for_convergence(self):
-        self.wait_until(self.has_converged)
+        self.wait_until(lambda: self.has_converged(self.operator.pin))
 
     def propose_entry(self, data, replica_id=None):
-        self.wait_until(self.find_leader)
-        leader = self.find_leader() if replica_id is None else self.processes[replica_id]
+        self.wait_until(lambda: self.find_leader(self.operator.pin))
+        leader = self.processes.get(replica_id) or self.find_leader(self.operator.pin)
         leader.execute_action(leader.node.propose_entry, data)
         return leader.store.last_index
 
     def commit_entry(self, data, replica_id=None):
         index = self.propose_entry(data, replica_id)
-        self.wait_until(lambda: len(self.checker.committed) >= index)
-        assert self.checker.committed[index - 1].data == data
+        history = self.checker.get_history(self.operator.pin)
+        self.wait_until(lambda: len(history) >= index)
+        assert history[index - 1].data == data
         return index
 
     def read_from_all(self, index):
         self.wait_for_convergence()
-        return {process.node.read_entry(index) for process in self.processes.values()}
+        return {
+            self.processes[key].log.read_entry(index) for key in list_machines(self.operator.pin)
+        }
 
     def isolate_replica(self, replica_id):
         self.intercept = lambda *link: DROP if replica_id in link[:2] else 0
 
-    def override_recovery(self, replica_id, discard_index=0):
-        result = stop_and_override(self, replica_id, discard_index)
-        self.start_replica(replica_id)
+    def separate_machines(self, machine_indexes):
+        def get_delay(sender_index, receiver_index, message):
+            return DROP * ((sender_index in machine_indexes) != (receiver_index in machine_indexes))
+
+        self.intercept = get_delay
+
+    def force_election(self):
+        self.wait_until(self.find_leader)
+        leader = self.find_leader()
+        leader.execute_action(leader.node._step_down)
+        self.scheduler.run_for(2)
+
+    @contextmanager
+    def revert_to_memory_snapshot(self, machine_index):
+        """After the block, return the idle machine's memory and log to their state before it."""
+        process = self.processes[machine_index]
+        snapshot = deepcopy(process.log, {id(self.checker): self.checker})
+        yield
+        self.scheduler.run_for(2)
+        process.log, self.disks[machine_index] = snapshot, snapshot.store.filesystem
+        process._checked_node = snapshot.node
+
+    def disable_invariant_checks(self):
+        self.checker.check_election = self.checker.check_commit = lambda *_: None
+
+    def list_roles(self, machine_indexes):
+        return [self.get_status(index).role for index in machine_indexes]
+
+    def stop_machines(self, machine_indexes):
+        for machine_index in machine_indexes:
+            self.stop_replica(machine_index)
+
+    def pause_machines(self, machine_indexes):
+        """Messages to them are lost, so they resume without having heard anything."""
+        self.separate_machines(machine_indexes)
+        self.scheduler.run_for(0.01)
+        for machine_index in machine_indexes:
+            self.processes[machine_index].pause()
+
+    def start_machines(self, replica_ids):
+        """Return the indexes of new machines with empty directories."""
+        machine_indexes = list(map(self.add_machine, replica_ids))
+        for machine_index in machine_indexes:
+            self.start_replica(machine_index)
+        return machine_indexes
+
+    def run_command(self, command):
+        self.scheduler.run_until(lambda: next(command, None) is None, "a command", 20, 0.01)
+
+    def run_until_step(self, command, step_name):
+        self.scheduler.run_until(lambda: next(command) == step_name, step_name, 20, 0.01)
+
+    def change_generation(self, machine_indexes, archive_url=""):
+        self.run_command(self.operator.change_generation(list(machine_indexes), archive_url))
+
+    def seal_and_start(self, machine_index, *discard_indexes):
+        result = self.seal_directory(machine_index, *discard_indexes)
+        self.start_replica(machine_index)
         return result
+
+    def force_generation(self, machine_indexes, archive_url="", discarded_digests=()):
+        """Return the plan. The machines are sealed or new."""
+        indexes = list(machine_indexes)
+        self.run_command(self.operator.force_generation(indexes, archive_url, discarded_digests))
+        return self.operator.last_plan
+
+    def recover_replicas(self, machine_indexes, archive_url=""):
+        for machine_index in machine_indexes:
+            self.seal_and_start(machine_index)
+        return self.force_generation(machine_indexes, archive_url)
+
+    def restore_backup(self, backup, replica_ids, archive_url=""):
+        """Return new machines. The first has `backup`, which is of its replica ID."""
+        backup_index = self.add_machine(replica_ids[0], backup)
+        self.seal_and_start(backup_index)
+        machine_indexes = [backup_index, *self.start_machines(replica_ids[1:])]
+        self.force_generation(machine_indexes, archive_url)
+        return machine_indexes
 
     def stop_and_erase_header(self, replica_id, index):
         first_index, record = self.processes[replica_id].store.locate_record(index)

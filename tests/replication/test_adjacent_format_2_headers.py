@@ -3,20 +3,23 @@
 import pytest
 
 from fedauc.replication import chain, records
+from fedauc.replication.election import Election
 from fedauc.replication.messages import RepairResponse
 from fedauc.replication.records import RECORD_PREFIX_BYTES, Header, Record
 from tests.replication.support import DROP, ScriptedCluster
-from tests.replication.test_discarded_histories import force_election
 from tests.replication.test_relinked_gaps import check_header_repair, stop_and_erase_headers
 
 
 def skip_terms(monkeypatch):
     """Every other term has no leader, as after a split vote."""
 
-    def advance_term(metadata, random):
-        metadata.term += 2
+    request_votes = Election._request_votes
 
-    monkeypatch.setattr(records.Metadata, "advance_term", advance_term)
+    def skip_term(election):
+        election._state.metadata.term += 1
+        request_votes(election)
+
+    monkeypatch.setattr(Election, "_request_votes", skip_term)
 
 
 def create_cluster_with_two_terms(seed=0, entry_count=1):
@@ -24,7 +27,7 @@ def create_cluster_with_two_terms(seed=0, entry_count=1):
     cluster = ScriptedCluster(3, seed)
     for _ in range(entry_count):
         cluster.commit_entry(b"first term")
-    force_election(cluster)
+    cluster.force_election()
     index = cluster.find_leader().node.leader.first_index
     for _ in range(2):
         cluster.commit_entry(b"second term")

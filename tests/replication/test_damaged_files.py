@@ -11,8 +11,8 @@ import pytest
 from fedauc.replication.filesystem import LocalFileSystem, StorageError
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.offline import open_log_read_only
-from fedauc.replication.override import override_recovery
 from fedauc.replication.records import INDEX_SLOT_BYTES, RECORD_PREFIX_BYTES
+from fedauc.replication.seal import seal_log
 from tests.replication.test_service import run_cluster
 from tests.support import wait_until_async
 
@@ -156,8 +156,8 @@ def test_recover_accepts_a_backup_whose_index_is_newer_than_its_segment(tmp_path
 
     asyncio.run(run_test())
     with pytest.raises(StorageError, match=r"entries 62 to 64 may be committed.*through 64"):
-        override_recovery(tmp_path / "backup", "test", 0, 1)
-    assert override_recovery(tmp_path / "backup", "test", 0, 1, 64).last_index == 1 + len(VERSIONS)
+        seal_log(tmp_path / "backup", "test", 0, 1)
+    assert seal_log(tmp_path / "backup", "test", 0, 1, 64).last_index == 1 + len(VERSIONS)
     asyncio.run(wait_for_intact_logs([tmp_path / "backup"]))
 
 
@@ -216,5 +216,5 @@ def test_transient_read_error_during_recover_deletes_no_entry(
     os.truncate(index_path, index_path.stat().st_size - missing_slot_count * INDEX_SLOT_BYTES)
     with monkeypatch.context() as patch, suppress(StorageError):
         patch.setattr(LocalFileSystem, "_read_range", fail_to_read)
-        override_recovery(tmp_path / "0", "test", 0, 1)
+        seal_log(tmp_path / "0", "test", 0, 1)
     assert [data for *_, data in open_log_read_only(tmp_path / "0") if data] == VERSIONS

@@ -59,7 +59,7 @@ def test_migration_survives_a_power_loss_at_every_step():
             log = ReadOnlyLog(disk)
             assert (list(log), log.damage) == (ENTRIES, [])
             # The first release reads this file, and must refuse the migrated log.
-            assert records.read_metadata_copy(disk, "metadata").format_version == 3
+            assert records.read_metadata_copy(disk, "metadata").format_version == 4
         if is_complete:
             assert step_count > 20
             return
@@ -69,9 +69,13 @@ def test_migration_survives_a_power_loss_at_every_step():
 def test_zeroed_header_sectors_are_repaired_from_peers(indexes):
     cluster = Cluster(Scheduler(0), 3)
     cluster.disks[:] = map(load_disk, range(3))
+    cluster.directories[:] = [SimulatedDisk() for _ in cluster.disks]
     checker = cluster.checker
-    checker.committed = [CommittedEntry(term, data, term) for _, term, data in ENTRIES]
-    checker.leader_logs = {1: [1], 2: [1] * 11 + [2]}
+    generation = cluster.initial_generation
+    checker.committed[:] = [
+        CommittedEntry(term, data, term, generation) for _, term, data in ENTRIES
+    ]
+    checker.leader_logs |= {1: [1], 2: [1] * 11 + [2]}
     for disk, index in zip(cluster.disks, indexes, strict=False):
         offset = sum(records.RECORD_PREFIX_BYTES + len(data) for *_, data in ENTRIES[8 : index - 1])
         disk.damage_file(ACTIVE_SEGMENT_NAME, (offset, bytes(512)))
@@ -80,4 +84,4 @@ def test_zeroed_header_sectors_are_repaired_from_peers(indexes):
         assert process.store.is_gap(index)
     cluster.scheduler.run_until(cluster.has_converged, "the repair")
     cluster.scheduler.run_for(0.1)
-    checker.check_final_disks()
+    checker.check_final_disks(cluster.initial_generation)

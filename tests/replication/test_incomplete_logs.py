@@ -3,15 +3,16 @@
 import errno
 import os
 from contextlib import suppress
-from random import Random
 
 import pytest
 
 from fedauc.coordinator.verification import verify_log
 from fedauc.replication import records
 from fedauc.replication.filesystem import LocalFileSystem, StorageError, lock_directory
-from fedauc.replication.override import override_recovery, write_override
+from fedauc.replication.seal import seal_log, write_seal
 from fedauc.replication.store import LogStore
+from fedauc.replication.voter_file import load_voter_state
+from testing.deterministic.disk import SimulatedDisk
 from tests.replication.test_store import (
     LIMITS,
     append_entries,
@@ -20,6 +21,12 @@ from tests.replication.test_store import (
     open_store,
     read_entries,
 )
+
+
+def seal_disk(disk, *discard_indexes):
+    directory, store = SimulatedDisk(), open_store(disk)
+    voter_state = load_voter_state(directory, disk, store.metadata)
+    return write_seal(directory, voter_state, store, *discard_indexes)
 
 
 def damage_entry(disk, index):
@@ -40,7 +47,7 @@ def test_deleted_log_requires_its_last_synced_entry(term, entry_count, unsynced_
         disk.lose_file(name)
     LogStore(disk, store.metadata, LIMITS, store)
     assert records.read_metadata(disk).required_position == (term, 8 + entry_count)
-    assert write_override(open_store(disk), 0, Random(0)).required_index == 8 + entry_count
+    assert seal_disk(disk).required_index == 8 + entry_count
 
 
 @pytest.mark.parametrize("index", range(1, 8))
@@ -48,7 +55,7 @@ def test_recover_names_an_unreadable_entry_before_an_intact_tail(index):
     disk, _ = create_committed_disk()
     damage_entry(disk, index)
     for discard_index in (0, 8):
-        result = write_override(open_store(disk), 0, Random(0), discard_index)
+        result = seal_disk(disk, discard_index)
         assert result == (8, range(0), 0, index)
 
 
@@ -62,9 +69,9 @@ def test_discarding_from_an_unreadable_entry_needs_both_indexes(index):
         damage_entry(disk, index)
     for indexes in [(0, index), (7, index), (8, 8), (8, 9)]:
         with pytest.raises(StorageError, match="--discard-"):
-            write_override(open_store(disk), 0, Random(0), *indexes)
+            seal_disk(disk, *indexes)
         assert open_store(disk).last_index == 8
-    result = write_override(open_store(disk), 0, Random(0), 8, index)
+    result = seal_disk(disk, 8, index)
     assert result == (index - 1, range(index, 9), 0, 0)
     store = open_store(disk)
     store.advance_verification()
@@ -77,18 +84,18 @@ def test_discarding_from_an_unreadable_entry_needs_both_indexes(index):
     ("entry_count", "required_position"), [(0, (0, 0)), (0, (1, 5)), (3, (1, 5)), (3, (2, 2))]
 )
 def test_verify_reports_a_lost_log_after_recover(tmp_path, entry_count, required_position):
-    with lock_directory(tmp_path) as filesystem:
+    with lock_directory(tmp_path / "log") as filesystem:
         store = open_store(filesystem)
         for _ in range(entry_count):
             store.append_entry(1, b"")
         store.metadata.required_position = required_position
         store.save_metadata()
         flush_store(store)
-    override_recovery(tmp_path, "test", 0, 3)
-    assert any("had lost its log" in problem for problem in verify_log(tmp_path).problems)
+    seal_log(tmp_path / "log", "test", 0, 3)
+    assert any("had lost its log" in problem for problem in verify_log(tmp_path / "log").problems)
     if entry_count:
-        override_recovery(tmp_path, "test", 0, 3, required_position[1])
-        assert verify_log(tmp_path).problems == []
+        seal_log(tmp_path / "log", "test", 0, 3, required_position[1])
+        assert verify_log(tmp_path / "log").problems == []
 
 
 @pytest.mark.parametrize("index", range(1, 9))
@@ -113,15 +120,15 @@ def test_read_error_deletes_no_entry_that_the_index_lacks(tmp_path, monkeypatch,
             raise OSError(errno.EIO, "transient error")
         return read_range(filesystem, name, offset, length)
 
-    with lock_directory(tmp_path) as filesystem:
+    with lock_directory(tmp_path / "log") as filesystem:
         store = open_store(filesystem)
         append_entries(store, 1, 6)
         flush_store(store)
         entries = read_entries(store)
     # No acknowledgement waits for the sync of an index.
-    os.truncate(tmp_path / records.get_index_name(4), slot_count * records.INDEX_SLOT_BYTES)
+    os.truncate(tmp_path / "log" / records.get_index_name(4), slot_count * records.INDEX_SLOT_BYTES)
     with monkeypatch.context() as patch, suppress(StorageError):
         patch.setattr(LocalFileSystem, "_read_range", fail_to_read_segment)
-        override_recovery(tmp_path, "test", 0, 3)
-    with lock_directory(tmp_path) as filesystem:
+        seal_log(tmp_path / "log", "test", 0, 3)
+    with lock_directory(tmp_path / "log") as filesystem:
         assert read_entries(open_store(filesystem)) == entries

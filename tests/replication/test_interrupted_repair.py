@@ -30,7 +30,7 @@ def test_replica_reports_no_recovery_until_a_deleted_segment_is_repaired(interru
     cluster.intercept = None
     cluster.wait_until(lambda: cluster.get_status(replica_id).role == "follower")
     cluster.stop_replica(replica_id, loses_power=True)
-    cluster.checker.check_final_disks()
+    cluster.checker.check_final_disks(cluster.initial_generation)
 
 
 def test_leader_with_a_lasting_repair_hands_over():

@@ -1,27 +1,11 @@
 """Logs with hundreds of segments."""
 
 import sys
-from unittest.mock import Mock
 
 import pytest
 
-from fedauc.replication import records, segments
-from fedauc.replication.history import History
+from fedauc.replication import records
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
-
-
-@pytest.mark.parametrize("needs_verification", [False, True])
-def test_second_vote_request_reads_no_sealed_segment(monkeypatch, needs_verification):
-    _, store = create_store()
-    for step in range(100):
-        append_entries(store, records.MIN_OVERRIDE_TERM_STEP + step, 2)
-        flush_store(store)
-    store.metadata.needs_verification = needs_verification
-    history = History(store)
-    expected = history.list_spans()
-    monkeypatch.setattr(segments, "read_records", Mock(wraps=segments.read_records))
-    assert history.list_spans() == expected
-    assert segments.read_records.call_count == 0
 
 
 @pytest.mark.parametrize("suffixes", [(".index",), (".index", ".segment")])

@@ -7,8 +7,6 @@ from fedauc.replication.offline import ReadOnlyLog
 from tests.replication.support import ScriptedCluster, read_available_entries
 from tests.replication.test_store import append_entries, create_store, flush_store, open_store
 
-OVERRIDE_TERM = records.MIN_OVERRIDE_TERM_STEP
-
 
 def write_entries(store, term, count, is_committed=True):
     for _ in range(count):
@@ -23,16 +21,16 @@ def write_entries(store, term, count, is_committed=True):
 
 @pytest.mark.parametrize("suffixes", [("",), (".segment", ".index"), (".index",), (".segment",)])
 @pytest.mark.parametrize(
-    ("stale_term", "new_term"),
-    [(1, 2), (1, OVERRIDE_TERM + 2), (OVERRIDE_TERM + 1, OVERRIDE_TERM + 2)],
+    ("stale_term", "new_term", "was_committed"), [(1, 2, False), (1, 2, True), (2, 3, True)]
 )
-def test_entry_of_a_copied_backup_is_never_read_as_committed(suffixes, stale_term, new_term):
-    follows_override = new_term >= OVERRIDE_TERM
+def test_entry_of_a_copied_backup_is_never_read_as_committed(
+    suffixes, stale_term, new_term, was_committed
+):
     for common_count in range(1, 5):
         for stale_count in range(1, 6):
             disk, store = create_store()
             write_entries(store, 1, common_count)
-            write_entries(store, stale_term, stale_count, is_committed=follows_override)
+            write_entries(store, stale_term, stale_count, is_committed=was_committed)
             backup = disk.copy_durable_contents()
             store.truncate_log(common_count + 1)
             store.commit_index = store.metadata.commit_index = common_count
@@ -81,7 +79,7 @@ def test_replica_replaces_the_uncommitted_entries_of_a_copied_backup(stale_count
     cluster.start_replica(leader_id)
     assert b"uncommitted" not in read_available_entries(cluster.processes[leader_id].store).values()
     cluster.scheduler.run_for(3)
-    cluster.checker.check_final_disks()
+    cluster.checker.check_final_disks(cluster.initial_generation)
 
 
 def test_former_leader_supplies_an_entry_that_it_has_not_stored_as_committed():

@@ -1,10 +1,9 @@
-import operator
-
 import pytest
 
 from fedauc.replication import records
-from fedauc.replication.filesystem import StorageError
 from fedauc.replication.messages import VoteRequest, VoteResponse
+from fedauc.replication.node import ConsensusNode
+from fedauc.replication.quorum import Trust
 from testing.deterministic.mutations import MUTATIONS
 from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster
@@ -160,7 +159,7 @@ def test_restart_of_all_needs_a_majority_plus_one(replica_count, required_count)
     assert cluster.commit_entry(b"later") > index
 
 
-def test_two_empty_disks_of_three_wait_for_the_override():
+def test_two_empty_disks_of_three_wait_for_a_forced_generation():
     cluster = ScriptedCluster(3)
     index = cluster.commit_entry(b"data")
     cluster.wait_for_convergence()
@@ -170,70 +169,23 @@ def test_two_empty_disks_of_three_wait_for_the_override():
     cluster.scheduler.run_for(10)
     assert cluster.find_leader() is None
     assert "replicas with lost data: [1, 2]" in cluster.get_status(0).detail
-    cluster.override_recovery(1)
+    cluster.recover_replicas(range(3))
     assert cluster.read_from_all(index) == {b"data"}
 
 
-def test_override_applies_to_one_start():
-    cluster = ScriptedCluster(3)
-    cluster.stop_replica(2)
-    cluster.override_recovery(1)
-    cluster.scheduler.run_for(3)
-    cluster.commit_entry(b"data")
-    cluster.stop_replica(1)
-    cluster.start_replica(1)
-    cluster.scheduler.run_for(10)
-    assert cluster.get_status(1).role == "recovering"
-
-
-def test_replica_stops_if_an_override_discarded_its_committed_entries():
-    cluster = ScriptedCluster(3)
-    a, b, c = cluster.list_leader_first()
-    cluster.scheduler.run_for(1)
-    disk_copy = cluster.disks[b].copy_durable_contents()
-    cluster.stop_replica(c)
-    cluster.commit_entry(b"discarded")
-    cluster.scheduler.run_for(1)
-    cluster.stop_replica(a)
-    cluster.replace_disk(b, disk_copy)
-    cluster.checker.committed.pop()
-    cluster.override_recovery(b)
-    cluster.override_recovery(c)
-    cluster.commit_entry(b"replacement")
-    cluster.checker.check_commit = lambda node, index: None  # A's old entry breaks the invariant.
-    cluster.start_replica(a)
-    with pytest.raises(StorageError, match="Move this log directory away"):
-        cluster.scheduler.run_for(5)
-
-
-@pytest.mark.parametrize("discarded_term_count", [1, 2, 3])
-def test_history_after_an_override_outranks_the_discarded_terms(discarded_term_count):
-    cluster = ScriptedCluster(3)
-    cluster.scheduler.run_for(1)
-    backups = [disk.copy_durable_contents() for disk in cluster.disks]
-    committed, leader_logs = list(cluster.checker.committed), dict(cluster.checker.leader_logs)
-    for _ in range(discarded_term_count):
-        leader_id = cluster.find_leader().replica_id
-        cluster.stop_replica(leader_id)
-        cluster.start_replica(leader_id)
-        cluster.commit_entry(b"discarded")
-        cluster.wait_for_convergence()
-    cluster.scheduler.run_for(1)
-
-    cluster.stop_replica(0)
-    cluster.checker.committed, cluster.checker.leader_logs = committed, leader_logs
-    for replica_id in (1, 2):
-        cluster.replace_disk(replica_id, backups[replica_id])
-    for replica_id in (1, 2):
-        cluster.override_recovery(replica_id)
-    index = cluster.commit_entry(b"replacement")
-    cluster.checker.check_commit = lambda node, index: None  # Replica 0 breaks the invariant.
-    cluster.start_replica(0)
-    with pytest.raises(StorageError, match="Move this log directory away"):
-        cluster.scheduler.run_for(5)
-    cluster.replace_disk(0, {})
-    cluster.start_replica(0)
-    assert cluster.read_from_all(index) == {b"replacement"}
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_replica_that_resumes_from_a_memory_snapshot_recovers_as_a_lost_disk(is_leader, seed):
+    cluster = ScriptedCluster(5 if seed % 2 else 3, seed)
+    resumed_id = cluster.list_leader_first()[0 if is_leader else 1]
+    cluster.scheduler.run_for(2)
+    with cluster.revert_to_memory_snapshot(resumed_id):
+        index = cluster.commit_entry(b"confirmed")
+    if is_leader and seed >= 3:
+        ConsensusNode.propose_entry(cluster.processes[resumed_id].node, b"same index and term")
+    cluster.wait_until(lambda: cluster.processes[resumed_id].node.state.trust is Trust.LOST)
+    assert cluster.get_status(resumed_id).role == "recovering"
+    assert cluster.read_from_all(index) == {b"confirmed"}
 
 
 def test_incarnations_increase_across_lost_disks():
@@ -256,7 +208,9 @@ def test_vote_is_sent_only_after_its_crash_vector_is_durable():
     def check_vote(sender_id, receiver_id, message):
         if isinstance(message.body, VoteResponse):
             stored = records.read_metadata(cluster.disks[sender_id].create_durable_view())
-            is_durable = all(map(operator.ge, stored.incarnations, message.incarnations))
+            is_durable = all(
+                stored.incarnations[key] >= item for key, item in message.incarnations.items()
+            )
             results.append((message.body.is_pre_vote, is_durable))
         return 0
 

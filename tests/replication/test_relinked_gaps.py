@@ -4,7 +4,6 @@ import pytest
 
 from fedauc.replication import records
 from tests.replication.support import ScriptedCluster, read_available_entries
-from tests.replication.test_discarded_histories import force_election
 
 
 def stop_and_erase_headers(cluster, replica_id, indexes):
@@ -21,10 +20,10 @@ def stop_and_erase_headers(cluster, replica_id, indexes):
 def create_recovered_cluster(term_count, seed=0):
     """Return the cluster and the first index of each of `term_count` terms."""
     cluster, first_indexes = ScriptedCluster(3, seed), []
-    cluster.override_recovery(0)
+    cluster.recover_replicas(range(3))
     cluster.scheduler.run_for(8)
     for _ in range(term_count):
-        force_election(cluster)
+        cluster.force_election()
         first_indexes.append(cluster.find_leader().node.leader.first_index)
         cluster.commit_entry(b"data")
     cluster.scheduler.run_for(2)

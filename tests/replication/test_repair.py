@@ -25,7 +25,7 @@ def test_bit_flip_is_repaired_without_discarding_later_entries(content):
     assert process.store.last_index == 31
     index = int(content[-2:]) + 2
     with pytest.raises(EntryUnavailableError):
-        process.node.read_entry(index)
+        process.log.read_entry(index)
     cluster.scheduler.run_for(3)
     contents = cluster.disks[1].copy_durable_contents()
     name = next(name for name, stored in expected_contents.items() if content in stored)
@@ -41,7 +41,7 @@ def test_different_damage_on_every_replica_is_repaired():
     cluster.start_all_replicas()
     cluster.commit_entry(b"later")
     cluster.scheduler.run_for(3)
-    cluster.checker.check_final_disks()
+    cluster.checker.check_final_disks(cluster.initial_generation)
 
 
 def test_leader_gives_up_an_uncommitted_entry_that_has_no_other_copy():
@@ -71,7 +71,7 @@ def test_lost_segment_and_index_are_repaired_without_a_leader():
         cluster.start_replica(replica_id)
     cluster.scheduler.run_for(3)
     assert cluster.find_leader() is None
-    cluster.checker.check_final_disks()
+    cluster.checker.check_final_disks(cluster.initial_generation)
 
 
 @pytest.mark.parametrize("damaged_count", [2, 3])
@@ -201,8 +201,8 @@ def test_single_replica_keeps_running_with_a_damaged_entry(entry_bytes):
     cluster.stop_replica(0)
     cluster.start_replica(0)
     cluster.scheduler.run_for(1)
-    node = cluster.processes[0].node
-    assert index not in read_available_entries(node.store)
+    log = cluster.processes[0].log
+    assert index not in read_available_entries(log.store)
     cluster.scheduler.run_for(10)
     assert f"damaged data of entry {index}" in cluster.get_status(0).detail
-    assert node.read_entry(cluster.commit_entry(b"next")) == b"next"
+    assert log.read_entry(cluster.commit_entry(b"next")) == b"next"

@@ -7,7 +7,8 @@ from contextlib import asynccontextmanager
 import pytest
 
 from fedauc.replication.filesystem import StorageError
-from fedauc.replication.node import MAX_ENTRY_BYTES, LogUsageError
+from fedauc.replication.interface import LogUsageError
+from fedauc.replication.node import MAX_ENTRY_BYTES
 from fedauc.replication.offline import open_log_read_only
 from fedauc.replication.service import LogService, bootstrap_log
 from tests.support import wait_until_async
@@ -182,7 +183,9 @@ def test_invalid_use_is_refused(tmp_path):
     asyncio.run(run_test())
     with pytest.raises(StorageError, match="not empty"):
         bootstrap_log(tmp_path / "0", "test", 0, 1)
-    with pytest.raises(StorageError, match="belongs to replica 0 of 1 in cluster 'test'"):
+    with pytest.raises(StorageError, match="belongs to replica 0 in cluster 'test'"):
+        LogService(tmp_path / "0", "test", 1, 3, print, print)
+    with pytest.raises(StorageError, match="belongs to cluster 'test'"):
         LogService(tmp_path / "0", "other", 0, 1, print, print)
-    with pytest.raises(StorageError, match="must be 1, 3 or 5"):
-        bootstrap_log(tmp_path / "new", "test", 0, 2)
+    with pytest.raises(StorageError, match="must be at most 5"):
+        bootstrap_log(tmp_path / "new", "test", 0, 6)

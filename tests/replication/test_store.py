@@ -221,8 +221,8 @@ def test_start_reads_no_synced_data_but_the_last_byte():
 
 def test_newer_format_is_refused():
     disk, store = create_store()
-    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=4))
-    with pytest.raises(StorageError, match="format version 4"):
+    records.write_metadata(disk, msgspec.structs.replace(store.metadata, format_version=5))
+    with pytest.raises(StorageError, match="format version 5"):
         open_store(disk)
 
 

@@ -5,11 +5,11 @@ from typing import Annotated
 
 import typer
 
-RISK = """\
-This replica will vote and acknowledge at its next start without checking its disk against its \
-peers. If the disk was wiped, restored from a copy or damaged, and the replicas that hold the \
-missing entries stay down, committed versions and receipts are lost and their version numbers are \
-reused. If this replica only restarted with its disk intact, nothing is lost."""
+EFFECT = """\
+This replica will stop voting until `fedauc reconfigure` makes it a voter again. A forced \
+generation starts from the newest sealed log. If the replicas that hold later entries stay down, \
+those committed versions and receipts are lost, and their version numbers are reused. If a \
+majority is sealed with intact disks, or the cluster has an archive, nothing is lost."""
 
 
 def recover_replica(
@@ -38,22 +38,21 @@ def recover_replica(
         ),
     ] = 0,
 ) -> None:
-    """Declare a replica's disk intact when too few peers are left to confirm it. Can lose data.
+    """Seal a replica's directory, so that `fedauc reconfigure --force` can use its log.
 
-    Use it only if every surviving replica runs, and `fedauc status` says that recovery is waiting.
-    Choose a majority that includes the newest surviving log. In any order, stop, recover and start
-    each of its replicas that `fedauc status` shows as recovering, even one that never restarted.
+    Use it for a restore, or if `fedauc status` waits for replicas that cannot return. In any
+    order, stop, recover and start every surviving replica. Then run `fedauc reconfigure --force`.
     """
     from fedauc.coordinator.verification import reject_nested_copy
     from fedauc.deployment.config import load_replica_config
-    from fedauc.replication.override import override_recovery
+    from fedauc.replication.seal import seal_log
 
     config = load_replica_config(directory)
     reject_nested_copy(config)
-    print(RISK)
+    print(EFFECT)
     if not yes:
-        typer.confirm(f"Skip the recovery of replica {config.replica_id}?", abort=True)
-    last_index, discarded_indexes, required_index, unreadable_index = override_recovery(
+        typer.confirm(f"Seal replica {config.replica_id}?", abort=True)
+    last_index, discarded_indexes, required_index, unreadable_index = seal_log(
         config.log_directory,
         config.cluster_id,
         config.replica_id,
@@ -63,7 +62,10 @@ def recover_replica(
     )
     if discarded_indexes:
         print(f"Discarded log entries {discarded_indexes[0]} to {discarded_indexes[-1]}.")
-    print(f"Replica {config.replica_id} will start once with its {last_index} log entries trusted.")
+    print(
+        f"Sealed replica {config.replica_id} with its {last_index} log entries. Start it, and then "
+        "run `fedauc reconfigure CONSORTIUM --force`."
+    )
     if unreadable_index:
         print(
             f"Its entry {unreadable_index} is unreadable, and it will wait for a peer's copy. If "
@@ -72,7 +74,7 @@ def recover_replica(
         )
     if required_index:
         print(
-            f"It knows of a newer log that ends at entry {required_index}, and will wait for a "
-            "replica that holds it. If none survives, confirm the loss with "
+            f"It knows of a newer log that ends at entry {required_index}, so seal and start a "
+            "replica that holds it too. If none survives, confirm the loss with "
             f"--discard-through {required_index}."
         )

@@ -33,9 +33,7 @@ def verify_log(log_directory: Path) -> Verification:
     log, state = open_log_read_only(log_directory), ReplicatedState()
     chain_problems: list[str] = []
     entry_count, version, digest = 0, state.version, state.digest
-    last_position = 0, 0
-    for index, term, entry in log:
-        last_position = term, index
+    for index, _, entry in log:
         entry_count += 1
         if chain_problems:
             continue  # The remaining checksums are still verified.
@@ -49,7 +47,6 @@ def verify_log(log_directory: Path) -> Verification:
         if index <= log.commit_index:
             version, digest = state.version, state.digest
     problems = log.damage + chain_problems
-    lacks_entries = not entry_count or log.metadata.required_position > last_position
-    if log.metadata.has_lost_data and (lacks_entries or not log.metadata.skips_recovery):
+    if log.metadata.has_lost_data:
         problems.append("this replica had lost its log, or part of it, and had not caught up")
     return Verification(entry_count, log.commit_index, version, digest.hex(), problems)

@@ -5,19 +5,15 @@ So the last entry defines the log, and an earlier entry belongs to it only with 
 
 - It has the term of a later entry of the log. One leader wrote both.
 - The header of the next entry of the log names its term.
-- An entry that follows it through such links records it as committed.
+- In formats 1 and 2, an entry that follows it through such links records it as committed.
 
 An entry without a proof becomes a gap. It stays on disk as the gap's `candidate`, until a peer's
 header confirms or replaces it, or the repair of a later header supplies the proof.
 """
 
-from fedauc.replication.records import (
-    MIN_OVERRIDE_TERM_STEP,
-    RECORD_PREFIX_BYTES,
-    Header,
-    Record,
-    create_gap,
-)
+from fedauc.replication.records import RECORD_PREFIX_BYTES, Header, Record, create_gap
+
+_MIN_RECOVERED_TERM = 10**9  # Up to release 0.4.0, `fedauc recover` raised the term beyond it.
 
 
 def link_records(segment_records: list[Record], successor: Record | None) -> list[Record]:
@@ -41,8 +37,8 @@ def link_record(record: Record, successor: Record | None) -> Record:
     commit_index = successor.header.commit_index if is_linked else 0
     if header.term == term or (is_linked and not successor.is_gap) or index <= commit_index:
         return stored
-    # After a `fedauc recover`, a commit in an earlier term may be of a discarded history.
-    if header.term < term < MIN_OVERRIDE_TERM_STEP:
+    # A commit in an earlier term may be of a discarded history. Only old formats need this proof.
+    if not header.linked_term and header.term < term < _MIN_RECOVERED_TERM:
         commit_index = max(commit_index, header.commit_index)
     return create_gap(index, term, commit_index, stored)
 

@@ -17,7 +17,7 @@ from fedauc.errors import FedaucError
 INITIAL_DIGEST = "initial"  # Of generation 0, whose addresses each party reads from its own file.
 MAX_VOTER_COUNT = 5
 MAX_RECORD_BYTES = 64 << 10
-_ENTRY_PREFIX = b"\xc1generation"  # No MessagePack value starts with the byte 0xc1.
+ENTRY_PREFIX = b"\xc1generation"  # No MessagePack value starts with the byte 0xc1.
 
 Address = dict[str, Any]  # The log passes it to its driver without reading it.
 
@@ -50,7 +50,7 @@ class Generation(msgspec.Struct, frozen=True, kw_only=True, dict=True, omit_defa
     parent_digest: str = ""
     parent_voters: tuple[Voter, ...] = ()  # Of a planned record: they can supply the log.
     superseded_digests: tuple[str, ...] = ()  # Transitive.
-    history_id: str = ""  # Drawn for a forced record, and inherited by a planned one.
+    history_id: str = ""  # Unique to a forced record, and inherited by a planned one.
     term: int = 0  # Of the record's entry. Only that term's leader appends a planned record.
     base: Base | None = None  # None unless the record is forced.
     archive_url: str = ""
@@ -90,15 +90,15 @@ def create_initial_generation(cluster_id: str, addresses: Mapping[int, Address])
 
 def encode_generation(generation: Generation) -> bytes:
     """Return the record's log entry."""
-    return _ENTRY_PREFIX + msgspec.msgpack.encode(generation, order="deterministic")
+    return ENTRY_PREFIX + msgspec.msgpack.encode(generation, order="deterministic")
 
 
 def is_generation_entry(data: bytes) -> bool:
-    return data.startswith(_ENTRY_PREFIX)
+    return data.startswith(ENTRY_PREFIX)
 
 
 def decode_generation(data: bytes) -> Generation | None:
     """Return None if `data` is another kind of log entry."""
     if not is_generation_entry(data):
         return None
-    return msgspec.msgpack.decode(data[len(_ENTRY_PREFIX) :], type=Generation)
+    return msgspec.msgpack.decode(data[len(ENTRY_PREFIX) :], type=Generation)

@@ -1,15 +1,23 @@
 """What a state machine needs from the replicated log. Indexes start at 1."""
 
-from collections.abc import Callable
-from typing import Literal, Protocol
+from collections.abc import Awaitable, Callable
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
 from fedauc.errors import FedaucError
+from fedauc.replication.archive import ArchiveStore
+from fedauc.replication.generation import Generation, Voter
+from fedauc.replication.records import GenerationStart, Position
 
 HEARTBEATS_PER_TIMEOUT = 4
 
-Role = Literal["recovering", "follower", "candidate", "leader"]
+Role = Literal["sealed", "learner", "recovering", "follower", "candidate", "leader"]
+DirectoryRole = Literal["sealed", "learner", "voter"]
+
+
+class LogUsageError(FedaucError):
+    """A call broke the contract of `ReplicatedLog`."""
 
 
 class EntryUnavailableError(FedaucError):
@@ -24,6 +32,34 @@ class LogStatus(msgspec.Struct, frozen=True):
     last_index: int
     detail: str = ""  # Why this replica cannot make progress, for operators.
     impairment: str = ""  # Why this replica should not lead. `detail` includes it.
+
+
+class DirectoryReport(msgspec.Struct, frozen=True, kw_only=True):
+    """What `fedauc reconfigure` needs to know of one replica directory."""
+
+    replica_id: int
+    voter_id: str
+    role: DirectoryRole
+    generation: Generation  # The newest one that it knows.
+    status: LogStatus
+    commit_index: int  # Of a learner: the last entry that it has copied and synced.
+    archived_index: int  # Of a leader: the last entry in the archive that was last prepared.
+    error: str  # Of the last request to a peer or an archive.
+    log_start: GenerationStart
+    log_generations: tuple[Generation, ...]  # The log's own, and any whose record ends the log.
+    durable_position: Position
+    last_digest: str  # Of the entry at `durable_position`.
+    required_position: Position  # The end of a newer log that it has heard of.
+    has_lost_data: bool
+
+
+class GenerationHooks(NamedTuple):
+    """What a change of generation needs from the layers above the log."""
+
+    verify_generation: Callable[[Generation], None]  # Raises a `FedaucError` for a bad signature.
+    # Passes a request to that replica's `answer_fetch`. Raises `OSError` or a `FedaucError`.
+    fetch: Callable[[Voter, bytes], Awaitable[bytes]]
+    open_archive: Callable[[str], ArchiveStore]
 
 
 class HeartbeatSender(Protocol):
@@ -44,7 +80,7 @@ class ReplicatedLog(Protocol):
         """Append an entry as the leader and return its index."""
 
     def read_entry(self, index: int) -> bytes:
-        """Return a committed entry. A new leader's first entry is empty."""
+        """Return a committed entry. A term or a generation starts with an empty one."""
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         """Call `callback` once a majority has confirmed this leader after this call.

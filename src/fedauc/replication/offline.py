@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedauc.replication import chain, records, segments
 from fedauc.replication.filesystem import FileSystem, LocalFileSystem, StorageError
+from fedauc.replication.generation import is_generation_entry
 from fedauc.replication.records import Header, Record
 from fedauc.replication.startup import find_extent
 
@@ -14,7 +15,8 @@ class ReadOnlyLog:
     """Iterates over (index, term, data) of every intact entry, verifying every checksum.
 
     Iteration skips a damaged entry and describes it in `damage`. It ends silently at a torn,
-    never acknowledged tail. Entries after `commit_index` may be uncommitted.
+    never acknowledged tail. Entries after `commit_index` may be uncommitted. The record of a
+    generation reads as empty.
     """
 
     def __init__(self, filesystem: FileSystem) -> None:
@@ -61,7 +63,7 @@ class ReadOnlyLog:
                 data, problems = self._verify_record(first_index, record)
                 self.damage += problems
                 if data is not None:
-                    yield index, record.header.term, data
+                    yield index, record.header.term, b"" if is_generation_entry(data) else data
             self._report_gap(expected_index, next_index)
         self._report_gap(self.last_index + 1, extent.durable_index + 1)
         if not extent.has_stored_commit and self.metadata.commit_index <= self.last_index:

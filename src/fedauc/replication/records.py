@@ -6,15 +6,15 @@ metadata, metadata.1 to .3  term, crash vector and flags; written to the two pai
 """
 
 import struct
-from random import Random
 from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, StorageError
+from fedauc.replication.generation import INITIAL_DIGEST
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
 
 _CHECKSUM_BYTES = 8
@@ -26,68 +26,48 @@ _INDEX_SLOT = struct.Struct(_HEADER.format + "Q")
 INDEX_SLOT_BYTES = _INDEX_SLOT.size + _CHECKSUM_BYTES
 _SYNCED_SLOT_SEED = 1
 _UNKNOWN_OFFSET = -1
-MIN_OVERRIDE_TERM_STEP = 10**9
-_MAX_ELECTION_TERM_STEP = 10**8
-_TERMS_PER_SECOND = 10**6
 
 # (start count, random number). The random number separates two starts from the same disk state.
 Incarnation = tuple[int, int]
 Position = tuple[int, int]  # (term, index)
 
 
-class InstallationId(NamedTuple):
-    """See installations.py."""
+class GenerationStart(NamedTuple):
+    """The entries from `record_index` up to the next start are of this generation."""
 
-    replica_id: int
-    nonce: int
-    version: int = 0
-    override_time: int = 0  # Of the newest `fedauc recover` that was known at this `version`.
+    record_index: int = 0
+    number: int = 0
+    digest: str = INITIAL_DIGEST
+    history_id: str = ""
 
 
 class Metadata(msgspec.Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     cluster_id: str
     replica_id: int
-    incarnations: tuple[Incarnation, ...]  # The crash vector, by replica ID.
+    # The crash vector, by replica ID. Messages share it, so it is replaced and never changed.
+    incarnations: dict[int, Incarnation]
     sequence_number: int = 0  # The intact copy with the highest number is current.
     term: int = 0
     commit_index: int = 0  # A lower bound; entries up to it are durable here.
     commit_term: int = 0  # Of the entry at `commit_index`. Formats 1 and 2 did not store it.
     has_lost_data: bool = False  # Set from a detected loss until recovery completes.
-    skips_recovery: bool = False  # Set by `fedauc recover`, for the next start only.
+    skips_recovery: bool = False  # In formats 1 to 3: `fedauc recover` is pending.
     # Set while a synced entry may be missing. A start then verifies every entry.
     needs_verification: bool = False
     # The end of the newest log that this replica has heard of, until it has caught up.
     required_position: Position = (0, 0)
-    installation_ids: frozenset[InstallationId] = frozenset()  # Of all replicas.
-    is_installation_pending: bool = False  # Set from adding an ID until recovery completes.
-    # The Unix time of `fedauc recover` in seconds, until a later incarnation needs a recovery.
-    override_time: int = 0
+    # Each is stored before its record, and dropped if the log turns out to end before that.
+    generation_starts: tuple[GenerationStart, ...] = ()
 
-    def advance_term(self, random: Random) -> None:
-        """Select the term of an election.
+    @property
+    def generation_start(self) -> GenerationStart:
+        """The start of the generation that the log's last entry belongs to."""
+        return self.generation_starts[-1] if self.generation_starts else GenerationStart()
 
-        After `fedauc recover`, this term may have been adopted from a discarded history, which has
-        used its successors. So every later election draws its own random step.
-        """
-        follows_override = self.term >= MIN_OVERRIDE_TERM_STEP
-        self.term += random.randint(1, _MAX_ELECTION_TERM_STEP) if follows_override else 1
-
-    def override_recovery(self, log_term: int, wall_time: float, random: Random) -> None:
-        """Trust the disk at the next start, in a term above any that this disk has missed.
-
-        Logs are compared by (index, term). If the new history reused a term of the discarded one,
-        a returning replica would take its own entries for the leader's. `wall_time` usually orders
-        two restores of one backup, and `advance_term` separates them whatever the clock.
-        """
-        self.skips_recovery = True
-        known_time = max((item.override_time for item in self.installation_ids), default=0)
-        self.override_time = max(int(wall_time), known_time + 1)
-        self.term = random.randrange(_TERMS_PER_SECOND) + max(
-            self.term + _TERMS_PER_SECOND,
-            log_term + MIN_OVERRIDE_TERM_STEP,
-            int(wall_time) * _TERMS_PER_SECOND,
-        )
+    def drop_generation_starts(self, first_index: int) -> None:
+        starts = self.generation_starts
+        self.generation_starts = tuple(item for item in starts if item.record_index < first_index)
 
 
 class Header(NamedTuple):
@@ -126,6 +106,10 @@ class Record(NamedTuple):
         return self
 
     @property
+    def data_offset(self) -> int:
+        return self.offset + RECORD_PREFIX_BYTES
+
+    @property
     def end_offset(self) -> int:
         return self.offset + RECORD_PREFIX_BYTES + self.header.data_bytes
 
@@ -147,12 +131,7 @@ def encode_link(previous_term: int) -> bytes:
 
 
 def create_metadata(cluster_id: str, replica_id: int, replica_count: int) -> Metadata:
-    if replica_count not in (1, 3, 5) or not 0 <= replica_id < replica_count:
-        raise StorageError(
-            f"replica_count must be 1, 3 or 5 and exceed replica_id; "
-            f"got replica_count={replica_count}, replica_id={replica_id}"
-        )
-    incarnations = ((0, 0),) * replica_count
+    incarnations = dict.fromkeys(range(replica_count), (0, 0))
     return Metadata(cluster_id=cluster_id, replica_id=replica_id, incarnations=incarnations)
 
 
@@ -277,8 +256,8 @@ def is_marked_synced(filesystem: FileSystem, first_index: int, record: Record) -
 
 def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes | None:
     """Return the entry's data, or None if it is damaged."""
-    offset = record.offset + RECORD_PREFIX_BYTES
-    data = filesystem.read(get_segment_name(first_index), offset, record.header.data_bytes)
+    name = get_segment_name(first_index)
+    data = filesystem.read(name, record.data_offset, record.header.data_bytes)
     return data if compute_digest(data) == record.header.data_digest else None
 
 
@@ -293,6 +272,8 @@ def read_metadata_copy(filesystem: FileSystem, name: str) -> Metadata | None:
             f"the log has format version {fields['format_version']}; "
             f"this release reads versions up to {FORMAT_VERSION}"
         )
+    if isinstance(fields["incarnations"], list):  # Formats 1 to 3 had consecutive replica IDs.
+        fields["incarnations"] = dict(enumerate(fields["incarnations"]))
     return msgspec.convert(fields, Metadata)
 
 

@@ -16,7 +16,7 @@ import msgspec
 from fedauc.replication import chain, records
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import CopyState, Message, RepairRequest, RepairResponse
-from fedauc.replication.quorum import Trust, count_majority, is_quorum
+from fedauc.replication.quorum import Trust, count_majority, intersects_every_majority
 from fedauc.replication.state import ReplicaState
 from fedauc.timeouts import TIMEOUTS
 
@@ -159,7 +159,7 @@ class Repair:
             if (message.term, message.incarnations) == (metadata.term, metadata.incarnations)
         ]
         missing = [trust for trust, copy_state in answers if copy_state == "missing"]
-        if is_quorum(missing, state.replica_count):
+        if intersects_every_majority(missing, state.replica_count):
             return True
         # A power loss can tear an entry on every replica. Only when it is certain that no intact
         # copy exists, a possibly torn copy counts as never acknowledged.
@@ -178,9 +178,8 @@ class Repair:
             return self._read_candidate(request)
         # Two logs that both have an entry of one term at or after `index` agree up to `index`.
         later_index = max(index, store.find_last_index(store.last_index, request.term))
-        # Two committed entries of one index are equal, unless `fedauc recover` discarded one.
-        precedes_override = store.get_term(index) <= request.term < records.MIN_OVERRIDE_TERM_STEP
-        is_committed = request.is_committed and index <= store.commit_index and precedes_override
+        # In one generation, two committed entries of one index are equal.
+        is_committed = request.is_committed and index <= store.commit_index
         if store.get_term(later_index) != request.term and not is_committed:
             if later_index < store.last_index and store.is_gap(later_index + 1):
                 return self._classify_damage(later_index + 1), b""  # It may have that term.

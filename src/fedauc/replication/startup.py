@@ -35,8 +35,7 @@ def load_metadata(filesystem: FileSystem, initial: Metadata) -> Metadata:
     if metadata is None:
         return msgspec.structs.replace(initial, has_lost_data=True)
     found, expected = (
-        f"replica {item.replica_id} of {len(item.incarnations)} in cluster {item.cluster_id!r}"
-        for item in (metadata, initial)
+        f"replica {item.replica_id} in cluster {item.cluster_id!r}" for item in (metadata, initial)
     )
     if found != expected:
         raise StorageError(f"the log directory belongs to {found}; expected {expected}")
@@ -128,7 +127,8 @@ def restore_log(
     last_term = active_records[-1].header.term if active_records else 0
     # Formats 1 and 2 did not record an unfinished repair.
     metadata.needs_verification |= metadata.format_version < 3 and extent.last_index > 0
-    metadata.format_version = records.FORMAT_VERSION
+    metadata.format_version, metadata.skips_recovery = records.FORMAT_VERSION, False
+    metadata.drop_generation_starts(extent.last_index + 1)
     metadata.term = max(metadata.term, last_term)
     if not extent.has_stored_commit:
         position = metadata.commit_term or last_term, metadata.commit_index
@@ -139,7 +139,8 @@ def restore_log(
         metadata.required_position = max(metadata.required_position, position)
         metadata.has_lost_data = True
     metadata.needs_verification |= metadata.has_lost_data and extent.last_index > 0
-    _write_metadata(filesystem, metadata)  # A loss is recorded before its evidence is deleted.
+    # A loss is recorded before its evidence is deleted.
+    records.write_metadata(filesystem, metadata)
 
     for first_index in reversed(segments.list_first_indexes(filesystem)):
         if first_index > active_index:
@@ -189,12 +190,6 @@ def _require_readable_end(filesystem: FileSystem, extent: LogExtent) -> None:
             )
 
 
-def _write_metadata(filesystem: FileSystem, metadata: Metadata) -> None:
-    stored_metadata = msgspec.structs.replace(metadata, skips_recovery=False)
-    records.write_metadata(filesystem, stored_metadata)
-    metadata.sequence_number = stored_metadata.sequence_number
-
-
 def _is_complete(
     filesystem: FileSystem, first_index: int, next_index: int, successor: Record | None
 ) -> bool:
@@ -229,7 +224,7 @@ def _restore_segment(
             damaged_indexes.append(index)
     if damaged_indexes and damaged_indexes[0] <= durable_index and not metadata.needs_verification:
         metadata.needs_verification = True
-        _write_metadata(filesystem, metadata)
+        records.write_metadata(filesystem, metadata)
     if stored_size is None:
         segments.create_segment(filesystem, first_index, size)
     elif stored_size < size:

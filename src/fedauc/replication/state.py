@@ -4,10 +4,14 @@ Time is the replica's own running time: a stall advances it by at most a quarter
 timeout, so a replica that was paused does not blame its peers for the silence.
 """
 
+from contextlib import suppress
 from random import Random
 from typing import NamedTuple
 
 from fedauc.replication.failure_detector import FailureDetector
+from fedauc.replication.generation import Generation
+from fedauc.replication.generation_entries import read_generation
+from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import Body, Message
 from fedauc.replication.quorum import Trust
 from fedauc.replication.records import Position
@@ -27,12 +31,21 @@ class Contact(NamedTuple):
 
 
 class ReplicaState:
-    def __init__(self, store: LogStore, election_timeout_seconds: float, random: Random) -> None:
+    def __init__(
+        self,
+        store: LogStore,
+        generation: Generation,
+        election_timeout_seconds: float,
+        random: Random,
+    ) -> None:
         self.store = store
         self.metadata = store.metadata
         self.replica_id = store.metadata.replica_id
-        self.replica_count = len(store.metadata.incarnations)
-        self.peer_ids = [index for index in range(self.replica_count) if index != self.replica_id]
+        self.generation = generation
+        self.replica_count = len(generation.voters)
+        self.peer_ids = [key for key in generation.replica_ids if key != self.replica_id]
+        known = store.metadata.incarnations
+        self.metadata.incarnations = {key: known.get(key, (0, 0)) for key in generation.replica_ids}
         self.election_timeout_seconds = election_timeout_seconds
         self.failure_detector = FailureDetector(election_timeout_seconds)
         self.random = random
@@ -40,14 +53,8 @@ class ReplicaState:
         self.trust = Trust.RECOVERING
         self.leader_id: int | None = None
         self.contacts: dict[int, Contact] = {}
-        self.peer_positions: dict[int, Position] = {}  # From the peers' last election messages.
-        self.diverged_peer_ids: set[int] = set()  # Their newer logs lack entries committed here.
-        # From a start after `fedauc recover` until this replica leads or has caught up.
-        self.is_override_pending = False
-        self._start_log_term = store.get_last_position()[0]
-        # For a pending override of an empty log: until it votes, or hears a peer's overridden log.
-        self.awaits_selected_log = not self._start_log_term
-        self.is_syncing_installation_id = False  # No message is sent meanwhile.
+        self.acknowledged_position: Position = (0, 0)  # The newest (leader's term, index) sent.
+        self.checked_index = 0  # No entry up to this committed one is the next generation's record.
         self.host_impairment = ""
         self._complete_time = 0.0  # When the log was last complete.
         self.current_write_seconds = 0.0
@@ -94,9 +101,6 @@ class ReplicaState:
         self._held_messages.append((peer_id, self.create_message(body)))
 
     def take_messages(self) -> list[tuple[int, Message]]:
-        if self.is_syncing_installation_id and not self.store.is_metadata_durable:
-            return []
-        self.is_syncing_installation_id = False
         if self._held_messages and self.store.is_metadata_durable:
             self.outbox += self._held_messages
             self._held_messages = []
@@ -111,21 +115,17 @@ class ReplicaState:
         return reachable
 
     def record_peer_position(self, peer_id: int, position: Position) -> None:
-        """A replica that may be stale remembers a newer log, so that `recover` cannot skip it."""
-        self.peer_positions[peer_id] = position
-        may_be_stale = self.trust is not Trust.ACTIVE or self.is_override_pending
+        """A replica that may be stale remembers a newer log, which a forced record needs."""
         known_position = max(self.metadata.required_position, self.store.get_last_position())
-        if may_be_stale and position > known_position:
+        if self.trust is not Trust.ACTIVE and position > known_position:
             self.metadata.required_position = position
             self.store.save_metadata_in_background()
 
     def finish_recovery(self) -> None:
-        self.trust, self.is_override_pending = Trust.ACTIVE, False
-        is_behind = self.metadata.required_position > self.store.get_last_position()
-        if is_behind or self.metadata.is_installation_pending:
+        self.trust = Trust.ACTIVE
+        if self.metadata.required_position > self.store.get_last_position():
             self.store.save_metadata_in_background()
         self.metadata.required_position = (0, 0)
-        self.metadata.is_installation_pending = False
         if self.metadata.has_lost_data:
             self.metadata.has_lost_data = False
             self.store.save_metadata()
@@ -138,6 +138,20 @@ class ReplicaState:
             body,
             bool(self.impairment) or not self.store.is_complete,
             self.write_seconds,
-            self._start_log_term if self.is_override_pending else 0,
-            self.metadata.installation_ids,
+            self.generation.digest,
         )
+
+    def read_next_generation(self, index: int) -> Generation | None:
+        """Return the entry if it is that record. Raise `EntryUnavailableError` if it may be."""
+        if index <= max(self.checked_index, self.metadata.generation_start.record_index):
+            return None
+        return read_generation(self.store, index)
+
+    def find_committed_generation(self) -> Generation | None:
+        """No leader commits past the next generation's record, so only one entry can be that."""
+        if (index := self.store.commit_index) > self.checked_index:
+            with suppress(EntryUnavailableError):
+                if generation := self.read_next_generation(index):
+                    return generation
+                self.checked_index = index
+        return None

@@ -1,10 +1,24 @@
 """Tells operators why a replica cannot make progress."""
 
 from fedauc.replication.follower import Follower
+from fedauc.replication.interface import LogStatus, Role
 from fedauc.replication.leader import Leader
-from fedauc.replication.override import SELECTION_ADVICE, describe_pending_override
 from fedauc.replication.quorum import Trust, count_majority, is_quorum
 from fedauc.replication.state import ReplicaState
+from fedauc.replication.store import LogStore
+from fedauc.replication.voter_file import VoterState
+
+
+def create_non_voter_status(state: VoterState, store: LogStore, error: str) -> LogStatus:
+    number = state.generation.number
+    role: Role = "recovering" if state.role == "voter" else state.role
+    detail = {
+        "voter": f"copying the log that generation {number} starts from",
+        "learner": f"copying the log of generation {number}, until `fedauc reconfigure` completes",
+        "sealed": f"not a voter of generation {number}; see `fedauc reconfigure --help`",
+    }[state.role]
+    detail += error and f" ({error})"
+    return LogStatus(role, store.metadata.term, None, 0, store.last_index, detail)
 
 
 def describe_unavailability(
@@ -12,20 +26,9 @@ def describe_unavailability(
 ) -> str:
     """Return an empty string if there is none."""
     reachable = _get_reachable_replicas(state)
-    diverged_ids = sorted(state.diverged_peer_ids.intersection(reachable))
-    if state.leader_id is None and diverged_ids:
-        return (
-            f"after `fedauc recover`, replicas {diverged_ids} have a history "
-            f"without this replica's committed entry {state.store.commit_index}. Stop the replicas "
-            "of one history, and move their log directories away"
-        )
     if state.leader_id is None:
-        return (
-            describe_pending_override(state)
-            or describe_required_override(state)
-            or _describe_missing_leader(state)
-        )
-    if follower and (state.trust is not Trust.ACTIVE or state.is_override_pending):
+        return _describe_missing_leader(state)
+    if follower and state.trust is not Trust.ACTIVE:
         if follower.recovery_index is None:
             return f"waiting for a quorum to confirm leader {state.leader_id}"
         return (
@@ -44,38 +47,15 @@ def describe_unavailability(
         return detail
     if state.store.unverified_index:
         return f"verifying entries 1 to {state.store.unverified_index}"
-    if follower and not follower.is_same_history:
-        return f"comparing this replica's committed entries with those of leader {state.leader_id}"
     if leader:
         peer_ids = [key for key, item in leader.progress.items() if item.trust is not Trust.ACTIVE]
-        if len(peer_ids) >= count_majority(state.replica_count):
+        if state.replica_count - len(peer_ids) < count_majority(state.replica_count):
             return f"commits wait for replicas {peer_ids} to respond or finish recovery"
+        if leader.archiver and leader.archiver.error:
+            return f"commits wait for the archive: {leader.archiver.error}"
+        if leader.next_generation:
+            return f"committing the record of generation {leader.next_generation.number}"
     return ""
-
-
-def describe_required_override(state: ReplicaState) -> str:
-    """Return why this recovered replica needs `recover` to be elected, or an empty string."""
-    if state.leader_id is not None or state.is_override_pending or state.trust is not Trust.ACTIVE:
-        return ""
-    reachable = _get_reachable_replicas(state)
-    empty_ids = sorted(key for key in reachable if state.peer_positions.get(key) == (0, 0))
-    # An empty replica is active only after `recover`, and then withholds its vote.
-    trust_levels = [
-        trust
-        for key, trust in reachable.items()
-        if key not in empty_ids or trust is not Trust.ACTIVE
-    ]
-    if (
-        not empty_ids
-        or not count_majority(state.replica_count) <= len(reachable) < state.replica_count
-        or is_quorum(trust_levels, state.replica_count)
-    ):
-        return ""
-    missing_ids = [peer_id for peer_id in state.peer_ids if peer_id not in reachable]
-    return (
-        f"waiting for replicas {missing_ids}, because the logs of replicas {empty_ids} are empty. "
-        + SELECTION_ADVICE
-    )
 
 
 def _get_reachable_replicas(state: ReplicaState) -> dict[int, Trust]:

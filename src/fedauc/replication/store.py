@@ -19,7 +19,7 @@ from fedauc.replication import blocks, chain, records, segments
 from fedauc.replication.cache import WriteBackCache
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, MissingFileError, require_file
 from fedauc.replication.interface import EntryUnavailableError
-from fedauc.replication.records import Header, Metadata, Position, Record
+from fedauc.replication.records import GenerationStart, Header, Metadata, Position, Record
 from fedauc.replication.startup import load_metadata, restore_log
 
 Operation = Callable[[], None]
@@ -129,6 +129,11 @@ class LogStore:
             self.metadata.commit_index = commit_index
             self.metadata.commit_term = self.get_term(commit_index)
             self.save_metadata_in_background()
+
+    def set_generation_starts(self, starts: tuple[GenerationStart, ...]) -> None:
+        """They become durable after all earlier writes, and before any later one."""
+        self.metadata.generation_starts = starts
+        self._sync_metadata()
 
     def get_term(self, index: int) -> int:
         return self.locate_record(index)[1].header.term if index else 0
@@ -340,6 +345,16 @@ class LogStore:
         self._deferred_repairs.clear()  # Those that are still damaged are requested again.
         self.unverified_index = min(self.unverified_index, self.last_index)
 
+    def discard_entries(self, index: int) -> None:
+        """Delete the entries from `index` on, committed or not, from a log that does not vote."""
+        metadata = self.metadata
+        self.truncate_log(index)
+        self.commit_index = min(self.commit_index, self.last_index)
+        if metadata.commit_index >= index:
+            metadata.commit_index = metadata.commit_term = 0
+        metadata.drop_generation_starts(index)
+        self._sync_metadata()
+
     def restore_candidates(self) -> None:
         """Let a candidate at the end of the log define it, as a start would.
 
@@ -367,7 +382,7 @@ class LogStore:
         operations, self._operations = self._operations, []
         if operations:
             self._next_batch_number += 1
-            self._batch_last_index = self._get_syncable_index()
+            self._batch_last_index = self.get_syncable_index()
         return operations
 
     def complete_batch(self) -> None:
@@ -375,7 +390,7 @@ class LogStore:
         self.durable_index = self._batch_last_index
         self._contents.evict_values(self.completed_batch_number)
 
-    def _get_syncable_index(self) -> int:
+    def get_syncable_index(self) -> int:
         """Return the durable index after a sync of the writes so far."""
         if self.durable_index < self.last_index and self.is_gap(self.durable_index + 1):
             return self.durable_index  # Only the first of consecutive gaps is in `damaged_parts`.
@@ -537,6 +552,11 @@ class LogStore:
             self._operations.append(partial(self.filesystem.create, get_name(self.last_index + 1)))
         self._unsynced_names[DIRECTORY] = None
 
+    def _sync_metadata(self) -> None:
+        self._queue_syncs()
+        self._write_metadata()
+        self._queue_syncs()
+
     def _write_metadata(self) -> None:
         names, content = records.encode_next_metadata(self.metadata)
         for name in names:
@@ -588,7 +608,7 @@ class LogStore:
         if not self._pending_slots:
             return
         index_names: dict[str, None] = {}
-        synced_index = self._get_syncable_index()
+        synced_index = self.get_syncable_index()
         self._replace_unreadable_indexes(synced_index)
         for first_index, record in self._pending_slots:
             name = records.get_index_name(first_index)

@@ -1,0 +1,29 @@
+"""An `ArchiveStore` in memory, whose requests can fail before or after their effect."""
+
+from testing.deterministic.scheduler import Scheduler
+
+
+class SimulatedArchive:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self.objects: dict[int, bytes] = {}
+        self.outage_end_time = 0.0
+        self.failure_probability = 0.0
+        self._scheduler = scheduler
+
+    def create_object(self, index: int, content: bytes) -> bool:
+        is_absent = not self.has_object(index)
+        self.objects.setdefault(index, content)
+        self._draw_failure()
+        return is_absent
+
+    def read_object(self, index: int) -> bytes | None:
+        self._draw_failure()
+        return self.objects.get(index)
+
+    def has_object(self, index: int) -> bool:
+        return self.read_object(index) is not None
+
+    def _draw_failure(self) -> None:
+        scheduler = self._scheduler
+        if scheduler.now < self.outage_end_time or scheduler.draw_boolean(self.failure_probability):
+            raise OSError("simulated archive failure")

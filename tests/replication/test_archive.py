@@ -1,0 +1,145 @@
+"""With an archive, every reported entry survives any restore, and old machines report nothing."""
+
+import pytest
+
+from fedauc.replication.archive import ArchiveError, find_last_index, read_archive_end
+from fedauc.replication.generation import GenerationError
+from testing.deterministic.archive import SimulatedArchive
+from testing.deterministic.operator import Operator
+from testing.deterministic.scheduler import Scheduler
+from tests.replication.support import ScriptedCluster
+
+URL = "archive"
+
+
+def get_highest_commit_index(cluster, machine_indexes):
+    return max(cluster.processes[index].store.commit_index for index in machine_indexes)
+
+
+def test_last_index_is_found_from_any_estimate():
+    archive = SimulatedArchive(Scheduler(0))
+    for last_index in range(40):
+        assert {find_last_index(archive, estimate) for estimate in range(50)} == {last_index}
+        archive.create_object(last_index + 1, b"")
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_nothing_is_reported_during_an_outage(replica_count):
+    cluster = ScriptedCluster(replica_count, archive_url=URL)
+    cluster.archives[URL].outage_end_time = cluster.scheduler.now + 30
+    index = cluster.propose_entry(b"data")
+    cluster.scheduler.run_for(1)
+    assert (
+        "commits wait for the archive: simulated" in cluster.find_leader().log.get_status().detail
+    )
+    cluster.scheduler.run_for(28)
+    assert get_highest_commit_index(cluster, range(replica_count)) == index - 1
+    assert cluster.read_from_all(index) == {b"data"}
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("do_old_machines_restart", [False, True])
+def test_restore_returns_every_entry_and_an_old_quorum_commits_nothing(
+    do_old_machines_restart, has_backup
+):
+    cluster = ScriptedCluster(3)
+    entries = {cluster.commit_entry(b"before the archive"): b"before the archive"}
+    backup = cluster.copy_directory(0)
+    cluster.change_generation(range(3), URL)
+    entries |= {cluster.commit_entry(b"%d" % number): b"%d" % number for number in range(20)}
+    cluster.separate_machines(range(3))
+    if do_old_machines_restart:
+        cluster.stop_machines(range(3))
+    cluster.operator = Operator(cluster)  # Its directory precedes the archive.
+    if has_backup:
+        cluster.restore_backup(backup, range(3), URL)
+    else:
+        cluster.force_generation(cluster.start_machines(range(3)), URL)
+    assert cluster.operator.last_plan.warnings == []
+    if not do_old_machines_restart:
+        cluster.propose_entry(b"second history", cluster.list_roles(range(3)).index("leader"))
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(10)
+    assert all(cluster.read_from_all(index) == {data} for index, data in entries.items())
+    assert get_highest_commit_index(cluster, range(3)) <= max(entries)
+    assert cluster.list_roles(range(3)).count("sealed") >= 1
+    assert "leader" not in cluster.list_roles(range(3))
+
+
+def test_entry_that_no_survivor_has_heard_of_is_restored():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    missing_id, wiped_id, stale_id = cluster.list_leader_first()
+    cluster.stop_replica(stale_id)
+    index = cluster.commit_entry(b"confirmed")
+    cluster.stop_replica(missing_id)
+    cluster.replace_disk(wiped_id, {})
+    cluster.recover_replicas([stale_id, wiped_id], URL)
+    assert cluster.read_from_all(index) == {b"confirmed"}
+
+
+def test_replica_that_resumes_from_a_memory_snapshot_loses_no_entry():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    leader_id, resumed_id, stale_id = cluster.list_leader_first()
+    cluster.scheduler.run_for(2)
+    with cluster.revert_to_memory_snapshot(resumed_id):
+        cluster.isolate_replica(stale_id)
+        index = cluster.commit_entry(b"confirmed")
+    cluster.stop_replica(leader_id)
+    cluster.intercept = None
+    cluster.disable_invariant_checks()  # A stale log is elected, but commits nothing.
+    cluster.scheduler.run_for(5)
+    assert cluster.find_leader() is None
+    assert get_highest_commit_index(cluster, [resumed_id, stale_id]) == index - 1
+    cluster.recover_replicas([resumed_id, stale_id], URL)
+    cluster.scheduler.run_for(5)
+    assert cluster.find_leader().log.read_entry(index) == b"confirmed"
+
+
+def test_forced_record_is_refused_if_the_archive_has_grown():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    machine_indexes = cluster.start_machines(range(3))
+    command = cluster.operator.force_generation(machine_indexes, URL)
+    while next(command) != "archive the record":
+        pass
+    index = cluster.commit_entry(b"late")
+    with pytest.raises(GenerationError, match=f"has gained entry {index}"):
+        next(command)
+    cluster.force_generation(machine_indexes, URL)
+    assert cluster.read_from_all(index) == {b"late"}
+
+
+def test_archive_of_another_history_is_reported_before_the_change():
+    other, cluster = ScriptedCluster(3, archive_url=URL), ScriptedCluster(3)
+    cluster.archives[URL].objects = dict(other.archives[URL].objects)
+    cluster.commit_entry(b"data")
+    log = cluster.find_leader().log
+    log.prepare_generation(cluster.initial_generation, URL)
+    cluster.scheduler.run_for(1)
+    assert log.get_report().error == "entry 2 of the archive is of another history"
+    assert log.get_report().archived_index == 0
+    cluster.commit_entry(b"later")
+    assert cluster.archives[URL].objects == other.archives[URL].objects
+
+
+def test_restore_from_a_former_archive_warns():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    cluster.change_generation(range(3), "second")
+    cluster.commit_entry(b"only in the second archive")
+    cluster.stop_machines(range(3))
+    (warning,) = cluster.force_generation(cluster.start_machines([0]), URL).warnings
+    assert "Generation 2 did not write to this archive" in warning
+
+
+def test_emptied_archive_is_refilled_by_the_next_leader():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    cluster.archives[URL].objects.clear()
+    cluster.force_election()
+    index = cluster.commit_entry(b"data")
+    assert sorted(cluster.archives[URL].objects) == list(range(1, index + 1))
+
+
+def test_damaged_object_is_an_error():
+    archive = ScriptedCluster(1, archive_url=URL).archives[URL]
+    archive.objects[3] = archive.objects[3][1:]
+    with pytest.raises(ArchiveError, match="entry 3 of the archive is missing or damaged"):
+        read_archive_end(archive)
