@@ -126,6 +126,10 @@ class ReplicaProcess(Process):
         assert self.log.node, f"machine {self.machine_index} does not vote"
         return self.log.node
 
+    @property
+    def is_active(self) -> bool:
+        return self.log.node is not None and self.node.state.trust is Trust.ACTIVE
+
     def execute_action(self, action: Action, *arguments: object) -> None:
         try:
             super().execute_action(action, *arguments)

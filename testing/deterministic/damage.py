@@ -10,7 +10,6 @@ from collections.abc import Callable
 from random import Random
 
 from fedauc.replication import records, segments
-from fedauc.replication.quorum import Trust
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.disk import Change, SimulatedDisk
 
@@ -192,7 +191,7 @@ class DamageInjector:
                 continue
             store = process.store
             required_index = min(store.last_index, self._scrub_indexes.get(replica_id, 0))
-            is_active = process.node.state.trust is Trust.ACTIVE and store.is_metadata_durable
+            is_active = process.is_active and store.is_metadata_durable
             if is_active and store.durable_index >= required_index and not store.damaged_parts:
                 self._scrub_indexes.pop(replica_id, None)
                 self._checker.damaged_entries[replica_id].clear()

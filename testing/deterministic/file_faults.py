@@ -124,7 +124,7 @@ class FileFaults:
 
 
 def _reports_recovery(process: ReplicaProcess) -> bool:
-    status = process.node.get_status()
+    status = process.log.get_status()
     if status.role not in ("leader", "follower") or status.detail or process.store.is_writing:
         return False
     try:

@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from fedauc.replication.messages import AppendResponse, GenerationNotice, Message
-from fedauc.replication.quorum import Trust
 from testing.deterministic.cluster import Backup, Cluster, Conditions, list_machines
 
 _POLL_SECONDS = 0.1
@@ -190,10 +189,13 @@ class GenerationFaults:
         checker = self._cluster.checker
         for index in sorted(checker.outdated_machine_indexes.intersection(self._cluster.processes)):
             log = self._cluster.processes[index].log
-            if log.node and log.node.state.trust is Trust.ACTIVE and log.store.is_metadata_durable:
+            if self._cluster.processes[index].is_active and log.store.is_metadata_durable:
                 checker.outdated_machine_indexes.remove(index)
+                checker.lost_voter_indexes.discard(index)
             elif log.voter_state.role == "voter" or log.voter_state.voter_id:
                 continue
+            elif checker.lost_replica_id == index:
+                checker.lost_voter_indexes.add(index)
             if checker.lost_replica_id == index:
                 checker.lost_replica_id = None  # It has recovered, or has no vote.
         self._scheduler.call_later(_POLL_SECONDS, self._watch_recoveries)

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.generation import Generation, GenerationError
+from fedauc.replication.transfer import MISSING_BASE
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.generation_faults import GenerationFaults
 from testing.deterministic.liveness import MAX_RESUME_SECONDS
@@ -31,6 +32,7 @@ class GenerationSchedule:
         self._workload = LogWorkload(cluster)
         self._faults = GenerationFaults(cluster)
         self._pins = [cluster.initial_generation]  # Of the copies of the operator directory.
+        self._reused_indexes: set[int] = set()  # A concurrent command may have named their logs.
         self._archive_urls = self._random.choice(([""], [""], ["first"], ["", "first", "second"]))
 
     def run_steps(self) -> None:
@@ -127,6 +129,7 @@ class GenerationSchedule:
             ]
             if unused_indexes and self._scheduler.draw_boolean(0.5):
                 indexes.append(random.choice(unused_indexes))
+                self._reused_indexes.add(indexes[-1])
             else:
                 indexes.append(cluster.add_machine(replica_id))
             cluster.start_replica(indexes[-1])
@@ -225,12 +228,12 @@ class GenerationSchedule:
         return newest if all(map(newest.is_newer_than, self._pins[:-1])) else None
 
     def _can_resume(self, generation: Generation) -> bool:
-        cluster, base = self._cluster, generation.base
+        cluster = self._cluster
         logs = {index: cluster.processes[index].log for index in list_machines(generation)}
-        has_lost_base = base and any(
-            cluster.replica_ids[index] == base.replica_id and log.node is None
+        has_lost_base = any(
+            log.get_report().error == MISSING_BASE
             for index, log in logs.items()
-            if index in cluster.checker.outdated_machine_indexes
+            if index in cluster.checker.outdated_machine_indexes | self._reused_indexes
         )
         is_started = any(log.node for log in logs.values())
         has_voter_ids = all(log.voter_state.role == "voter" for log in logs.values())

@@ -7,7 +7,7 @@ majority, the core, and gives each other replica a fault that lasts until commit
 import math
 from collections.abc import Callable
 
-from fedauc.replication.quorum import Trust, count_majority
+from fedauc.replication.quorum import count_majority
 from testing.deterministic.cluster import Cluster, Conditions
 from testing.deterministic.damage import DamageInjector
 
@@ -65,7 +65,7 @@ def _list_healthy_replicas(cluster: Cluster, damage: DamageInjector) -> list[int
     return [
         replica_id
         for replica_id, process in cluster.processes.items()
-        if process.node.state.trust is Trust.ACTIVE
+        if process.is_active
         and not (process.is_paused or process.store.damaged_parts or process.node.state.impairment)
         and replica_id not in damage.list_damaged_replicas()
     ]

@@ -43,6 +43,7 @@ class LogChecker:
         self.committed: list[CommittedEntry] = []  # Of the history that was begun last.
         # Copies and rolled-back disks. A forced generation of one may lose entries unwarned.
         self.outdated_machine_indexes: set[int] = set()
+        self.lost_voter_indexes: set[int] = set()  # A rollback has erased their voter IDs.
         self.lost_replica_id: int | None = None  # The one replica that may have forgotten entries.
         # It must find its missing entries by itself, so it is not read, scrubbed or damaged.
         self.reserved_replica_id: int | None = None
@@ -183,6 +184,7 @@ class LogChecker:
         header_start = struct.pack("<QQ", index, term)
         copy_count = sum(
             replica_id == self.lost_replica_id
+            or replica_id in self.lost_voter_indexes
             or (index, term) in self.damaged_entries[replica_id]
             or disk.is_durable(".segment", header_start)
             for replica_id, disk in enumerate(self._disks)

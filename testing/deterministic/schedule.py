@@ -8,12 +8,14 @@ from testing.deterministic.faults import FaultInjector
 from testing.deterministic.generation_schedule import GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
+from testing.deterministic.operator import Operator
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
 
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
 # "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
-WorkloadName = Literal["log", "files", "generations", "system", "training"]
+# "generation-files" is "files" in generation 1, so that the faults also hit its record.
+WorkloadName = Literal["log", "files", "generation-files", "generations", "system", "training"]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
 FAULT_SECONDS = 8.0
@@ -46,10 +48,15 @@ def _run_fault_schedule(
     scheduler = cluster.scheduler
     workload = (
         LogWorkload(cluster)
-        if workload_name in ("log", "files")
+        if workload_name in ("log", "files", "generation-files")
         else SystemWorkload(cluster, uses_real_engine)
     )
-    injector = FaultInjector(cluster, workload.faults, has_file_faults=workload_name == "files")
+    operator = Operator(cluster)
+    if workload_name == "generation-files":
+        cluster.start_all_replicas()
+        command = operator.change_generation(list(range(cluster.replica_count)))
+        scheduler.run_until(lambda: next(command, None) is None, "a command", step_seconds=0.02)
+    injector = FaultInjector(cluster, workload.faults, workload_name.endswith("files"))
     cluster.start_all_replicas()
     scheduler.run_for(FAULT_SECONDS)
 
@@ -61,7 +68,8 @@ def _run_fault_schedule(
     workload.finish_work()
     checker = cluster.checker
     scheduler.run_until(
-        lambda: not injector.damage.list_damaged_replicas() and cluster.has_converged(), "recovery"
+        lambda: not injector.damage.list_damaged_replicas() and cluster.has_converged(operator.pin),
+        "recovery",
     )
-    checker.check_final_disks(cluster.initial_generation)
+    checker.check_final_disks(operator.pin)
     workload.check_results()

@@ -19,7 +19,12 @@ def test_schedules_have_no_violation(workload_name, first_seed):
         assert run_schedule(seed, workload_name).counts["committed entry"] > 0, f"seed {seed}"
 
 
-@pytest.mark.parametrize("workload_name", ["log", "system", "training"])
+@pytest.mark.parametrize("seed", range(20))
+def test_file_faults_in_a_later_generation_cause_no_violation(seed):
+    assert run_schedule(seed, "generation-files").counts["committed entry"] > 0
+
+
+@pytest.mark.parametrize("workload_name", ["log", "generations", "system", "training"])
 def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) == run_schedule(1, workload_name)
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
@@ -78,35 +83,35 @@ def test_removal_of_crash_vectors_is_detected():
     [
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
-        ("no-recovery-rule", "lacks committed entry", 68),
-        ("truncate-at-damage", "lacks committed entry", 851),
+        ("no-recovery-rule", "lacks committed entry", 27),
+        ("truncate-at-damage", "lacks committed entry", 1333),
         ("forgotten-repair", "reports recovery without entry", 1),
         ("no-entry-chain", "committed in terms", 71),
-        ("no-handover", "liveness: a commit", 7),
+        ("no-handover", "liveness: a commit", 9),
         (
             "no-deduplication",
             "the log lists it",
-            23,
+            13,
         ),  # Its stale mask keeps the copy out of the sum.
-        ("no-linearizable-read", "linearizable-read", 81),
-        ("no-leadership-confirmation", "a read saw entry", 7),
+        ("no-linearizable-read", "linearizable-read", 35),
+        ("no-leadership-confirmation", "a read saw entry", 40),
         ("no-member-quorum", "member-quorum", 0),
         ("double-sum", "aggregate", 0),
-        ("resent-masked-payload", "a payload and its mask", 1),
+        ("resent-masked-payload", "a payload and its mask", 0),
         ("noise-seed-to-leader", "noise seed", 0),
-        ("small-groups-at-helper", "under 512 rows", 0),
+        ("small-groups-at-helper", "under 512 rows", 44),
         ("second-opening", "opened an update twice", 0),
         ("no-range-check", "did not sum exactly", 6),
-        ("update-of-old-epoch", "refuses an honest update", 51),
-        ("no-helper-replacement", "liveness", 1),
-        ("read-confirmed-by-host", "linearizable-read", 116),
+        ("update-of-old-epoch", "refuses an honest update", 3),
+        ("no-helper-replacement", "liveness", 3),
+        ("read-confirmed-by-host", "linearizable-read", 45),
         ("incomplete-host-sum", "did not sum exactly", 12),
         ("wrong-pool-tag", "score-pool", 0),
-        ("no-promotion-order", "model-file-order", 135),
-        ("promotion-before-read", "model-file-order", 33),
-        ("no-model-file-repair", "model-file-convergence", 55),
+        ("no-promotion-order", "model-file-order", 9),
+        ("promotion-before-read", "model-file-order", 8),
+        ("no-model-file-repair", "model-file-convergence", 5),
         ("repeated-promotion", "promotion-read", 9),
-        ("job-overrides-operator", "model-file-origin", 1),
+        ("job-overrides-operator", "model-file-origin", 5),
         ("promotion-without-comparison", "promotion-evidence", 0),
     ],
 )
@@ -115,6 +120,7 @@ def test_mutation_is_detected(name, expected_message, first_seed):
 
     Few random schedules detect `no-crash-vectors` and `truncate-at-damage`, so
     tests/replication/test_recovery.py also has a scripted schedule for each.
+    tests/replication/test_generation_rules.py has one for each of `GENERATION_MUTATIONS`.
     """
     mutation = MUTATIONS[name]
     with mutation.patch_method():

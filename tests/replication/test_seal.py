@@ -162,6 +162,14 @@ def test_plan_warns_of_entries_that_no_survivor_has_heard_of():
     assert f"committed after {index - 1} are lost" in warning
 
 
+def test_plan_does_not_count_a_learner_as_the_voter_with_its_replica_id():
+    cluster = ScriptedCluster(1)
+    (learner_index,) = cluster.start_machines([0])
+    cluster.run_until_step(cluster.operator.change_generation([learner_index]), "propose")
+    (warning,) = cluster.recover_replicas([learner_index]).warnings
+    assert "Replicas [0] of generation 0 are missing" in warning
+
+
 @pytest.mark.parametrize("damage", ["data", "header"])
 def test_sealed_logs_repair_each_other(damage):
     cluster = ScriptedCluster(3)

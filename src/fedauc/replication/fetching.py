@@ -4,6 +4,7 @@ Two histories can have the same index and term, so entries are compared by conte
 """
 
 from contextlib import suppress
+from typing import Annotated
 
 import msgspec
 
@@ -23,7 +24,7 @@ EntryKey = tuple[int, bytes]  # (term, digest of the data)
 
 class FetchRequest(msgspec.Struct, array_like=True):
     generation: Generation
-    first_index: int
+    first_index: Annotated[int, msgspec.Meta(ge=1)]
     keys: list[EntryKey | None]  # The requester's entries from `first_index` on. None is a gap.
 
 

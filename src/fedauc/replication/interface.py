@@ -45,6 +45,7 @@ class DirectoryReport(msgspec.Struct, frozen=True, kw_only=True):
     commit_index: int  # Of a learner: the last entry that it has copied and synced.
     archived_index: int  # Of a leader: the last entry in the archive that was last prepared.
     error: str  # Of the last request to a peer or an archive.
+    sealed_digest: str  # Of the generation in which it gave up its vote.
     log_start: GenerationStart
     log_generations: tuple[Generation, ...]  # The log's own, and any whose record ends the log.
     durable_position: Position

@@ -123,6 +123,7 @@ class Participant:
             if leader and leader.archivers
             else 0,
             error=self._get_error(),
+            sealed_digest=self.voter_state.sealed_digest,
             log_start=metadata.generation_start,
             log_generations=tuple(filter(None, generations)),
             durable_position=(term, durable_index),

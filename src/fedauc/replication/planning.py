@@ -205,7 +205,7 @@ def _list_log_warnings(
     intact_ids = [
         report.replica_id
         for report in reports
-        if report.replica_id in replica_ids
+        if report.sealed_digest == selected.digest
         and report.status.last_index
         and not report.has_lost_data
     ]

@@ -20,6 +20,10 @@ from fedauc.replication.store import LogStore
 from fedauc.replication.voter_file import VoterState
 
 MAX_KEY_COUNT = 4096
+MISSING_BASE = (
+    "its own log is no longer the base. If no other voter has copied that, repeat "
+    "`fedauc recover` and `fedauc reconfigure --force`"
+)
 _POLL_SECONDS = 0.1  # After a request that brought nothing.
 
 
@@ -43,9 +47,9 @@ class Transfer:
         self._store = store
         self._generation = generation = voter_state.generation
         self._is_voter = voter_state.role == "voter"
-        # None is the archive.
+        # None is the archive. Removed voters come late, because they are often down.
         self._sources: list[Voter | None] = []
-        for voter in (*generation.parent_voters, *generation.voters):
+        for voter in (*generation.voters, *generation.parent_voters):
             if voter.voter_id != voter_state.voter_id and voter not in self._sources:
                 self._sources.append(voter)
         base, start = generation.base, store.metadata.generation_start
@@ -136,6 +140,8 @@ class Transfer:
             self._truncate_log(base.last_index + 1)
             start = create_start(base.last_index + 1, generation)
             self._append_entry(Entry(term, encode_generation(generation)), (start,))
+        elif find_record_index(store, generation) is None:
+            self.error = MISSING_BASE
 
     def _apply_response(self, response: FetchResponse) -> None:
         store, record_index = self._store, response.record_index

@@ -33,9 +33,11 @@ class VoterState(msgspec.Struct, frozen=True):
     generation: Generation  # The newest one that this directory knows.
     voter_id: str = ""  # Empty until `fedauc reconfigure` asks for one.
     record_index: int = 0  # Of `generation`, from just before this directory first votes in it.
+    sealed_digest: str = ""  # Of the generation in which this directory gave up its vote.
 
     def seal_directory(self) -> Self:
-        return type(self)("sealed", self.generation)
+        digest = self.generation.digest if self.role == "voter" else self.sealed_digest
+        return type(self)("sealed", self.generation, sealed_digest=digest)
 
     def adopt_generation(self, generation: Generation, replica_id: int) -> Self:
         """Return the state after `generation`, which supersedes the current one."""
@@ -44,9 +46,8 @@ class VoterState(msgspec.Struct, frozen=True):
         voter = generation.get_voter(replica_id)
         if voter and voter.voter_id == self.voter_id and not is_id_used:
             return type(self)("voter", generation, self.voter_id)
-        if self.role == "voter":
-            return type(self)("sealed", generation)
-        return type(self)(self.role, generation, self.voter_id)
+        state = self.seal_directory() if self.role == "voter" else self
+        return msgspec.structs.replace(state, generation=generation)
 
 
 class _Envelope(msgspec.Struct):
@@ -69,13 +70,15 @@ def load_voter_state(directory: FileSystem, log: FileSystem, initial: Metadata) 
                 write_voter_state(directory, state)
         return state
     metadata = load_metadata(log, initial)
-    is_voter = metadata.format_version < 4 and not metadata.skips_recovery
     generation = create_initial_generation(
         initial.cluster_id, {key: {} for key in metadata.incarnations}
     )
-    state = VoterState("voter" if is_voter else "sealed", generation)
-    if is_voter:
-        write_voter_state(directory, state)
+    if metadata.format_version >= 4:
+        return VoterState("sealed", generation)
+    state = VoterState("voter", generation)
+    if metadata.skips_recovery:
+        state = state.seal_directory()
+    write_voter_state(directory, state)
     return state
 
 
