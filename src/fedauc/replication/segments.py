@@ -120,6 +120,16 @@ def truncate_segment(
             filesystem.sync(name)
 
 
+def erase_first_header(filesystem: FileSystem, first_index: int) -> None:
+    """The slot goes last, so that a caller that reads it repeats an interrupted call."""
+    for name, size in (
+        (records.get_segment_name(first_index), RECORD_PREFIX_BYTES),
+        (records.get_index_name(first_index), INDEX_SLOT_BYTES),
+    ):
+        filesystem.write(name, 0, [bytes(size)])
+        filesystem.sync(name)
+
+
 def delete_segment(filesystem: FileSystem, first_index: int) -> None:
     for name in (records.get_index_name(first_index), records.get_segment_name(first_index)):
         filesystem.delete(name)

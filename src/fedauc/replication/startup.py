@@ -121,6 +121,8 @@ def restore_log(
     """
     durable_term, durable_index = durable_position
     extent = find_extent(filesystem, metadata, durable_index)
+    if _erase_unlinked_header(filesystem, metadata, extent):
+        extent = find_extent(filesystem, metadata, extent.durable_index)
     _require_readable_end(filesystem, extent)
     active_index = extent.first_indexes[-1]
     active_records = extent.tail[active_index]
@@ -169,6 +171,23 @@ def restore_log(
     for _, name in records.list_files_by_index(filesystem, ".attachment"):
         filesystem.delete(name)
     return extent, damaged_indexes
+
+
+def _erase_unlinked_header(filesystem: FileSystem, metadata: Metadata, extent: LogExtent) -> bool:
+    """Make peers confirm a backup of format 1 or 2 that was copied over later segments.
+
+    In those formats, a term's empty first entry fits any predecessor. If a segment begins with one
+    that is synced but newer than the metadata, it becomes a gap. Return whether there was one.
+    """
+    if metadata.format_version > 2 or len(metadata.incarnations) == 1:
+        return False
+    for first_index in extent.first_indexes[1:]:
+        record = segments.read_indexed_record(filesystem, first_index, first_index)
+        if record and record.header.term > metadata.term and first_index <= extent.durable_index:
+            if not record.header.previous_term:
+                segments.erase_first_header(filesystem, first_index)
+            return not record.header.previous_term
+    return False
 
 
 def _require_readable_end(filesystem: FileSystem, extent: LogExtent) -> None:
