@@ -2,7 +2,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedauc.coordinator.expected_quorum import ExpectedQuorum
-from fedauc.coordinator.health import UNREACHABLE_INTERVALS, Health, MemberBits, pack_bits
+from fedauc.coordinator.health import (
+    STALLED_INTERVALS,
+    UNREACHABLE_INTERVALS,
+    Health,
+    MemberBits,
+    pack_bits,
+)
 from tests.rounds.harness import System
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}
@@ -29,6 +35,16 @@ def run_intervals(replicas, members, interval_count=UNREACHABLE_INTERVALS + 1, i
 def test_only_a_majority_of_the_roster_makes_a_replica_unreachable(first, second):
     expected = [len(names & ROSTER.keys()) > 5 for names in (second - first, first - second)]
     assert run_intervals(create_replicas(), [first, second]) == expected
+
+
+def test_stalled_job_prefers_a_superset_of_members_with_a_doubling_wait():
+    replicas, members = create_replicas(lambda bits: bits.bit_count() >= 4), ["abcd", "abcde"]
+    for progress, factor in [((1, 0, 1), 1), ((1, 0, 2), 2), ((1, 1, 2), 2), ((2, 1, 2), 1)]:
+        for replica in replicas:
+            replica.record_progress(*progress)
+        assert run_intervals(replicas, members, factor * STALLED_INTERVALS) == [False, False]
+        assert run_intervals(replicas, members) == [True, False]
+        assert run_intervals(replicas, ["abcdf", "abcde"]) == [False, False]
 
 
 def test_offline_members_do_not_add_to_a_minority():

@@ -44,10 +44,32 @@ def test_slow_leader_is_not_replaced_if_all_followers_are_impaired():
     assert get_highest_term(cluster) == term
 
 
-# Five replicas with a slow disk are in tests/known_issues/test_handover_stalls.py.
-@pytest.mark.parametrize(
-    ("replica_count", "disk_fault"), [(3, "blocked"), (3, "slow"), (5, "blocked")]
-)
+def test_elections_end_if_the_only_unimpaired_replica_has_a_slow_disk():
+    cluster = ScriptedCluster(3)
+    *impaired_ids, slow_id = cluster.list_leader_first()
+    cluster.conditions.slow_sync_seconds[slow_id] = 5.3
+    for replica_id in impaired_ids:
+        cluster.processes[replica_id].node.set_impairment(REASON)
+    count_commits(cluster, 30)
+    term = get_highest_term(cluster)
+    count_commits(cluster, 30)
+    assert get_highest_term(cluster) == term
+
+
+def test_replica_becomes_a_successor_again_after_one_slow_write():
+    cluster = ScriptedCluster(3)
+    *impaired_ids, slow_id = cluster.list_leader_first()
+    cluster.conditions.disk_block_times[slow_id] = cluster.scheduler.now + 6
+    cluster.scheduler.run_for(7)  # The write stores the commit index, and no entry follows.
+    assert cluster.processes[slow_id].node.state.is_disk_slow
+    for replica_id in impaired_ids:
+        cluster.processes[replica_id].node.set_impairment(REASON)
+    cluster.scheduler.run_for(30)
+    assert cluster.find_leader().replica_id == slow_id
+
+
+@pytest.mark.parametrize("disk_fault", ["blocked", "slow"])
+@pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("seed", range(30))
 def test_elections_end_after_the_leaders_disk_stalls(replica_count, seed, disk_fault):
     random, cluster = Random(seed), ScriptedCluster(replica_count, seed)

@@ -7,6 +7,10 @@ after it fell silent here, so members that are offline or busy count for nothing
 A replica is unreachable if the cut-off members of one peer are more than half of the roster, or if
 that peer has the running job's quorum and this replica does not. So members that a quorum does not
 need cannot cause a handover, and the peer can never be unreachable by the same comparison.
+
+A connected member may send no update, so a quorum of connections can fail to commit. A replica is
+therefore also unreachable if the job has long had no version, and a peer hears all of its members
+and more. Hostile members can provoke that during a long round, so each election doubles the wait.
 """
 
 from collections import deque
@@ -22,6 +26,7 @@ import numpy as np
 REPORT_LIFETIME_INTERVALS = 6
 UNREACHABLE_INTERVALS = 8  # Above the lifetime, so that one report never suffices.
 RECENT_INTERVALS = 2
+STALLED_INTERVALS = 180  # 45 s, above the default wait for members to load and to answer.
 SILENT_INTERVALS = 5  # Above the age of a peer's recent bytes when its report arrives.
 
 
@@ -59,9 +64,22 @@ class Health:
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
         self._reason = ""
+        self._job_id = self._version = self._term = self._idle_intervals = 0
+        self._stalled_intervals = STALLED_INTERVALS
 
     def describe_unreachability(self) -> str:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
+
+    def record_progress(self, job_id: int, version: int, term: int) -> None:
+        """Take the newest job's ID, the newest version and the current term."""
+        is_stalled = self._idle_intervals >= self._stalled_intervals
+        if job_id != self._job_id:
+            self._stalled_intervals = STALLED_INTERVALS
+        elif term != self._term and is_stalled:
+            self._stalled_intervals *= 2
+        if (job_id, version, term) != (self._job_id, self._version, self._term):
+            self._job_id, self._version, self._term = job_id, version, term
+            self._idle_intervals = 0
 
     def handle_report(self, peer_id: int, data: bytes, is_direct: bool = True) -> None:
         """A report that another peer has forwarded counts only while no direct one arrives."""
@@ -77,6 +95,7 @@ class Health:
             report.age_intervals += 1
             if report.age_intervals > REPORT_LIFETIME_INTERVALS:
                 del self._reports[peer_id]
+        self._idle_intervals += 1
         if own_bits is None:
             return
         self._broadcast(own_bits.encode_bits())
@@ -101,6 +120,9 @@ class Health:
             return "most members"
         if self._is_quorum(peer_bits) > self._is_quorum(own_bits):
             return "members that the quorum needs"
+        is_stalled = self._idle_intervals >= self._stalled_intervals and self._is_quorum(peer_bits)
+        if is_stalled and not own_bits & ~peer_bits:
+            return "members that the stalled job may need"
         return ""
 
 

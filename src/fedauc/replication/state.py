@@ -81,6 +81,10 @@ class ReplicaState:
     def write_seconds(self) -> float:
         return max(self._previous_write_seconds, self.current_write_seconds)
 
+    @property
+    def is_disk_slow(self) -> bool:
+        return self.write_seconds >= TIMEOUTS.stall_seconds
+
     def advance_time(self, elapsed_seconds: float) -> None:
         elapsed_seconds = min(max(elapsed_seconds, 0.0), self.election_timeout_seconds / 4)
         self.now += elapsed_seconds
