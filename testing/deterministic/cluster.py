@@ -230,7 +230,7 @@ class ReplicaProcess(Process):
         if node.leader and self._led_term != store.metadata.term:
             self._led_term = store.metadata.term
             checker.check_election(node)
-        while self._checked_index < store.commit_index:
+        while self._checked_index < store.commit_index and not node.state.awaits_archive:
             self._checked_index += 1
             checker.check_commit(node, self._checked_index, self.log.read_entry)
 

@@ -194,6 +194,8 @@ class GenerationFaults:
                 checker.lost_voter_indexes.discard(index)
             elif log.voter_state.role == "voter" or log.voter_state.voter_id:
                 continue
+            elif self._cluster.find_leader(log.generation) is None:
+                continue  # The next generation may not have copied what this disk held.
             elif checker.lost_replica_id == index:
                 checker.lost_voter_indexes.add(index)
             if checker.lost_replica_id == index:

@@ -89,6 +89,8 @@ class LogChecker:
     def check_forced_generation(self, generation: Generation) -> None:
         """`generation` is in effect, so no earlier one of its history may commit past its base."""
         assert generation.base
+        if generation.archive_url and generation.base.replica_id is not None:
+            return  # The archive lacks its base, so the first generation to archive an entry wins.
         history, index = self.get_history(generation), generation.base.last_index + 1
         if len(history) >= index and generation.is_newer_than(history[index - 1].generation):
             raise ViolationError(f"generation {generation.number} lacks committed entry {index}")

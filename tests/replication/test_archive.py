@@ -108,6 +108,17 @@ def test_forced_record_is_refused_if_the_archive_has_grown():
     assert cluster.read_from_all(index) == {b"late"}
 
 
+def test_forced_generation_reports_nothing_until_an_empty_archive_is_filled():
+    cluster = ScriptedCluster(3)
+    index = cluster.commit_entry(b"data")
+    cluster.recover_replicas(range(3), URL)
+    cluster.archives[URL].outage_end_time = cluster.scheduler.now + 3
+    cluster.scheduler.run_for(2)
+    assert "leader" in cluster.list_roles(range(3))
+    assert {cluster.get_status(replica_id).commit_index for replica_id in range(3)} == {0}
+    assert cluster.read_from_all(index) == {b"data"}
+
+
 def test_archive_of_another_history_is_reported_before_the_change():
     other, cluster = ScriptedCluster(3, archive_url=URL), ScriptedCluster(3)
     cluster.archives[URL].objects = dict(other.archives[URL].objects)

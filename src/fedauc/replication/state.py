@@ -85,6 +85,12 @@ class ReplicaState:
     def is_disk_slow(self) -> bool:
         return self.write_seconds >= TIMEOUTS.stall_seconds
 
+    @property
+    def awaits_archive(self) -> bool:
+        """Until this generation's first commit, its archive may lack the entries before it."""
+        record_index = self.metadata.generation_start.record_index
+        return bool(self.generation.archive_url) and self.store.commit_index <= record_index
+
     def advance_time(self, elapsed_seconds: float) -> None:
         elapsed_seconds = min(max(elapsed_seconds, 0.0), self.election_timeout_seconds / 4)
         self.now += elapsed_seconds
