@@ -1,6 +1,7 @@
 import pytest
 
 from fedauc.replication import records
+from fedauc.replication.generation import GenerationError
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.messages import RepairResponse
 from tests.replication.support import DROP, ScriptedCluster, read_available_entries
@@ -175,6 +176,31 @@ def test_leader_with_a_torn_entry_names_the_replica_that_it_waits_for():
     assert "fedauc recover" in detail
     cluster.start_replica(down_id)
     cluster.wait_for_convergence()
+
+
+def test_four_of_five_replicas_continue_once_a_torn_entry_is_given_up():
+    cluster, down_id = create_cluster_with_torn_entry()
+    live_ids = [replica_id for replica_id in range(5) if replica_id != down_id]
+    assert len(cluster.checker.committed) == 1
+    with pytest.raises(GenerationError, match="--discard-through 2`"):
+        cluster.recover_replicas(live_ids)
+    for replica_id in live_ids:
+        cluster.seal_and_start(replica_id, 2)
+    cluster.force_generation(live_ids)
+    assert cluster.read_from_all(cluster.commit_entry(b"next")) == {b"next"}
+
+
+def test_two_replicas_without_their_newest_segment_wait_for_a_forced_generation():
+    cluster = create_cluster_with_history()
+    for replica_id in (0, 1):
+        cluster.stop_replica(replica_id)
+        for name in (records.get_segment_name(25), records.get_index_name(25)):
+            cluster.disks[replica_id].lose_file(name)
+    cluster.start_all_replicas()
+    cluster.scheduler.run_for(10)
+    assert "replicas with lost data: [0, 1]" in cluster.get_status(2).detail
+    cluster.recover_replicas(range(3))
+    assert cluster.read_from_all(31) == {b"data 29"}
 
 
 def test_other_traffic_does_not_hide_a_lost_request():
