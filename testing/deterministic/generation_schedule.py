@@ -32,13 +32,13 @@ class GenerationSchedule:
         self._workload = LogWorkload(cluster)
         self._faults = GenerationFaults(cluster)
         self._pins = [cluster.initial_generation]  # Of the copies of the operator directory.
-        self._reused_indexes: set[int] = set()  # A concurrent command may have named their logs.
         self._archive_urls = self._random.choice(([""], [""], ["first"], ["", "first", "second"]))
 
     def run_steps(self) -> None:
         cluster, scheduler, random = self._cluster, self._scheduler, self._random
         cluster.start_all_replicas()
         scheduler.run_for(0.3 + random.random())
+        scheduler.run_until(lambda: cluster.checker.committed, "the first commit")
         self._faults.start()
         if scheduler.draw_boolean(0.2):
             self._upgrade_release()
@@ -129,7 +129,6 @@ class GenerationSchedule:
             ]
             if unused_indexes and self._scheduler.draw_boolean(0.5):
                 indexes.append(random.choice(unused_indexes))
-                self._reused_indexes.add(indexes[-1])
             else:
                 indexes.append(cluster.add_machine(replica_id))
             cluster.start_replica(indexes[-1])
@@ -233,7 +232,9 @@ class GenerationSchedule:
         has_lost_base = any(
             log.get_report().error == MISSING_BASE
             for index, log in logs.items()
-            if index in cluster.checker.outdated_machine_indexes | self._reused_indexes
+            if index in cluster.checker.outdated_machine_indexes
+            # A concurrent planned change has made it a learner.
+            or (generation.base and log.store.commit_index > generation.base.last_index)
         )
         is_started = any(log.node for log in logs.values())
         has_voter_ids = all(log.voter_state.role == "voter" for log in logs.values())

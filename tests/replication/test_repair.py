@@ -182,10 +182,10 @@ def test_four_of_five_replicas_continue_once_a_torn_entry_is_given_up():
     cluster, down_id = create_cluster_with_torn_entry()
     live_ids = [replica_id for replica_id in range(5) if replica_id != down_id]
     assert len(cluster.checker.committed) == 1
-    with pytest.raises(GenerationError, match="--discard-through 2`"):
+    with pytest.raises(GenerationError, match="--discard-through 3`"):
         cluster.recover_replicas(live_ids)
     for replica_id in live_ids:
-        cluster.seal_and_start(replica_id, 2)
+        cluster.seal_and_start(replica_id, 3)
     cluster.force_generation(live_ids)
     assert cluster.read_from_all(cluster.commit_entry(b"next")) == {b"next"}
 
