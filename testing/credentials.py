@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 from fedauc.client.connection import CONTROL_LIMITS
 from fedauc.deployment.applicants import Applicant, get_output_directory
-from fedauc.deployment.config import ReplicaAddress
+from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.deployment.provisioning import enroll_applicants
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.certificates import Credentials
@@ -22,6 +22,12 @@ from fedauc.pki.identity import Role
 from fedauc.transport.endpoints import CredentialsRejectedError, TransportError, connect
 
 CONNECT_TIMEOUT_SECONDS = 120
+
+
+def create_offline_config() -> OperatorConfig:
+    """Return the configuration of one replica in generation 0, for a client that never dials."""
+    replicas = [ReplicaAddress("127.0.0.1", 1, 2, 3)]
+    return OperatorConfig(directory=Path("/nonexistent"), cluster_id="test", replicas=replicas)
 
 
 def enroll_copy(

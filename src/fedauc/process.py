@@ -6,7 +6,7 @@ import json
 import logging
 import resource
 import signal
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Coroutine
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -39,6 +39,20 @@ def disable_core_dumps() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (limit, limit))
     with suppress(OSError):  # A dump that is written nevertheless then holds no memory.
         Path("/proc/self/coredump_filter").write_text("0")
+
+
+async def run_concurrently(*awaitables: Awaitable[object]) -> None:
+    """Like `asyncio.gather`, but a failure or a cancellation first ends all `awaitables`."""
+    tasks = list(map(asyncio.ensure_future, awaitables))
+    try:
+        if tasks:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            for task in done:
+                task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def run_service(main: Coroutine[Any, Any, None]) -> None:

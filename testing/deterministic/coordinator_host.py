@@ -95,7 +95,7 @@ class CoordinatorHost:
         self._tasks = Channel(process, self._run_task, _MAX_TASK_SECONDS)
         environment = Environment(
             replica_id=process.replica_id,
-            replica_count=len(process.store.metadata.incarnations),
+            replica_ids=sorted(process.store.metadata.incarnations),
             engine=engine,
             worker_count=worker_count,
             send=self._send_to_workers,

@@ -25,6 +25,9 @@ class VirtualModelStore:
             self._data = promoted.data
         return has_space
 
+    def withdraw_model(self) -> None:
+        self._data = b""
+
     def start_follower(self, process: Process) -> bytes:
         """Return the digest for `MemberSession.promoted_digest`, as `handle_promotion` does."""
         self._follower = RecordedFollower(self._name, self, self._recorder)

@@ -1,8 +1,4 @@
-import re
 import shutil
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -11,9 +7,8 @@ from fedauc.cli.main import app
 from fedauc.replication import records
 from fedauc.replication.filesystem import lock_directory
 from fedauc.replication.store import LogStore, StoreLimits
+from tests.coordinator.runbook import MANUAL_DIRECTORY, read_manual_block, run_manual_script
 from tests.replication.test_store import flush_store
-
-MANUAL_PATH = Path(__file__).parents[2] / "docs" / "operations.md"
 
 
 @pytest.fixture
@@ -31,19 +26,11 @@ def append_empty_entry(replica_directory):
 
 
 def test_backup_commands_of_the_manual_verify_the_new_copy_each_time(replica_directory, tmp_path):
-    section = MANUAL_PATH.read_text().partition("## Backup and restore")[2]
-    script = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
-    (tmp_path / "copies").mkdir()
-    for documented, local in {
-        "sudo ": "",
-        "/backup/": f"{tmp_path}/copies/",
-        "/var/lib/fedauc/replica": str(replica_directory),
-        "/opt/fedauc/bin/fedauc": f"{sys.executable} -m fedauc",
-    }.items():
-        script = script.replace(documented, local)
+    script = read_manual_block("backup.md", "Restore from a copy", 0)
+    replacements = {"/backup/": "./", MANUAL_DIRECTORY: replica_directory}
     for entry_count in (1, 2):
         append_empty_entry(replica_directory)
-        output = subprocess.check_output(["sh", "-ec", script], text=True)
+        output = run_manual_script(script, tmp_path, replacements)
         assert output.startswith(f"{entry_count} entries are intact")
 
 

@@ -7,6 +7,7 @@ from typer.testing import CliRunner
 from fedauc.cli.status import show_status
 from fedauc.client.connection import UnavailableError
 from fedauc.protocol.operator_messages import ReplicaStatus
+from fedauc.replication.generation import create_initial_generation
 from fedauc.replication.interface import LogStatus
 
 
@@ -16,6 +17,7 @@ def test_replicas_are_shown_if_the_newest_job_cannot_be_read(monkeypatch, option
     cluster = cluster_type().__enter__()
     replica = ReplicaStatus(0, LogStatus("leader", 4711, 0, 9, 9), 5, True, 3, [])
     cluster.get_replica_statuses.return_value = [replica]
+    cluster.get_generation.return_value = create_initial_generation("test", {0: {}})
     cluster.get_job_status.side_effect = UnavailableError("entry 7 has no intact copy")
     app = Typer()
     app.command()(show_status)

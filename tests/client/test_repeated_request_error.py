@@ -2,12 +2,13 @@
 
 import asyncio
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 
 from fedauc.client.connection import ClusterConnection, UnavailableError
 from fedauc.protocol import operator_messages as api
+from testing.credentials import create_offline_config
 
 
 def test_timeout_during_a_repeated_request_names_the_previous_error():
@@ -20,7 +21,7 @@ def test_timeout_during_a_repeated_request_names_the_previous_error():
         connection._timeout_seconds = 0
         await asyncio.Event().wait()
 
-    connection = ClusterConnection(Mock(replicas=[Mock()]), 60)
+    connection = ClusterConnection(create_offline_config(), 60)
     connection._get_deadline = lambda _: time.monotonic() + min(connection._timeout_seconds, 0.01)
     connection._require_leadership, connection.call_replica = AsyncMock(), call_replica
     connection._probe_replica = AsyncMock(side_effect=UnavailableError("no status"))

@@ -50,7 +50,7 @@ class LiveCluster:
     def is_revoked(self, credentials, replica_id=None):
         """Return whether a replica, by default the leader, refuses `credentials` as revoked."""
         replica_id = self.get_leader().replica_id if replica_id is None else replica_id
-        address = load_operator_config(self.directory / "operator").replicas[replica_id]
+        address = load_operator_config(self.directory / "operator").get_addresses()[replica_id]
         return is_refused_as_revoked(credentials, replica_id, address)
 
     def submit_job(self, request_id=None, **settings):

@@ -13,6 +13,7 @@ from fedauc.client.connection import ClusterConnection, RequestError
 from fedauc.coordinator.operator_api import OperatorApi
 from fedauc.pki.identity import Enrollment, Identity
 from fedauc.protocol import operator_messages as api
+from testing.credentials import create_offline_config
 from tests.rounds.harness import System
 from tests.rounds.test_job_outcomes import finish_job
 
@@ -23,8 +24,7 @@ class RecordingClient(ClusterConnection):
     """Connected in memory to the leader of a cluster with one finished job."""
 
     def __init__(self):
-        config = SimpleNamespace(replicas=[None])
-        super().__init__(config, timeout_seconds=600)
+        super().__init__(create_offline_config(), timeout_seconds=600)
         self._leader_id, self.copies, self.is_delaying = 0, [], False
         self.system = system = System()
         system.start_job(rounds=2)

@@ -151,8 +151,8 @@ def test_replacement_replica_has_no_bootstrapped_log(deployment, tmp_path):
     assert replacement.credentials.get_server_context()
     assert not replacement.log_directory.exists()
     assert load_replica_config(deployment / "replicas/1").log_directory.exists()
-    with pytest.raises(ProvisioningError, match="0 to 2"):
-        enroll_identity(deployment, "3", role="replica")
+    with pytest.raises(ProvisioningError, match="0 to 9"):
+        enroll_identity(deployment, "10", role="replica")
 
 
 def test_invalid_name_enrolls_nobody(deployment):

@@ -28,7 +28,7 @@ def deployment(tmp_path):
     ("name", "address", "expected_message"),
     [
         ("east", "h.example", "a dot and a label"),
-        ("3.a", "h.example", "below the replica count"),
+        ("3.a", "h.example", "replica_id must be one of"),
         ("0.a", None, "requires --address"),
         ("0.a", "h.example:70000", "member_port"),
         ("0.a", "h.example:1:2:3", "HOST or HOST:PORT"),

@@ -237,7 +237,7 @@ class System:
 
         return Environment(
             replica_id=replica_id,
-            replica_count=self.replica_count,
+            replica_ids=range(self.replica_count),
             engine=self.engine,
             worker_count=worker_count,
             send=send,

@@ -7,7 +7,7 @@ from fedauc.rounds.role_messages import Pong
 def create_epochs(replica_count, get_time=lambda: 0, is_peer_responsive=lambda peer_id: True):
     environment = SimpleNamespace(
         replica_id=0,
-        replica_count=replica_count,
+        replica_ids=range(replica_count),
         peer_timeout_seconds=1,
         get_monotonic_time=get_time,
         is_peer_responsive=is_peer_responsive,

@@ -17,9 +17,6 @@ def run_coordinator(
     config = load_replica_config(directory)
     fork_server = ForkServer(config)
 
-    from fedauc.coordinator.replica import Replica
+    from fedauc.coordinator.replica import serve_generations
 
-    async def run_replica() -> None:
-        await Replica(config, fork_server).run()
-
-    run_service(run_replica())
+    run_service(serve_generations(config, fork_server))

@@ -24,7 +24,9 @@ def enroll_identity(
     role: Role = "member",
     address: Annotated[
         str | None,
-        typer.Option(metavar="HOST[:PORT]", help="Where members dial a new worker host."),
+        typer.Option(
+            metavar="HOST[:PORT]", help="Of a new worker host, or a new or moved replica."
+        ),
     ] = None,
     roster: Annotated[
         Path | None,
@@ -57,9 +59,11 @@ def enroll_identity(
     from fedauc.deployment.applicants import Applicant, get_output_directory
     from fedauc.deployment.arguments import (
         combine_ceilings,
+        parse_replica_address,
         parse_worker_host_address,
         read_roster_file,
     )
+    from fedauc.deployment.roster import load_roster
     from fedauc.pki.authority import verify_signing_request
 
     ceilings = combine_ceilings(max_fraud_rows, max_legitimate_rows)
@@ -69,8 +73,8 @@ def enroll_identity(
         raise FedaucError("--role, --request, --output and the row ceilings require NAME")
     if ceilings and role != "member":
         raise FedaucError(f"row ceilings apply to members, not to --role {role}")
-    if address is not None and role != "worker":
-        raise FedaucError("--address requires --role worker")
+    if address is not None and role not in ("worker", "replica"):
+        raise FedaucError("--address requires --role worker or --role replica")
 
     def enroll_applicants(applicants: list[Applicant]) -> None:
         allowlist = None
@@ -90,12 +94,18 @@ def enroll_identity(
             )
 
     if name is not None:
-        endpoint = None if address is None else parse_worker_host_address(address)
+        endpoint = replica_address = None
+        if address is not None and role == "replica":
+            replica_address = parse_replica_address(address)
+        elif address is not None:
+            endpoint = parse_worker_host_address(address)
         public_key = verify_signing_request(request.read_bytes()) if request else None
-        applicant = Applicant(role, name, ceilings, public_key, output, endpoint)
+        applicant = Applicant(role, name, ceilings, public_key, output, endpoint, replica_address)
         enroll_applicants([applicant])
         output_directory = get_output_directory(directory, applicant)
         print(f"{output_directory}: {role} {name}, valid for {days} days")
+        if role == "replica" and int(name) in load_roster(directory / "operator").replica_changes:
+            print(f"start it, then run `fedauc reconfigure {directory}`")
     elif roster is not None:
         applicants = read_roster_file(roster)
         enroll_applicants(applicants)

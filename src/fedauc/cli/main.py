@@ -14,6 +14,7 @@ from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
 from fedauc.cli.promote import promote_version
+from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.cli.recover import recover_replica
 from fedauc.cli.revoke import revoke_identity
 from fedauc.cli.simulate import simulate_job
@@ -45,6 +46,7 @@ app.command("history")(history.show_history)
 app.command("verify")(verify.verify_directory)
 app.command("export")(export.export_model)
 app.command("promote")(promote_version)
+app.command("reconfigure")(reconfigure_replicas)
 app.command("recover")(recover_replica)
 
 

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
 
@@ -18,8 +19,16 @@ def revoke_identity(
 ) -> None:
     """Revoke every certificate issued to NAME and close its connections. Safe to repeat."""
     if role == "replica":
-        raise FedaucError("the allowlist has no replicas, so it cannot revoke one")
-    _revoke_keys(directory / "operator", role, name)
+        from fedauc.deployment.authority_directory import load_authority_config
+        from fedauc.deployment.replica_changes import record_removal
+
+        record_removal(load_authority_config(directory / "operator"), name)
+        try:
+            reconfigure_replicas(directory)
+        except FedaucError as error:
+            raise FedaucError(f"the removal of replica {name} is not confirmed: {error}") from error
+    else:
+        _revoke_keys(directory / "operator", role, name)
 
 
 def _revoke_keys(operator_directory: Path, role: Role, name: str) -> None:

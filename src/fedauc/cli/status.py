@@ -1,11 +1,20 @@
 """`fedauc status`."""
 
+from pathlib import Path
+from typing import TYPE_CHECKING
+
 import typer
 
 from fedauc.cli.options import JsonOutput, OperatorDirectory, print_json, print_table
+from fedauc.cli.reconfigure import describe_generation
 from fedauc.errors import escape_text
 
+if TYPE_CHECKING:
+    from fedauc.protocol.operator_messages import ReplicaStatus
+    from fedauc.replication.generation import Generation
+
 JOB_TIMEOUT_SECONDS = 10.0
+GENERATION_FIELDS = "number", "digest", "replica_ids", "archive_url"
 
 
 def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
@@ -16,7 +25,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
 
     job_status = newest = job_error = None
     with Cluster(operator, JOB_TIMEOUT_SECONDS) as cluster:
-        replicas = cluster.get_replica_statuses()
+        replicas, generation = cluster.get_replica_statuses(), cluster.get_generation()
         has_leader = any(not isinstance(status, str) and status.is_serving for status in replicas)
         try:
             job_status = cluster.get_job_status() if has_leader and cluster.list_jobs() else None
@@ -26,7 +35,8 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
             job_error = f"the newest job's records cannot be read: {error}"
     if is_json_output:
         fields = {"replicas": replicas, "job": job_status, "newest_version": newest}
-        print_json({**fields, "job_error": job_error})
+        summary = {name: getattr(generation, name) for name in GENERATION_FIELDS}
+        print_json({**fields, "job_error": job_error, "generation": summary})
     else:
         rows: list[list[object]] = [
             [replica_id, "unreachable", "", "", "", status]
@@ -39,9 +49,10 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
                 status.connected_member_count if status.is_serving else "",
                 status.log.detail,
             ]
-            for replica_id, status in enumerate(replicas)
+            for replica_id, status in zip(generation.replica_ids, replicas, strict=True)
         ]
         print_table(["replica", "role", "term", "version", "members", "detail"], rows)
+        print("", *_describe_generations(operator, generation, replicas), sep="\n")
         host_rows: list[list[object]] = [
             [
                 escape_text(host.name),
@@ -64,3 +75,30 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         if job_error:
             print("", escape_text(job_error), sep="\n")
     raise typer.Exit(0 if has_leader else 1)
+
+
+def _describe_generations(
+    operator_directory: Path, generation: "Generation", replicas: "list[ReplicaStatus | str]"
+) -> list[str]:
+    from fedauc.deployment.replica_changes import list_pending_changes
+    from fedauc.deployment.roster import load_roster
+
+    changes = list_pending_changes(load_roster(operator_directory), generation)
+    conflicts = {
+        digest: number
+        for status in replicas
+        if not isinstance(status, str)
+        for digest, number in status.conflicting_generations.items()
+    }
+    lines = [describe_generation(generation)]
+    lines += [
+        f"the {'enrollment' if voter else 'removal'} of replica {replica_id} is pending; "
+        "`fedauc reconfigure` applies it"
+        for replica_id, voter in changes.items()
+    ]
+    lines += [
+        f"a machine of the conflicting generation {number} is refused; "
+        f"`fedauc reconfigure --discard {digest}` gives up that generation's versions"
+        for digest, number in conflicts.items()
+    ]
+    return list(map(escape_text, lines))

@@ -29,6 +29,7 @@ from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.stored_model import StoredModel, create_member_spec
+from fedauc.replication.generation import Generation
 
 if TYPE_CHECKING:
     from fedauc.client.job_check import JobCheck
@@ -48,6 +49,9 @@ class AsyncCluster:
 
     def close(self) -> None:
         self._connection.close()
+
+    def get_generation(self) -> Generation:
+        return self._connection.config.get_generation()
 
     async def get_replica_statuses(self) -> list[api.ReplicaStatus | str]:
         """Return each replica's status, or why it did not answer."""

@@ -21,6 +21,7 @@ from fedauc.pki.identity import Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.job_report import JobReport
+from fedauc.replication.generation import Generation
 
 if TYPE_CHECKING:
     from fedauc.client.job_check import JobCheck
@@ -65,8 +66,12 @@ class Cluster:
         self._thread.join()
         self._loop.close()
 
+    def get_generation(self) -> Generation:
+        """Return the newest generation of replicas that this client has seen."""
+        return self._cluster.get_generation()
+
     def get_replica_statuses(self) -> list[api.ReplicaStatus | str]:
-        """Return each replica's status, or why it did not answer."""
+        """Return the status of each of the generation's `replica_ids`, or why it did not answer."""
         return self._run_coroutine(self._cluster.get_replica_statuses())
 
     def revoke(self, serials: list[int]) -> None:

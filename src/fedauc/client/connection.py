@@ -7,6 +7,7 @@ The others get status probes, which concurrent requests share.
 import asyncio
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -79,8 +80,11 @@ class ClusterConnection:
         self._leader_connection: Connection | None = None  # Its replica said that it leads.
         self._call_ids = itertools.count(1)
         self._connections: dict[int, Connection] = {}
-        self._connect_locks = [asyncio.Lock() for _ in config.replicas]
-        self._probe_locks = [asyncio.Lock() for _ in config.replicas]
+        self._pin = config.credentials.pin
+        self._generation_digest = self._pin.digest  # Of the connections and probes.
+        self._addresses = config.get_addresses()
+        self._connect_locks = defaultdict[int, asyncio.Lock](asyncio.Lock)
+        self._probe_locks = defaultdict[int, asyncio.Lock](asyncio.Lock)
         self._probes: dict[int, tuple[float, api.ReplicaStatus]] = {}  # With the time of arrival.
         self._calls: dict[int, tuple[Connection, asyncio.Future[api.Response]]] = {}
 
@@ -116,7 +120,26 @@ class ClusterConnection:
                 )
             raise
 
+    async def _run_per_generation(self, run: Callable[[], Awaitable[Result]]) -> Result:
+        """Repeat `run` with the new replicas whenever a handshake brings a newer generation."""
+
+        def run_in_generation() -> Awaitable[Result]:
+            if self._generation_digest != self._pin.digest:
+                self.close()
+                self._generation_digest, self._leader_id, self._probes = self._pin.digest, None, {}
+            self._addresses |= self.config.get_addresses()
+            return run()
+
+        return await self._pin.run_per_generation(run_in_generation)
+
     async def _send_to_leader(
+        self, request: api.OperatorRequest, result_type: type[Result]
+    ) -> Result:
+        return await self._run_per_generation(
+            lambda: self._find_and_call_leader(request, result_type)
+        )
+
+    async def _find_and_call_leader(
         self, request: api.OperatorRequest, result_type: type[Result]
     ) -> Result:
         """Return the leader's answer. A paused leader adds `TIMEOUTS.hedge_seconds` at most.
@@ -124,7 +147,7 @@ class ClusterConnection:
         The timeout restarts while the leader's connection is congested by a transfer in progress,
         and while the leader holds the request and sends entries to its followers.
         """
-        reasons = dict.fromkeys(range(len(self.config.replicas)), "no response")
+        reasons = dict.fromkeys(self.config.get_generation().replica_ids, "no response")
         timeout_reasons = dict(reasons)  # While a request is unanswered.
         rejecting_replicas: set[int] = set()
         leader_id, leader_failed = self._leader_id, asyncio.Event()
@@ -232,16 +255,22 @@ class ClusterConnection:
 
         The timeout restarts when any pending replica sends bytes, because all may share one link.
         """
+        return await self._run_per_generation(
+            lambda: self._query_generation(fetch_result, silence_seconds)
+        )
 
+    async def _query_generation(
+        self, fetch_result: Callable[[int], Awaitable[Result]], silence_seconds: float
+    ) -> list[Result | str]:
         async def query_replica(replica_id: int) -> None:
             try:
                 results[replica_id] = await fetch_result(replica_id)
             except FedaucError as error:
                 results[replica_id] = str(error)
 
-        replica_ids = range(len(self.config.replicas))
+        replica_ids = self.config.get_generation().replica_ids
         timeout_message = f"no response within {silence_seconds:g} s"
-        results: list[Result | str] = [timeout_message for _ in replica_ids]
+        results: dict[int, Result | str] = dict.fromkeys(replica_ids, timeout_message)
         tasks = {asyncio.create_task(query_replica(id_)): id_ for id_ in replica_ids}
         progress_time = time.monotonic()
         max_progress_time = progress_time + MAX_QUERY_EXTENSION_SECONDS
@@ -258,7 +287,7 @@ class ClusterConnection:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-        return results
+        return list(results.values())
 
     def _get_deadline(self, start_time: float) -> float:
         if self._leader_id in self._connections:
@@ -278,7 +307,29 @@ class ClusterConnection:
         status = await self._probe_replica(replica_id)
         if not status.is_serving:
             raise UnavailableError(status.log.detail or f"its role is {status.log.role}")
+        if not self._is_verified(replica_id):
+            await self._compare_pins()
         self._leader_id, self._leader_connection = replica_id, self._connections.get(replica_id)
+
+    async def _compare_pins(self) -> None:
+        """Wait for a majority's handshakes, which show whether the leader was removed."""
+
+        async def is_connected(replica_id: int) -> bool:
+            with suppress(FedaucError):
+                return (await self._get_connection(replica_id)).is_open
+            return False
+
+        replica_ids, connected_count = self.config.get_generation().replica_ids, 0
+        tasks = [asyncio.create_task(is_connected(replica_id)) for replica_id in replica_ids]
+        try:
+            with suppress(TimeoutError):
+                for task in asyncio.as_completed(tasks, timeout=TIMEOUTS.status_seconds):
+                    connected_count += await task
+                    if 2 * connected_count > len(replica_ids):
+                        return
+        finally:
+            for pending_task in tasks:
+                pending_task.cancel()
 
     def _is_verified(self, replica_id: int) -> bool:
         connection = self._leader_connection
@@ -296,7 +347,7 @@ class ClusterConnection:
         async with self._connect_locks[replica_id]:
             connection = self._connections.get(replica_id)
             if connection is None or not connection.is_open:
-                config, address = self.config, self.config.replicas[replica_id]
+                config, address = self.config, self._addresses[replica_id]
                 connection = await connect(
                     address.host,
                     address.control_port,

@@ -24,7 +24,7 @@ class HeartbeatThread:
     """Implements `HeartbeatSender`."""
 
     def __init__(self, config: ReplicaConfig) -> None:
-        self._config = config
+        self._config, self._addresses = config, config.get_addresses()
         self._connections: dict[int, Connection] = {}
         self._heartbeats: tuple[float, list[tuple[int, bytes]]] = 0.0, []  # With their expiry time.
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -52,7 +52,7 @@ class HeartbeatThread:
                 partial(accept_after_confirmation, partial(self._connections.__setitem__, peer_id)),
                 path=HEARTBEAT_PATH,
             )
-            for peer_id, address in enumerate(config.replicas)
+            for peer_id, address in self._addresses.items()
             if peer_id != config.replica_id
         ]
         try:

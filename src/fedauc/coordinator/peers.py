@@ -5,7 +5,6 @@ peer's heartbeat connection only receives. Only the log uses `LOG_PATH`, so that
 topic waits behind the entries of a follower that catches up.
 """
 
-import asyncio
 import enum
 import logging
 from collections import defaultdict
@@ -19,6 +18,7 @@ from fedauc.coordinator.peer_protocol import (
     confirm_protocol,
 )
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.process import run_concurrently
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Accept, Connection, Limits, RefusedError, maintain_connection
 from fedauc.transport.link import Link
@@ -43,7 +43,8 @@ class Peers:
         self.handlers: dict[int, Callable[[int, bytes], None]] = {}
         self.on_partial_message: Callable[[int], None] = lambda peer_id: None
         self.on_disconnect: Callable[[int], None] = lambda peer_id: None
-        self.peer_ids = [id_ for id_ in range(len(config.replicas)) if id_ != config.replica_id]
+        self._addresses = config.get_addresses()
+        self.peer_ids = [id_ for id_ in self._addresses if id_ != config.replica_id]
         self._config = config
         # By peer id and path.
         self._connections: defaultdict[tuple[int, str], list[Connection]] = defaultdict(list)
@@ -52,11 +53,11 @@ class Peers:
     async def run(self, limits: Limits, accept: Accept, link: Link | None = None) -> None:
         """Dial every peer until cancelled. `accept` authorizes, then adds the connection."""
         config = self._config
-        await asyncio.gather(
+        await run_concurrently(
             *(
                 maintain_connection(
-                    config.replicas[peer_id].host,
-                    config.replicas[peer_id].control_port,
+                    self._addresses[peer_id].host,
+                    self._addresses[peer_id].control_port,
                     config.credentials,
                     limits,
                     peer_id,

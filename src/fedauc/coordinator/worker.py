@@ -23,6 +23,7 @@ from fedauc.protocol.member_messages import (
     decode_member_message,
     encode_message,
 )
+from fedauc.replication.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, SetRoster
@@ -50,11 +51,12 @@ class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
 
     member_count: int  # Of the members with a connection that is not stalled.
     member_bits: bytes  # Encoded `MemberBits`.
+    other_generations: list[Generation] = []  # The newer or conflicting pins of members.
 
 
 class Worker:
-    def __init__(self, config: ServerConfig) -> None:
-        self._config = config
+    def __init__(self, config: ServerConfig, generation: Generation | None = None) -> None:
+        self._config, self._generation = config, generation
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
         modules = config.allowed_modules if isinstance(config, ReplicaConfig) else []
         self._ingest = Ingest(
@@ -67,7 +69,9 @@ class Worker:
         self._flush_timer: asyncio.TimerHandle | None = None
 
     async def run(self, channel_socket: socket.socket, link_descriptor: int) -> None:
-        config = self._config
+        config, generation = self._config, self._generation
+        if generation:
+            config.credentials.pin.observe_generation(generation)
         await self._channel.open_socket(channel_socket)
         await serve(
             config.listen_host,
@@ -77,6 +81,7 @@ class Worker:
             self._accept_connection,
             reuse_port=True,
             link=open_link(link_descriptor, config.get_worker_count(), serves_members=True),
+            generation_digest=generation.digest if generation else INITIAL_DIGEST,
         )
         while True:
             self._channel.send(encode_message(self._create_heartbeat()))
@@ -93,7 +98,13 @@ class Worker:
             pack_bits(indexes[name] for name in group if name in indexes)
             for group in (names, recent_names)
         )
-        return WorkerHeartbeat(len(names), MemberBits(heard_bits, recent_bits).encode_bits())
+        pin = self._config.credentials.pin
+        generations = filter(None, [pin.generation, *pin.conflicts.values()])
+        return WorkerHeartbeat(
+            len(names),
+            MemberBits(heard_bits, recent_bits).encode_bits(),
+            [generation for generation in generations if generation != self._generation],
+        )
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity
@@ -161,8 +172,13 @@ class Worker:
         self._channel.send(encode_message(Failure(self._job_id, describe_error(error))))
 
 
-def run_worker(config: ServerConfig, channel_socket: socket.socket, link_descriptor: int) -> None:
+def run_worker(
+    config: ServerConfig,
+    generation: Generation | None,
+    channel_socket: socket.socket,
+    link_descriptor: int,
+) -> None:
     async def main() -> None:
-        await Worker(config).run(channel_socket, link_descriptor)
+        await Worker(config, generation).run(channel_socket, link_descriptor)
 
     run_service(main())

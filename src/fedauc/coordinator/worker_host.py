@@ -23,6 +23,7 @@ from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, maintain_connection
 from fedauc.transport.link import open_link
+from fedauc.transport.pin_headers import GENERATION_PATH
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +34,12 @@ _decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
 
 async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> None:
     """Serve until cancelled."""
-    address, logged_error = config.replicas[config.replica_id], ""
+    config.credentials.get_server_context()  # Unusable credentials are an error, not a retry.
+    await config.credentials.pin.run_per_generation(lambda: _serve_generation(config, fork_server))
+
+
+async def _serve_generation(config: WorkerHostConfig, fork_server: ForkServer) -> None:
+    addresses, logged_error = config.get_addresses(), ""
 
     def log_error(reason: str) -> None:
         nonlocal logged_error
@@ -48,18 +54,25 @@ async def serve_replica(config: WorkerHostConfig, fork_server: ForkServer) -> No
         connection.closed.add_done_callback(lambda _: task.cancel())
         connection.on_close = log_error
 
-    config.credentials.get_server_context()  # Unusable credentials are an error, not a retry.
+    if config.replica_id not in addresses:
+        log_error("the generation has no such replica")
+    link = open_link(fork_server.link_descriptor, config.get_worker_count())
     async with asyncio.TaskGroup() as tasks:
-        await maintain_connection(
-            address.host,
-            address.control_port,
-            config.credentials,
-            CONTROL_LIMITS,
-            config.replica_id,
-            accept_connection,
-            on_error=log_error,
-            link=open_link(fork_server.link_descriptor, config.get_worker_count()),
-        )
+        # The other connections are idle. Their handshakes tell if the host's replica has moved.
+        for replica_id, address in addresses.items():
+            is_own = replica_id == config.replica_id
+            dialer = maintain_connection(
+                address.host,
+                address.control_port,
+                config.credentials,
+                CONTROL_LIMITS,
+                replica_id,
+                accept_connection if is_own else lambda connection: None,
+                on_error=log_error if is_own else None,
+                link=link,
+                path="/" if is_own else GENERATION_PATH,
+            )
+            tasks.create_task(dialer)
 
 
 class _HostSession:
@@ -71,7 +84,11 @@ class _HostSession:
         self._config, self._connection = config, connection
         self._worker_count = config.get_worker_count()
         self._workers = WorkerPool(
-            fork_server, self._worker_count, self._handle_worker_messages, self._handle_worker_start
+            fork_server,
+            config.credentials.pin,
+            self._worker_count,
+            self._handle_worker_messages,
+            self._handle_worker_start,
         )
         self._relay = Relay(self._worker_count, self._workers.send)
         self._started_indexes: set[int] = set()

@@ -24,6 +24,8 @@ from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.health import MemberBits, decode_member_bits
 from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.coordinator.worker import WorkerHeartbeat
+from fedauc.pki.generation_pin import GenerationPin
+from fedauc.process import run_concurrently
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.worker_messages import (
     CoordinatorMessage,
@@ -88,13 +90,14 @@ class WorkerPool:
     def __init__(
         self,
         fork_server: ForkServer,
+        pin: GenerationPin,
         worker_count: int,
         on_messages: Callable[[int, list[WorkerMessage]], None],
         on_start: Callable[[int], None],
     ) -> None:
         """Messages to a worker are dropped until `on_start` is called with its index."""
         self.pids: dict[int, int] = {}
-        self._fork_server = fork_server
+        self._fork_server, self._pin, self._generation = fork_server, pin, pin.generation
         self._slots = [_Slot() for _ in range(worker_count)]
         self._batcher = MessageBatcher(on_messages)
         self._on_start = on_start
@@ -137,7 +140,7 @@ class WorkerPool:
         return MemberBits(heard_bits, recent_bits)
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._supervise_worker, range(len(self._slots))))
+        await run_concurrently(*map(self._supervise_worker, range(len(self._slots))))
 
     async def _supervise_worker(self, worker_index: int) -> None:
         slot = self._slots[worker_index]
@@ -156,7 +159,10 @@ class WorkerPool:
     async def _start_worker(self, slot: _Slot) -> tuple[psutil.Process, socket.socket]:
         """Replace the fork server and raise `OSError` if it does not answer."""
         server_process = self._fork_server.process
-        with suppress(OSError), self._fork_server.request_worker() as channel_socket:
+        with (
+            suppress(OSError),
+            self._fork_server.request_worker(self._generation) as channel_socket,
+        ):
             reply = asyncio.create_task(
                 asyncio.get_running_loop().sock_recv(channel_socket, PID.size)
             )
@@ -188,6 +194,8 @@ class WorkerPool:
             for message in map(_decode_worker_message, frames):
                 if isinstance(message, WorkerHeartbeat):
                     slot.absence_time, slot.heartbeat = None, message
+                    for generation in message.other_generations:
+                        self._pin.observe_generation(generation)
                 else:
                     messages.append(message)
             self._batcher.add_messages(worker_index, messages)

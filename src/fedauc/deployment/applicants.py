@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedauc.deployment.config import ReplicaAddress
 from fedauc.errors import FedaucError
 from fedauc.files import is_temporary_file
 from fedauc.pki.authority import (
@@ -25,6 +26,7 @@ class Applicant(msgspec.Struct, frozen=True):
     public_key: PublicKey | None = None  # From a signing request.
     output_directory: Path | None = None  # A new directory with a new key, for a replaced machine.
     address: tuple[str, int] | None = None  # The host and port at which members dial a worker host.
+    replica_address: ReplicaAddress | None = None  # None keeps a replica's most recent one.
 
 
 def get_output_directory(directory: Path, applicant: Applicant) -> Path:

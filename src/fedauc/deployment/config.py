@@ -20,8 +20,10 @@ from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Enrollment, Role
+from fedauc.replication.generation import Generation, Voter, create_initial_generation
 
-REPLICA_COUNTS = (1, 3, 5)
+REPLICA_COUNTS = (1, 3, 5)  # Of a new cluster.
+MAX_REPLICA_ID = 9
 DASHBOARD_PASSWORD_FILE = "dashboard-password"
 MIN_PASSWORD_LENGTH = 16
 MAX_DEFAULT_WORKER_COUNT = 12
@@ -47,21 +49,32 @@ class Config(msgspec.Struct, kw_only=True, dict=True, forbid_unknown_fields=True
     directory: Path  # Where the file is; not stored in it.
     format_version: Literal[1] = 1
     cluster_id: str
+    # Of generation 0, by replica ID. `get_addresses` returns the current ones.
     replicas: Annotated[list[ReplicaAddress], Meta(min_length=1, max_length=max(REPLICA_COUNTS))]
 
     @cached_property
     def credentials(self) -> Credentials:
         return Credentials(self.directory)
 
+    def get_generation(self) -> Generation:
+        return self.credentials.pin.generation or create_initial_generation(
+            self.cluster_id, {replica_id: {} for replica_id in range(len(self.replicas))}
+        )
+
+    def get_address(self, voter: Voter) -> ReplicaAddress:
+        """A record has an address only for a replica that was added or moved."""
+        if voter.address:
+            return msgspec.convert(voter.address, ReplicaAddress)
+        return self.replicas[voter.replica_id]
+
+    def get_addresses(self) -> dict[int, ReplicaAddress]:
+        return {voter.replica_id: self.get_address(voter) for voter in self.get_generation().voters}
+
 
 class _ServerConfig(Config, kw_only=True):
-    replica_id: Annotated[int, Meta(ge=0)]
+    replica_id: Annotated[int, Meta(ge=0, le=MAX_REPLICA_ID)]
     listen_host: Host
     worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None  # None: by the core count.
-
-    def __post_init__(self) -> None:
-        if self.replica_id >= len(self.replicas):
-            raise ValueError(f"replica_id must be below the replica count, {len(self.replicas)}")
 
     def get_worker_count(self) -> int:
         core_count = len(os.sched_getaffinity(0))
@@ -80,6 +93,18 @@ class ReplicaConfig(_ServerConfig, kw_only=True):
 
     election_timeout_seconds: Annotated[float, Meta(ge=0.05, le=60)] = 0.4
     allowed_modules: list[str] = []
+    address: ReplicaAddress | None = None  # Of a replica that was added or moved.
+
+    def __post_init__(self) -> None:
+        if self.address is None and self.replica_id >= len(self.replicas):
+            raise ValueError(
+                f"without [address], replica_id must be below the replica count, "
+                f"{len(self.replicas)}"
+            )
+
+    @property
+    def own_address(self) -> ReplicaAddress:
+        return self.address or self.replicas[self.replica_id]
 
     @property
     def log_directory(self) -> Path:
@@ -87,7 +112,7 @@ class ReplicaConfig(_ServerConfig, kw_only=True):
 
     @property
     def member_port(self) -> int:
-        return self.replicas[self.replica_id].member_port
+        return self.own_address.member_port
 
     def read_dashboard_password(self) -> bytes:
         path = self.directory / DASHBOARD_PASSWORD_FILE

@@ -38,6 +38,7 @@ from fedauc.pki.certificates import (
     KEY_FILE,
     read_certificate,
 )
+from fedauc.pki.generation_pin import PIN_FILE
 from fedauc.pki.identity import Identity, Role
 from fedauc.pki.legacy_revocations import REVOCATION_FILE, has_cutoff
 
@@ -65,6 +66,8 @@ class KeySelector:
         }
         for certificate in roster.certificates:
             self._index_certificate(certificate)
+            if certificate.is_revoked and certificate.identity.role == "replica":
+                self._retired_tokens.add(certificate.identity.key_token)
 
     def select_key(self, applicant: Applicant, directory: Path) -> SelectedKey:
         certificates = self._by_name[applicant.role, applicant.name]
@@ -199,7 +202,7 @@ def _is_replica_output(applicant: Applicant, operator_directory: Path) -> bool:
     directory, config_name = cast(Path, applicant.output_directory), "replica.toml"
     names = {path.name for path in list_files(directory)}
     names -= {KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE, DASHBOARD_PASSWORD_FILE, REVOCATION_FILE}
-    if applicant.role != "replica" or names != {config_name}:
+    if applicant.role != "replica" or names - {PIN_FILE} != {config_name}:
         return False
     config, operator = load_replica_config(directory), load_operator_config(operator_directory)
     return (config.cluster_id, str(config.replica_id)) == (operator.cluster_id, applicant.name)
@@ -213,7 +216,7 @@ def _is_unfinished_output(directory: Path, public_key: PublicKey, operator_direc
             return path.read_bytes() == (operator_directory / path.name).read_bytes()
         if path.name == CERTIFICATE_FILE:
             return read_certificate(path).public_key() == public_key
-        return path.name == REVOCATION_FILE and (directory / AUTHORITY_FILE).exists()
+        return path.name in (REVOCATION_FILE, PIN_FILE) and (directory / AUTHORITY_FILE).exists()
 
     return all(map(is_expected, list_files(directory)))
 

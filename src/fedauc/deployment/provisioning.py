@@ -7,7 +7,7 @@
 - A certificate is recorded in the roster file before it is written, so it can always be revoked.
 - Issuing again for a name renews it: its key and configuration are kept, so only certificate.pem
   changes. `key_selection` has the exceptions.
-- Only `create_deployment` bootstraps logs. A replica directory issued later starts by recovering.
+- Only `create_deployment` bootstraps logs. A replica directory issued later needs `reconfigure`.
 """
 
 import secrets
@@ -15,8 +15,7 @@ from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
 
-import msgspec
-
+from fedauc.deployment import replica_changes
 from fedauc.deployment.applicants import (
     FIRST_OPERATOR_NAME,
     Applicant,
@@ -55,6 +54,7 @@ from fedauc.pki.certificates import (
     CERTIFICATE_FILE,
     KEY_FILE,
 )
+from fedauc.pki.generation_pin import write_pin
 from fedauc.pki.identity import Enrollment, validate_name
 from fedauc.pki.legacy_revocations import copy_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
@@ -66,7 +66,9 @@ REQUEST_FILE = "request.pem"
 
 def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
     check_empty(directory)
-    _validate_addresses(replicas)
+    if len(replicas) not in REPLICA_COUNTS:
+        raise ProvisioningError(f"expected 1, 3 or 5 replicas, got {len(replicas)}")
+    replica_changes.validate_addresses(replicas)
     operator_directory = directory / "operator"
     cluster_id = secrets.token_hex(8)
     authority = Authority.create_root(cluster_id)
@@ -120,9 +122,9 @@ def enroll_applicants(
             key_changes.update(key.file_changes)
             if key.is_rekeyed:
                 rekeyed_applicants.append(applicant)
-            host, files = None, {}
+            address, files = None, {}
             if isinstance(config, ReplicaConfig):
-                host = config.replicas[config.replica_id].host
+                address = replica_changes.select_address(roster, operator, applicant)
                 password_path = operator.directory / DASHBOARD_PASSWORD_FILE
                 files[DASHBOARD_PASSWORD_FILE] = password_path.read_bytes()
             certificate = authority.issue_certificate(
@@ -130,7 +132,7 @@ def enroll_applicants(
                 applicant.name,
                 key.public_key,
                 lifetime,
-                host,
+                address.host if address else None,
                 replaced_tokens=key.replaced_tokens,
                 renewed=key.renewed,
             )
@@ -138,10 +140,14 @@ def enroll_applicants(
             issued = IssuedCertificate(
                 read_identity(certificate), encode_public_key(key.public_key)
             )
+            if address:
+                replica_changes.record_enrollment(roster, operator, issued.identity, address)
             outputs.append((config, files, encode_certificate(certificate)))
             _record_certificate(roster, issued, applicant.row_ceilings)
         if any(item.role == "replica" for item in applicants):
-            root = authority.create_dashboard_root([item.host for item in operator.replicas])
+            next_addresses = replica_changes.list_next_addresses(roster, operator)
+            addresses = *operator.get_addresses().values(), *next_addresses.values()
+            root = authority.create_dashboard_root(sorted({item.host for item in addresses}))
             root_path = operator.directory / DASHBOARD_AUTHORITY_FILE
             write_private_file(root_path, encode_certificate(root), is_durable=True)
         for key_path, key_data in key_changes.items():
@@ -152,6 +158,8 @@ def enroll_applicants(
     for config, files, certificate_data in outputs:
         for file_name, data in files.items():
             write_private_file(config.directory / file_name, data, is_durable=True)
+        if generation := operator.credentials.pin.generation:
+            write_pin(config.directory, generation)
         copy_serials(roster.allowlist.revoked_serials, config.directory)
         write_private_file(config.directory / CERTIFICATE_FILE, certificate_data, is_durable=True)
         # A renewed certificate must stay readable by the service when another user installs it.
@@ -199,18 +207,3 @@ def _record_certificate(
             identity.first_serial,
             identity.replaced_tokens,
         )
-
-
-def _validate_addresses(replicas: list[ReplicaAddress]) -> None:
-    if len(replicas) not in REPLICA_COUNTS:
-        raise ProvisioningError(f"expected 1, 3 or 5 replicas, got {len(replicas)}")
-    endpoints = set()
-    for replica in replicas:
-        try:
-            msgspec.convert(msgspec.to_builtins(replica), ReplicaAddress)
-        except msgspec.ValidationError as error:
-            raise ProvisioningError(f"invalid replica address {replica}: {error}") from error
-        for port in (replica.member_port, replica.control_port, replica.dashboard_port):
-            if (replica.host, port) in endpoints:
-                raise ProvisioningError(f"port {port} on {replica.host} is assigned twice")
-            endpoints.add((replica.host, port))

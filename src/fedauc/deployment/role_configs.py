@@ -11,8 +11,15 @@ from fedauc.deployment.config import (
     OperatorConfig,
     ReplicaConfig,
     WorkerHostConfig,
+    load_replica_config,
     load_worker_host_config,
 )
+from fedauc.deployment.replica_changes import (
+    is_initial_address,
+    list_next_addresses,
+    select_address,
+)
+from fedauc.deployment.roster import load_roster
 from fedauc.pki.identity import parse_replica_id
 
 
@@ -23,17 +30,25 @@ def create_config(directory: Path, applicant: Applicant, operator: OperatorConfi
     if applicant.role != "replica":
         config_type = MemberConfig if applicant.role == "member" else OperatorConfig
         return config_type(directory=directory, cluster_id=cluster_id, replicas=replicas)
-    if applicant.name not in map(str, range(len(replicas))):
-        raise ProvisioningError(
-            f"a replica's name is its id, 0 to {len(replicas) - 1}; got {applicant.name!r}"
-        )
+    return _create_replica_config(directory, applicant, operator)
+
+
+def _create_replica_config(
+    directory: Path, applicant: Applicant, operator: OperatorConfig
+) -> ReplicaConfig:
+    address = select_address(load_roster(operator.directory), operator, applicant)
     replica_id = int(applicant.name)
+    path = directory / "replica.toml"
+    is_renewal = applicant.replica_address and path.exists()
+    if is_renewal and load_replica_config(directory).own_address != address:
+        raise ProvisioningError(f"{path} has another address; name a new directory with --output")
     return ReplicaConfig(
         directory=directory,
-        cluster_id=cluster_id,
-        replicas=replicas,
+        cluster_id=operator.cluster_id,
+        replicas=operator.replicas,
         replica_id=replica_id,
-        listen_host=_select_listen_host(replicas[replica_id].host),
+        listen_host=_select_listen_host(address.host),
+        address=None if is_initial_address(operator, replica_id, address) else address,
     )
 
 
@@ -53,7 +68,12 @@ def _create_worker_host_config(
             f"worker host {applicant.name!r} requires --address HOST[:PORT], which members dial"
         )
     host, port = applicant.address
-    for owner_id, replica in enumerate(operator.replicas):
+    addresses = list_next_addresses(load_roster(operator.directory), operator)
+    if replica_id not in addresses:
+        raise ProvisioningError(
+            f"worker host {applicant.name!r}: replica_id must be one of {list(addresses)}"
+        )
+    for owner_id, replica in addresses.items():
         if host == replica.host and port in (
             replica.member_port,
             replica.control_port,

@@ -18,6 +18,7 @@ from fedauc.pki.allowlist import Allowlist, create_revocation
 from fedauc.pki.authority import compute_key_token
 from fedauc.pki.identity import Enrollment, Identity, Role
 from fedauc.pki.legacy_revocations import read_serials
+from fedauc.replication.generation import Voter
 
 ROSTER_FILE = "roster.json"
 
@@ -44,6 +45,9 @@ class Roster(msgspec.Struct, kw_only=True):
     certificates: list[IssuedCertificate] = []
     # The cluster's at the last contact, with the revocations that `mark_revoked` has recorded.
     allowlist: Allowlist = Allowlist()
+    # By replica ID. See `fedauc.deployment.replica_changes`.
+    replica_changes: dict[int, Voter | None] = {}
+    removed_replicas: dict[int, Voter] = {}
     other_revoked_serials: list[int] | msgspec.UnsetType = msgspec.UNSET  # Only in format 2.
 
     def list_superseded_serials(self) -> dict[str, set[int]]:

@@ -31,9 +31,8 @@ async def check_member(
     config: MemberConfig, label: str | None, report: Callable[[str], None]
 ) -> None:
     loader, schemas, failure_count = DataLoader(config, is_read_only=True), [], 0
-    replica_ids = range(len(config.replicas))
-    results = await asyncio.gather(*(_fetch_schema(config, id_) for id_ in replica_ids))
-    for replica_id, result in zip(replica_ids, results, strict=True):
+    results = await config.credentials.pin.run_per_generation(lambda: _fetch_schemas(config))
+    for replica_id, result in results.items():
         if isinstance(result, Schema):
             schemas.append(result)
             report(f"replica {replica_id}: connected")
@@ -81,6 +80,12 @@ def _check_files(
         raise checked.create_fault_error()
 
 
+async def _fetch_schemas(config: MemberConfig) -> dict[int, Schema | str]:
+    replica_ids = config.get_generation().replica_ids
+    results = await asyncio.gather(*(_fetch_schema(config, id_) for id_ in replica_ids))
+    return dict(zip(replica_ids, results, strict=True))
+
+
 async def _fetch_schema(config: MemberConfig, replica_id: int) -> Schema | str:
     """Return the replica's answer, or the reason why there is none."""
     results: asyncio.Queue[Schema | str] = asyncio.Queue()
@@ -93,7 +98,7 @@ async def _fetch_schema(config: MemberConfig, replica_id: int) -> Schema | str:
         connection.on_message, connection.on_close = handle_message, results.put_nowait
         connection.send(encode_message(GetSchema()))
 
-    address = config.replicas[replica_id]
+    address = config.get_addresses()[replica_id]
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
             connection = await connect(

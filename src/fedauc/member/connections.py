@@ -8,6 +8,7 @@ from functools import partial
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import escape_text
 from fedauc.member.routes import RouteSelector
+from fedauc.process import run_concurrently
 from fedauc.protocol.member_messages import (
     Leadership,
     ReplicaMessage,
@@ -46,9 +47,10 @@ class ReplicaConnections:
         self._logged_errors: dict[str, str] = {}
 
     async def run(self) -> None:
-        """Stay connected until cancelled."""
+        """Stay connected to the pinned generation's replicas until cancelled."""
+        self._addresses = self._config.get_addresses()
         try:
-            await asyncio.gather(*map(self._maintain_connection, range(len(self._config.replicas))))
+            await run_concurrently(*map(self._maintain_connection, self._addresses))
         finally:
             for dialer in self._host_dialers.values():
                 dialer.cancel()
@@ -66,7 +68,7 @@ class ReplicaConnections:
 
     async def _maintain_connection(self, replica_id: int, host: WorkerHost | None = None) -> None:
         config, routes = self._config, self.routes
-        address = host or config.replicas[replica_id]
+        address = host or self._addresses[replica_id]
         server = f"worker host {escape_text(host.name)}" if host else f"replica {replica_id}"
 
         def accept_connection(connection: Connection) -> None:

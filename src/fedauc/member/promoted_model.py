@@ -1,7 +1,8 @@
 """The copy of the promoted model in a member's directory.
 
 The member keeps the newest promotion in memory, and makes the file equal to it: at once, and then
-at intervals, so that a failed write or a damaged file is repaired without the cluster.
+at intervals, so that a failed write or a damaged file is repaired without the cluster. A model that
+a restore has discarded is renamed and never deleted, because it may be the last copy.
 """
 
 import asyncio
@@ -37,6 +38,9 @@ class ModelStore(Protocol):
     def write_model(self, promoted: PromotedModel) -> bool:
         """Replace the model atomically, and return whether that succeeded."""
 
+    def withdraw_model(self) -> None:
+        """Take the model out of use. `read_model` shows whether that succeeded."""
+
 
 class PromotionFollower:
     """Holds the promotion with the highest log index that any replica has sent."""
@@ -46,23 +50,35 @@ class PromotionFollower:
         self._has_changed = asyncio.Event()
         data = store.read_model()
         self.promoted = PromotedModel(0, compute_model_digest(data), data)
-        self._min_log_index = 0
+        self._min_log_index, self._is_withdrawn = 0, False
         # A leader omits the model that a `Subscribe` named, and a delayed message may replace it.
         self._recent_promotions = deque([self.promoted], MAX_RECENT_PROMOTIONS)
 
     def handle_promotion(self, message: PromotedModel) -> None:
         if message.log_index < self._min_log_index:
             return
-        self._min_log_index = message.log_index
+        self._min_log_index, self._is_withdrawn = message.log_index, False
         models = {recent.digest: recent.data for recent in self._recent_promotions}
         if data := message.data or models.get(message.digest):
             self.promoted = msgspec.structs.replace(message, data=data)
             self._recent_promotions.append(self.promoted)
             self._has_changed.set()
 
+    def reset_history(self) -> None:
+        """After a forced generation, log indexes can be lower than before."""
+        self._min_log_index = 0
+
+    def withdraw_unless_promoted(self) -> None:
+        """Call this once the leader of a restored history has sent any promotion that it has."""
+        if not self._min_log_index and self.promoted.data:
+            self.promoted, self._is_withdrawn = PromotedModel(0, b"", b""), True
+            self._has_changed.set()
+
     def update_store(self) -> PromotedModel | None:
         """Return the promotion, if it had to be written and that succeeded."""
         promoted = self.promoted
+        if self._is_withdrawn and self._store.read_model():
+            self._store.withdraw_model()
         is_due = promoted.log_index and self._store.read_model() != promoted.data
         return promoted if is_due and self._store.write_model(promoted) else None
 
@@ -72,7 +88,8 @@ class PromotionFollower:
     async def maintain_store(self) -> None:
         """Run until cancelled."""
         while True:
-            timeout_seconds = CHECK_INTERVAL_SECONDS if self.promoted.log_index else None
+            is_decided = self.promoted.log_index or self._is_withdrawn
+            timeout_seconds = CHECK_INTERVAL_SECONDS if is_decided else None
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
                     await self._has_changed.wait()
@@ -114,6 +131,14 @@ class ModelFile:
         self._logged_error = ""
         logger.info("stored the promoted version %d in %s", model.version, self._path)
         return True
+
+    def withdraw_model(self) -> None:
+        try:
+            digest = self._compute_file_digest().hex()[:16]
+            path = self._path.rename(self._path.with_stem(f"discarded-{digest}"))
+            logger.warning("the restored cluster has no promoted model; the old one is %s", path)
+        except OSError as error:
+            logger.warning("cannot rename the discarded model %s: %s", self._path, error.strerror)
 
     def _compute_file_digest(self) -> bytes:
         return compute_model_digest(self._path.read_bytes())

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from cryptography import x509
 
-from fedauc.pki import signatures
+from fedauc.pki import authority_signatures, signatures
 from fedauc.pki.authority import (
     Authority,
     CertificateError,
@@ -32,6 +32,7 @@ from fedauc.pki.authority import (
     is_issued_by,
     read_identity,
 )
+from fedauc.pki.generation_pin import GenerationPin
 from fedauc.pki.identity import Identity
 from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 
@@ -74,6 +75,7 @@ class Credentials:
         self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
         self._logged_error = ""
         self.legacy_serials = read_serials(self.directory)
+        self.pin = GenerationPin(self.directory, lambda: self._get_files().authority)
 
     @property
     def identity(self) -> Identity:
@@ -119,7 +121,12 @@ class Credentials:
     def verify_key(self, masking_key: bytes, signature: bytes) -> int:
         """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
         authority = self._get_files().authority
-        return signatures.verify_key(authority, masking_key, signature, self.legacy_serials)
+        return signatures.verify_key(
+            authority, masking_key, signature, self.legacy_serials, self.pin
+        )
+
+    def verify_delegation(self, identity: Identity, signature: bytes) -> None:
+        authority_signatures.verify_delegation(self._get_files().authority, identity, signature)
 
     def _get_context(self, kind: _ContextKind) -> ssl.SSLContext:
         files = self._get_files()

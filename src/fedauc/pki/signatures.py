@@ -18,6 +18,7 @@ from fedauc.pki.authority import (
     is_issued_by,
     read_identity,
 )
+from fedauc.pki.generation_pin import GenerationPin
 from fedauc.pki.legacy_revocations import is_certificate_listed
 
 # Cannot begin the content that a TLS 1.3 handshake signs with the same key.
@@ -36,6 +37,7 @@ def verify_key(
     masking_key: bytes,
     signature: bytes,
     revoked_serials: Set[int] = frozenset(),
+    pin: GenerationPin | None = None,
 ) -> int:
     """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
     try:
@@ -53,4 +55,6 @@ def verify_key(
         raise CertificateError(f"the certificate of replica {identity.name} has expired")
     if is_certificate_listed(identity, revoked_serials):
         raise CertificateError(f"the certificate of replica {identity.name} is revoked")
+    if pin and (reason := pin.describe_refusal(identity)):
+        raise CertificateError(reason)
     return int(identity.name)

@@ -145,6 +145,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     worker_hosts: list[WorkerHostStatus] = []
     replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
     has_listening_workers: bool = True  # Whether every local worker accepts members.
+    conflicting_generations: dict[str, int] = {}  # Their numbers by digest, from refused parties.
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -165,7 +165,7 @@ class Coordinator:
         announcement = create_announcement(request, self.state)
         self._environment.broadcast_message(announcement)
         # Members may decline a single replica's key, and only a running job records that.
-        if self._environment.replica_count > 1:
+        if len(self._environment.replica_ids) > 1:
             self._start_epoch(announcement.job_id)
 
     def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:

@@ -17,7 +17,7 @@ BATCH_CHUNK_COUNT = 16  # A longer step could make a worker seem to hang.
 @dataclass(frozen=True)
 class Environment:
     replica_id: int
-    replica_count: int
+    replica_ids: Sequence[int]  # Of the generation.
     engine: Engine
     worker_count: int  # Of the local workers, whose indexes count from 0.
     send: Callable[[Sequence[int], CoordinatorMessage], None]  # To the workers with these indexes.

@@ -57,7 +57,7 @@ class Epochs:
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id
-        peer_ids = [peer_id for peer_id in range(environment.replica_count) if peer_id != own_id]
+        peer_ids = [peer_id for peer_id in environment.replica_ids if peer_id != own_id]
         self._peers = {peer_id: _Peer() for peer_id in peer_ids or [own_id]}
 
     def start_epoch(self, epoch_id: EpochId) -> None:
@@ -85,7 +85,7 @@ class Epochs:
 
         A single replica can read every update anyway, so it screens small groups too.
         """
-        return screener_id != self.helper_id or self._environment.replica_count == 1
+        return screener_id != self.helper_id or len(self._environment.replica_ids) == 1
 
     def send_request(self, peer_id: int | None, message: RoleRequest) -> None:
         assert peer_id is not None

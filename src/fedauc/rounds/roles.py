@@ -130,7 +130,7 @@ class _Epoch:
 
     def _list_possible_screeners(self) -> list[int]:
         excluded_ids = self._environment.replica_id, self._leader_id
-        return [id_ for id_ in range(self._environment.replica_count) if id_ not in excluded_ids]
+        return [id_ for id_ in self._environment.replica_ids if id_ not in excluded_ids]
 
     def _screen_groups(self, message: ScreenGroups) -> None:
         if not self._noise_seed:

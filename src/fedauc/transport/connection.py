@@ -21,12 +21,13 @@ import random
 import socket
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import cast
 
 import msgspec
 from cryptography import x509
 from websockets.client import ClientProtocol
+from websockets.datastructures import Headers
 from websockets.frames import CloseCode, Frame, Opcode
 from websockets.http11 import Request, Response
 from websockets.protocol import State
@@ -66,6 +67,7 @@ class Connection(asyncio.Protocol):
     """The owner assigns `on_message` and `on_close`. The latter is called exactly once."""
 
     identity: Identity  # The peer's.
+    peer_headers: Headers  # Of the peer's handshake.
     own_serial: int  # On the client: of its certificate when the handshake began.
     _flow: CreditFlow
 
@@ -78,6 +80,8 @@ class Connection(asyncio.Protocol):
     ) -> None:
         """A connection with a `uri` is the client's side. See `CreditFlow` for `link`."""
         self.path = parse_uri(uri).resource_name if uri else ""  # Of the client's request.
+        # Returns the handshake's extra headers. On the server, `peer_headers` is set by then.
+        self.create_headers: Callable[[], Sequence[tuple[str, str]]] = list
         self.on_message: Callable[[bytes], None] = lambda data: None
         self.on_close: Callable[[str], None] = lambda reason: None
         self.on_stall_change: Callable[[], None] = lambda: None
@@ -162,7 +166,9 @@ class Connection(asyncio.Protocol):
         if self.closed.done():
             self._transport.abort()
         elif isinstance(self._websocket, ClientProtocol):
-            self._websocket.send_request(self._websocket.connect())
+            request = self._websocket.connect()
+            request.headers.update(self.create_headers())
+            self._websocket.send_request(request)
             self._flush_frames()
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -196,9 +202,11 @@ class Connection(asyncio.Protocol):
             self.close(str(error) or type(error).__name__)
 
     def _complete_handshake(self, event: Request | Response) -> None:
-        websocket = self._websocket
+        websocket, self.peer_headers = self._websocket, event.headers
         if isinstance(websocket, ServerProtocol) and isinstance(event, Request):
-            websocket.send_response(websocket.accept(event))
+            response = websocket.accept(event)
+            response.headers.update(self.create_headers())
+            websocket.send_response(response)
             self.path = event.path
         if websocket.handshake_exc is None and self._transport:
             certificate = self._transport.get_extra_info("ssl_object").getpeercert(True)

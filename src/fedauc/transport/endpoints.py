@@ -3,6 +3,8 @@
 - Both sides present a certificate of the cluster's authority. The client checks the server's
   replica id, not its host name, so TCP proxies and replaced machines need no new trust.
 - Both sides refuse a certificate that an earlier release revoked. `accept` applies the allowlist.
+- Both sides exchange their pins, and connect only within one generation, to a replica whose key
+  it names. So whoever has the newer generation moves the other's pin, and is then dialed again.
 - `accept` assigns a connection's callbacks before any message is delivered. The client's `accept`
   runs only after the server's has succeeded, so a refusal is an error of `connect`.
 - Unauthenticated handshakes are bounded in number and duration, and connections per identity in
@@ -20,7 +22,7 @@ import socket
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from fedauc.errors import FedaucError
@@ -28,6 +30,7 @@ from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import parse_replica_id
 from fedauc.timeouts import TIMEOUTS
+from fedauc.transport import pin_headers
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.handshake_watchdog import HandshakeWatchdog
@@ -59,6 +62,7 @@ BACKOFF_FACTOR = 1.2  # A client returns within about a fifth of the outage's du
 MAX_BACKOFF_SECONDS = 2.0
 
 _REFUSAL_PREFIX = "refused the connection: "
+_MISMATCH_PREFIX = "the generations differ: "
 
 Accept = Callable[[Connection], None]
 
@@ -89,7 +93,10 @@ class Server:
         limits: Limits,
         accept: Accept,
         link: Link | None,
+        generation_digest: str | None = None,
     ) -> None:
+        """The server belongs to one generation, by default the one that is pinned now."""
+        self._generation_digest = generation_digest or credentials.pin.digest
         self.port: int = listening_socket.getsockname()[1]
         self._credentials = credentials
         self._limits, self._link = limits, link
@@ -111,6 +118,7 @@ class Server:
 
     async def _complete_handshake(self, client_socket: socket.socket, address: object) -> None:
         connection = Connection(self._limits, self._admit_connection, self._link)
+        connection.create_headers = partial(self._create_headers, connection)
         try:
             async with asyncio.timeout(TIMEOUTS.handshake_seconds):
                 await wait_for_first_byte(client_socket)  # An idle socket does not load the link.
@@ -136,10 +144,16 @@ class Server:
             if connection.established.cancelled() or not connection.established.done():
                 connection.abort("the handshake did not complete")
 
+    def _create_headers(self, connection: Connection) -> Sequence[tuple[str, str]]:
+        pin = self._credentials.pin
+        has_record = pin_headers.read_digest(connection.peer_headers) != pin.digest
+        return pin_headers.encode_headers(pin.generation, has_record)
+
     def _admit_connection(self, connection: Connection) -> None:
         identity = connection.identity
         if identity.role == "member":
             self._limit_connection_rate(identity.name)
+        _require_generation(self._credentials, self._generation_digest, connection)
         try:
             _refuse_revoked_peer(self._credentials, connection)
             self._accept(connection)
@@ -173,10 +187,12 @@ async def serve(
     accept: Accept,
     reuse_port: bool = False,
     link: Link | None = None,
+    generation_digest: str | None = None,
 ) -> Server:
     """Listen on `port`, or on a free port (`Server.port`) if it is 0."""
     credentials.get_server_context()  # Unusable credentials fail here, not at the first client.
-    return Server(bind_socket(host, port, reuse_port), credentials, limits, accept, link)
+    listening_socket = bind_socket(host, port, reuse_port)
+    return Server(listening_socket, credentials, limits, accept, link, generation_digest)
 
 
 async def connect(
@@ -191,11 +207,13 @@ async def connect(
     link: Link | None = None,
     path: str = "/",
     may_probe: bool = False,
+    sends_record: bool = False,
 ) -> Connection:
     """Connect to replica `replica_id`, through the HTTP proxy at the URL `proxy` if given.
 
     With `host_serial`, the server is instead that replica's worker host with that certificate.
     With `may_probe`, a `HandshakeWatchdog` can end the attempt early with `HandshakeLostError`.
+    With `sends_record`, the handshake holds the pinned record, and not only its digest.
     """
     address = format_address(host, port)
     prefix = f"replica {replica_id} at {address}"
@@ -203,12 +221,15 @@ async def connect(
         raise CredentialsRejectedError(
             f"the certificate in {credentials.directory} has expired; renew it"
         )
+    generation, digest = credentials.pin.generation, credentials.pin.digest
     connection = Connection(
         limits,
-        partial(_verify_server, credentials, replica_id, host_serial, accept),
+        partial(_verify_server, credentials, digest, replica_id, host_serial, accept),
         link,
         f"wss://{address}{path}",
     )
+    sends_record |= path == pin_headers.GENERATION_PATH
+    connection.create_headers = partial(pin_headers.encode_headers, generation, sends_record)
     connection.own_serial = credentials.identity.serial
     connection.closes_at_expiry = credentials.checks_peer_validity
     watchdog, watchdog_task = HandshakeWatchdog(host, port, proxy), None
@@ -224,11 +245,16 @@ async def connect(
         if isinstance(error, TimeoutError) and watchdog.is_lost:
             raise HandshakeLostError(f"{prefix}: the handshake's packets were lost") from error
         if isinstance(error, OSError):
+            credentials.pin.observe_file()  # The replica may have moved.
             raise TransportError(f"{prefix} {_describe_failure(error)}") from error
         raise
     finally:
         if watchdog_task:
             watchdog_task.cancel()
+    is_server_behind = (failure or "").startswith(_MISMATCH_PREFIX)
+    if is_server_behind and credentials.pin.digest == digest and not sends_record:
+        arguments = credentials, limits, replica_id, accept, proxy, host_serial, link, path
+        return await connect(host, port, *arguments, sends_record=True)
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
         raise CredentialsRejectedError(f"{prefix} {failure}")
     if failure is not None:
@@ -313,13 +339,27 @@ def _refuse_revoked_peer(credentials: Credentials, connection: Connection) -> No
         raise RefusedError(describe_revocation(connection.identity))
 
 
+def _require_generation(credentials: Credentials, digest: str, connection: Connection) -> None:
+    """Observe the peer's pin, then raise `RefusedError` unless both sides are in `digest`."""
+    pin = credentials.pin
+    pin_headers.observe_record(pin, connection.peer_headers)
+    if connection.path == pin_headers.GENERATION_PATH:
+        return
+    if len(digests := {digest, pin.digest, pin_headers.read_digest(connection.peer_headers)}) > 1:
+        raise RefusedError(_MISMATCH_PREFIX + " and ".join(sorted(digests)))
+    if reason := pin.describe_refusal(connection.identity):
+        raise RefusedError(reason)
+
+
 def _verify_server(
     credentials: Credentials,
+    generation_digest: str,
     replica_id: int,
     host_serial: int | None,
     accept: Accept,
     connection: Connection,
 ) -> None:
+    _require_generation(credentials, generation_digest, connection)
     role, name = connection.identity.role, connection.identity.name
     if host_serial is not None:
         is_expected = (role, connection.identity.serial) == ("worker", host_serial)

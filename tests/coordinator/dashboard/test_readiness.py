@@ -7,16 +7,18 @@ from types import SimpleNamespace
 import pytest
 
 from fedauc.coordinator.dashboard.collector import Collector
+from fedauc.replication.generation import create_initial_generation
 from tests.coordinator.dashboard.support import ControlledSource, MemoryPeers
 
 
 def check_partition(replica_count, connected_ids, overrides=()):
     """Return the readiness of each of `connected_ids`. Replica 0 believes that it leads."""
-    config, network, collectors = {"replicas": [None] * replica_count}, {}, []
+    generation = create_initial_generation("test", {index: {} for index in range(replica_count)})
+    network, collectors = {}, []
     for replica_id in connected_ids:
         source = ControlledSource(replica_id, [])
         vars(source).update(overrides if replica_id else ())
-        replica_config = SimpleNamespace(replica_id=replica_id, **config)
+        replica_config = SimpleNamespace(replica_id=replica_id, get_generation=lambda: generation)
         collectors.append(Collector(replica_config, source, MemoryPeers(replica_id, network)))
 
     async def check_replicas():

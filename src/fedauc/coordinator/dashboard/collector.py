@@ -61,7 +61,7 @@ class Source(Protocol):
 
 class Collector:
     def __init__(self, config: ReplicaConfig, source: Source, peers: Peers) -> None:
-        self._config = config
+        self._config, self._replica_ids = config, config.get_generation().replica_ids
         self._source = source
         self._peer_status = PeerStatus(peers, self.get_local_status)
         self._summaries: dict[int, VersionSummary] = {}
@@ -100,7 +100,7 @@ class Collector:
 
     async def _confirm_term(self, leader: ReplicaStatus, local: ReplicaStatus) -> bool:
         """Return whether a majority is in the term of `leader`, so that no newer leader exists."""
-        replica_count = len(self._config.replicas)
+        replica_count = len(self._replica_ids)
         statuses = {status.replica_id: status for status in (local, leader)}
 
         def has_majority() -> bool:
@@ -115,7 +115,7 @@ class Collector:
             return True
         requests = [
             asyncio.create_task(self._peer_status.fetch_status(replica_id))
-            for replica_id in range(replica_count)
+            for replica_id in self._replica_ids
             if replica_id not in statuses
         ]
         try:
@@ -140,11 +140,11 @@ class Collector:
 
     async def collect_view(self, requested_job: str | None) -> View:
         """`requested_job` is a job id as the viewer wrote it. None selects the newest job."""
-        replica_ids = range(len(self._config.replicas))
+        replica_ids = self._replica_ids
         statuses = await asyncio.gather(*map(self._get_replica_status, replica_ids))
         replicas = [
             ReplicaHealth(replica_id, status.replica if status else None)
-            for replica_id, status in enumerate(statuses)
+            for replica_id, status in zip(replica_ids, statuses, strict=True)
         ]
         jobs = list(self._source.list_jobs())
         newest_status = _merge_leader_status(jobs[-1], statuses) if jobs else None

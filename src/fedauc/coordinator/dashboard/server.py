@@ -67,13 +67,16 @@ class Dashboard:
             "/readyz": self._get_readiness,
         }
         self._replica_loop = asyncio.get_running_loop()
-        port = config.replicas[config.replica_id].dashboard_port
-        self._socket = bind_socket(config.listen_host, port)
+        self._socket = bind_socket(config.listen_host, config.own_address.dashboard_port)
         self._task = asyncio.create_task(run_in_loop_thread(self._serve_requests, "dashboard"))
         self._task.add_done_callback(lambda _: self._socket.close())
 
     def close(self) -> None:
         self._task.cancel()
+
+    async def wait_closed(self) -> None:
+        """Return once `close` has released the port."""
+        await asyncio.wait([self._task])
 
     async def _serve_requests(self) -> None:
         asyncio.get_running_loop().set_exception_handler(_handle_loop_error)

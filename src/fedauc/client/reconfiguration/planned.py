@@ -1,0 +1,131 @@
+"""A planned record is proposed only once enough of its voters have the log to elect a leader."""
+
+import asyncio
+import time
+
+from fedauc.client.reconfiguration.change import Change, format_ids
+from fedauc.client.reconfiguration.survey import POLL_SECONDS
+from fedauc.errors import FedaucError
+from fedauc.pki.authority_signatures import sign_generation
+from fedauc.protocol.generation_messages import PrepareGeneration, ProposeGeneration, ReplicaReport
+from fedauc.replication.generation import Generation, GenerationError, Voter
+from fedauc.replication.planning import plan_generation
+
+CATCH_UP_PASS_COUNT = 3  # Each pass copies what was committed during the previous one.
+FIRST_QUORUM_SIZES = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4}  # By voter count. All start as `recovering`.
+_FORCE_ADVICE = "If no majority can return, use `fedauc recover` and `fedauc reconfigure --force`"
+
+
+class PlannedChange(Change):
+    async def change_generation(self) -> None:
+        parent, survey = self.parent, self.survey
+        await self.find_present_voters()
+        discarded = self._list_discarded()
+        key_digests = [survey.identify_voter(voter).key_digest for voter in self.voters]
+        if self.archive_url:
+            await self.check_archive(may_create=self.request.archive_url is not None)
+        survey.set_request(
+            PrepareGeneration(self.delegation, parent, self.archive_url, key_digests)
+        )
+        voters = await self._identify_voters()
+        if (voters, self.archive_url, discarded) == (parent.voters, parent.archive_url, []):
+            return
+        self._require_first_quorum(voters)
+        self._confirm_losses(discarded)
+        self.request.report_step(f"copying the log to replicas {format_ids(self.present_voters)}")
+        for _ in range(CATCH_UP_PASS_COUNT):
+            await self._wait_for_copies()
+        await self._propose_record(voters, discarded)
+
+    def _list_discarded(self) -> list[Generation]:
+        conflicts = self.config.credentials.pin.conflicts
+        digests = set(self.request.discarded_digests).difference(self.parent.superseded_digests)
+        if unknown_digests := digests.difference(conflicts):
+            raise GenerationError(
+                f"no replica knows a conflicting generation {min(unknown_digests)}; "
+                "`fedauc status` lists those that --discard accepts"
+            )
+        return [conflicts[digest] for digest in sorted(digests)]
+
+    async def _identify_voters(self) -> tuple[Voter, ...]:
+        survey = self.survey
+        if reason := await survey.wait_for_condition(
+            lambda: survey.describe_absence(self.present_voters)
+        ):
+            raise GenerationError(reason)
+        return tuple(map(survey.identify_voter, self.voters))
+
+    def _require_first_quorum(self, voters: tuple[Voter, ...]) -> None:
+        # A replica of generation 0 has no voter ID until it answers.
+        required_count = FIRST_QUORUM_SIZES[len(voters)] if self.parent.number else len(voters)
+        if len(self.present_voters) < required_count:
+            raise GenerationError(
+                f"the next generation needs {required_count} of its {len(voters)} replicas, but "
+                f"{self.survey.describe_absence(self.voters)}. Start each, replace it with `fedauc "
+                f"enroll`, or remove it with `fedauc revoke`. {_FORCE_ADVICE}"
+            )
+
+    def _confirm_losses(self, discarded: list[Generation]) -> None:
+        questions = [
+            f"Discard the versions of generation {item.number} ({item.digest})?"
+            for item in discarded
+        ]
+        if self.parent.archive_url and not self.archive_url:
+            questions.append(f"Stop writing to the archive {self.parent.archive_url}?")
+        for question in questions:
+            self.request.confirm_step(question)
+
+    async def _wait_for_copies(self) -> None:
+        """Wait until the voters and any archive have what the leader has committed so far."""
+        survey = self.survey
+        if reason := await survey.wait_for_condition(self.describe_missing_leader):
+            raise GenerationError(f"{reason}. {_FORCE_ADVICE}")
+        reports = filter(None, map(survey.get_report, [*self.parent.voters, *self.voters]))
+        required_index = max(report.status.commit_index for report in reports)
+
+        def list_copies() -> list[tuple[int, str]]:
+            """Return each copy's last index and its description."""
+            copies = []
+            for voter in self.present_voters:
+                report = survey.get_report(voter)
+                copies.append((report.commit_index if report else 0, self.describe_voter(voter)))
+            if self.archive_url:
+                leader = self.find_leader()
+                if leader and (report := survey.get_report(leader)):
+                    copies.append((report.archived_index, report.error or "the archive"))
+                else:
+                    copies.append((0, self.describe_missing_leader()))
+            return copies
+
+        def describe_delay() -> str:
+            index, description = min(list_copies())
+            is_behind = index < required_index
+            return f"a copy has {index} of {required_index} entries ({description})" * is_behind
+
+        if reason := await survey.wait_for_condition(
+            describe_delay, lambda: sum(min(index, required_index) for index, _ in list_copies())
+        ):
+            raise GenerationError(f"the generation is unchanged, because {reason}")
+
+    async def _propose_record(self, voters: tuple[Voter, ...], discarded: list[Generation]) -> None:
+        """Propose to each new leader, until a replica reports the commit and the pin moves."""
+        deadline, accepted_term = time.monotonic() + self.request.timeout_seconds, None
+        refusal = ""
+        while time.monotonic() < deadline:
+            leader = self.find_leader()
+            report = self.survey.get_report(leader) if leader else None
+            if leader and report and (term := report.status.term) != accepted_term:
+                record = plan_generation(self.parent, term, voters, self.archive_url, discarded)
+                request = ProposeGeneration(
+                    self.delegation, sign_generation(self.authority, record)
+                )
+                try:
+                    await self.survey.get_connection(leader).call_replica(request, ReplicaReport)
+                    accepted_term, refusal = term, ""
+                except FedaucError as error:
+                    refusal = str(error)
+            await asyncio.sleep(POLL_SECONDS)
+        raise GenerationError(
+            "the next generation is not confirmed, and can still take effect; repeat the command: "
+            f"{refusal or self.describe_missing_leader()}"
+        )

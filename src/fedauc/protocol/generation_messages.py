@@ -1,0 +1,56 @@
+"""The requests on `GENERATION_PATH`. Any replica answers them, one at a time, without a leader."""
+
+import msgspec
+
+from fedauc.protocol.message import Message
+from fedauc.replication.generation import Generation
+from fedauc.replication.interface import DirectoryReport
+
+
+class ReplicaReport(msgspec.Struct, frozen=True):
+    directory: DirectoryReport
+    is_serving: bool  # Whether it answers requests as the leader.
+    conflicts: list[Generation]  # See `GenerationPin.conflicts`.
+
+
+class GetReport(Message, frozen=True):
+    """Returns a `ReplicaReport`."""
+
+
+class AuthorityRequest(Message, frozen=True):
+    delegation: bytes  # See `sign_delegation`. A replica without a log knows of no revocation.
+
+
+class CheckArchive(AuthorityRequest, frozen=True):
+    """Returns the token of the archive that the replica finds at `url`."""
+
+    url: str
+    may_create: bool
+
+
+class PrepareGeneration(AuthorityRequest, frozen=True):
+    """Returns a `ReplicaReport`."""
+
+    parent: Generation | None  # None for a forced generation.
+    archive_url: str
+    learner_key_digests: list[str]  # These keys may copy the log, until the next such request.
+
+
+class ProposeGeneration(AuthorityRequest, frozen=True):
+    """Returns a `ReplicaReport` once the leader has appended the record."""
+
+    generation: Generation
+
+
+class FetchEntries(Message, frozen=True):
+    """Returns the bytes of `LogService.answer_fetch`."""
+
+    request: bytes
+
+
+GenerationRequest = GetReport | CheckArchive | PrepareGeneration | ProposeGeneration | FetchEntries
+
+
+class GenerationResponse(msgspec.Struct, frozen=True):
+    body: bytes = b""
+    error: str = ""

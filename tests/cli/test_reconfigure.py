@@ -1,0 +1,157 @@
+"""A bad or interrupted `fedauc reconfigure` names its cause, loses nothing and can be repeated."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from fedauc.deployment.archive_store import ArchiveStore
+from fedauc.deployment.authority_directory import load_authority
+from fedauc.pki.authority_signatures import sign_generation
+from fedauc.pki.generation_pin import PIN_FILE, write_pin
+from fedauc.replication.generation import create_initial_generation
+from fedauc.replication.planning import plan_generation
+from tests.coordinator.runbook import open_runbook
+from tests.support import wait_until
+
+# Ends the command without any cleanup, before or after its first call of one function.
+INTERRUPTED_COMMAND = """
+import inspect, os, pkgutil
+from fedauc.cli.main import main
+owner = pkgutil.resolve_name({owner!r})
+function = getattr(owner, {name!r})
+def call_and_exit(*arguments):
+    if {is_called}:
+        function(*arguments)
+    os._exit(9)
+async def await_and_exit(self, request, *arguments):
+    result = await function(self, request, *arguments)
+    return os._exit(9) if type(request).__name__ == {request_name!r} else result
+setattr(owner, {name!r}, await_and_exit if inspect.iscoroutinefunction(function) else call_and_exit)
+main()
+"""
+CALL_REPLICA = "fedauc.client.generation_connection.GenerationConnection.call_replica"
+WRITE_PIN = "fedauc.pki.generation_pin.write_pin"
+ARCHIVE_GENERATION = "fedauc.client.reconfiguration.forced.archive_generation"
+
+
+@pytest.fixture(scope="module")
+def shared_runbook(tmp_path_factory):
+    with open_runbook(tmp_path_factory.mktemp("reconfigure")) as runbook:
+        runbook.reconfigure_cluster("--archive", runbook.root / "archive")
+        runbook.run_job()
+        yield runbook
+
+
+@pytest.fixture
+def runbook(shared_runbook):
+    """After each test, the cluster has its history, and commits."""
+    digests = shared_runbook.list_digests(1)
+    yield shared_runbook
+    shared_runbook.client.promote_version(1 + (shared_runbook.client.get_promoted_version() == 1))
+    assert shared_runbook.list_digests(1) == digests
+
+
+def run_failing_change(runbook, *options):
+    return runbook.run_failing_command("reconfigure", runbook.cluster.directory, *options)
+
+
+def run_interrupted_change(runbook, options, function, is_called=True, request_name=""):
+    owner, name = function.rsplit(".", 1)
+    script = INTERRUPTED_COMMAND.format(
+        owner=owner, name=name, is_called=is_called, request_name=request_name
+    )
+    arguments = "reconfigure", runbook.cluster.directory, "--yes", "--timeout=120", *options
+    assert subprocess.run([sys.executable, "-c", script, *arguments]).returncode == 9
+
+
+def get_generation_number(runbook):
+    runbook.client.list_jobs()
+    return runbook.client.get_generation().number
+
+
+def test_command_without_a_change_keeps_the_generation(runbook):
+    number = get_generation_number(runbook)
+    assert runbook.reconfigure_cluster().startswith(f"generation {number} (")
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--force", "--yes"], "Omit --force"),
+        (["--archive", "bucket"], "must have the form"),
+        (["--archive", "{root}/missing/archive"], "No such file"),
+        (["--archive", "{root}/foreign"], "belongs to cluster 'other'"),
+        (["--archive", "{root}/misspelled", "--force", "--yes"], "has no object 'identity'"),
+        (["--discard", "0123"], "no replica knows a conflicting generation 0123"),
+    ],
+)
+def test_bad_option_changes_nothing(runbook, options, message):
+    ArchiveStore(str(runbook.root / "foreign")).initialize("other")
+    number = get_generation_number(runbook)
+    options = [option.format(root=runbook.root) for option in options]
+    assert message in run_failing_change(runbook, *options)
+    assert get_generation_number(runbook) == number
+
+
+def test_enrolled_replica_that_does_not_run_is_named_until_its_change_is_cancelled(runbook):
+    number = get_generation_number(runbook)
+    runbook.enroll_replica(1, "unused-1")
+    runbook.enroll_replica(3, "unused-3", runbook.reserve_address())
+    assert "the enrollment of replica 3 is pending" in runbook.run_command("status")
+    message = run_failing_change(runbook, "--timeout", 3)
+    assert "replica 1 at" in message and "replica 3 at" in message and "--cancel" in message
+    assert runbook.reconfigure_cluster("--cancel").startswith(f"generation {number} (")
+    assert "pending" not in runbook.run_command("status")
+
+
+def test_member_of_a_conflicting_generation_joins_once_that_is_discarded(runbook, tmp_path):
+    deployment, current = runbook.cluster.directory, runbook.client.get_generation()
+    initial = create_initial_generation(current.cluster_id, {})
+    fork = plan_generation(initial, 99, current.voters, "")
+    member = shutil.copytree(deployment / "members/member_0000", tmp_path / "member")
+    (member / PIN_FILE).unlink()
+    write_pin(member, sign_generation(load_authority(deployment / "operator"), fork))
+    check = "member", member, "--check", "--data", runbook.root / "data/members/member_0000.parquet"
+
+    assert "no connection to 3 of 3" in runbook.run_failing_command(*check)
+    wait_until(lambda: f"--discard {fork.digest}" in runbook.run_command("status"))
+    runbook.reconfigure_cluster("--discard", fork.digest)
+    assert "--discard" not in runbook.run_command("status")
+    runbook.wait_for_replicas([0, 1, 2])
+    runbook.run_command(*check)
+
+
+@pytest.mark.parametrize(
+    "interruption",
+    [
+        (CALL_REPLICA, True, "PrepareGeneration"),
+        (CALL_REPLICA, True, "ProposeGeneration"),
+        (WRITE_PIN, False),
+        (WRITE_PIN, True),
+    ],
+)
+def test_interrupted_planned_change_is_completed_by_a_repetition(runbook, tmp_path, interruption):
+    number = get_generation_number(runbook)
+    runbook.destroy_replicas(runbook.directories[1])
+    runbook.directories[1] = runbook.enroll_replica(1, tmp_path.name)
+    runbook.start_replicas(runbook.directories[1])
+    run_interrupted_change(runbook, [], *interruption)
+    assert f"generation {number + 1} (" in runbook.reconfigure_cluster()
+    runbook.wait_for_replicas([0, 1, 2], 3)
+
+
+@pytest.mark.parametrize(
+    "interruption", [(ARCHIVE_GENERATION, False), (ARCHIVE_GENERATION, True), (WRITE_PIN, True)]
+)
+def test_interrupted_forced_change_is_completed_by_a_repetition(runbook, interruption):
+    number = get_generation_number(runbook)
+    runbook.kill_replicas(*runbook.directories)
+    for directory in runbook.directories:
+        shutil.rmtree(directory / "log")
+        (directory / "voter.json").unlink()
+    runbook.start_replicas(*runbook.directories)
+    run_interrupted_change(runbook, ["--force"], *interruption)
+    assert f"generation {number + 1} (" in runbook.reconfigure_cluster("--force")
+    runbook.wait_for_replicas([0, 1, 2], 3)
