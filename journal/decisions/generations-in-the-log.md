@@ -72,6 +72,7 @@ Names omit `test_`. New tests are in tests/replication unless a directory is nam
 | `four_of_five_replicas_commit_after_a_torn_append`, `two_replicas_repair_their_newest_segment_and_index` | Impossible. `repair` shows that each waits, and that a forced generation ends the wait |
 | `elections_end_if_the_only_unimpaired_replica_has_a_slow_disk`, `elections_end_with_five_partitioned_replicas_and_a_slow_disk` | Fixed, in `stalled_leader` |
 | `connected_member_without_updates_does_not_prevent_the_handover` | Fixed, in coordinator/`handover_declines` |
+| `worker_without_a_roster_reports_its_connected_members` | Fixed, in coordinator/`health`. A report names the members that its roster lacks. Naming all would cost an estimated 130 kB per report at 10,000 members, so that is paid only until a roster arrives |
 | `replicated_state_does_not_grow_with_the_job_count` | Open. The state grows by 444 bytes per job, or 3 MB a year at 20 jobs a day |
 | Four other cases of `handover_stalls`, the outdated replica of `partial_partitions`, and two repairs of `log_format_2` | Open. They cost availability only |
 

@@ -63,13 +63,19 @@ def test_job_finishes_during_the_fault(runner, deployment, fault_name, expected_
     runner.run(asyncio.wait_for(run_job(), TIMEOUT_SECONDS))
 
 
-def test_job_finishes_if_members_reach_only_a_replica_that_the_leader_does_not(runner, deployment):
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_job_finishes_if_members_reach_only_a_replica_that_the_leader_does_not(
+    runner, deployment, has_restarted
+):
     async def run_job():
         await deployment.client.publish_roster()
         leader_id = (await deployment.wait_until_repaired()).replica_id
         peer_id, successor_id = (leader_id + 1) % 3, (leader_id + 2) % 3
         for link in ((leader_id, successor_id), (successor_id, leader_id)):
             deployment.peer_links[link].drop_connections()
+        if has_restarted:  # It then has no roster.
+            deployment.cluster.groups[successor_id].kill()
+            deployment.cluster.start_replica(successor_id)
         for replica_id in (leader_id, peer_id):
             deployment.member_links[replica_id].drop_connections()
         job = await deployment.submit_job(2)

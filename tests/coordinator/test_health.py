@@ -1,3 +1,7 @@
+import math
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -9,6 +13,7 @@ from fedauc.coordinator.health import (
     MemberBits,
     pack_bits,
 )
+from fedauc.coordinator.worker import Worker
 from tests.rounds.harness import System
 
 ROSTER = {name: index for index, name in enumerate("abcdefghij")}
@@ -45,6 +50,26 @@ def test_stalled_job_prefers_a_superset_of_members_with_a_doubling_wait():
         assert run_intervals(replicas, members, factor * STALLED_INTERVALS) == [False, False]
         assert run_intervals(replicas, members) == [True, False]
         assert run_intervals(replicas, ["abcdf", "abcde"]) == [False, False]
+
+
+def test_members_of_a_worker_without_a_roster_count_at_a_peer():
+    """A restarted replica has no roster until a leader recovers it."""
+
+    def is_peer_unreachable(member_name):
+        connections = {
+            Mock(
+                identity=SimpleNamespace(name=member_name), is_stalled=False, receive_time=math.inf
+            )
+        }
+        worker = Mock(_connections=connections, _member_indexes={})
+        worker._config.credentials.pin.conflicts = {}
+        peer = Health(Mock(), lambda bits: bool(bits & 1), lambda: ROSTER)
+        for _ in range(UNREACHABLE_INTERVALS + 1):
+            peer.handle_report(1, Worker._create_heartbeat(worker).member_bits)
+            peer.handle_interval(MemberBits(0, 0), pack_bits(ROSTER.values()))
+        return bool(peer.describe_unreachability())
+
+    assert list(map(is_peer_unreachable, ["a", "b", "not enrolled"])) == [True, False, False]
 
 
 def test_offline_members_do_not_add_to_a_minority():

@@ -14,12 +14,13 @@ and more. Hostile members can provoke that during a long round, so each election
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 # Intervals are counted, not timed, so that a paused replica draws no conclusion when it resumes.
@@ -35,15 +36,27 @@ class MemberBits(NamedTuple):
 
     heard: int  # Has a connection that is not stalled. An idle one stalls seconds after a busy one.
     recent: int  # Has sent bytes in the last `RECENT_INTERVALS`.
+    # Heard members that the author's roster lacks, as after its restart, and if each is recent.
+    unlisted: Mapping[str, bool] = {}
 
     def encode_bits(self) -> bytes:
-        length = (max(self).bit_length() + 7) // 8
-        return b"".join(bits.to_bytes(length) for bits in self)
+        length = (max(self.heard, self.recent).bit_length() + 7) // 8
+        fields = self.heard.to_bytes(length), self.recent.to_bytes(length), self.unlisted
+        return msgspec.msgpack.encode(fields)
+
+    def add_unlisted_members(self, indexes: Mapping[str, int]) -> "MemberBits":
+        names = self.unlisted.keys() & indexes.keys()
+        return MemberBits(
+            self.heard | pack_bits(indexes[name] for name in names),
+            self.recent | pack_bits(indexes[name] for name in names if self.unlisted[name]),
+        )
 
 
 def decode_member_bits(data: bytes) -> MemberBits:
-    length = len(data) // 2
-    return MemberBits(int.from_bytes(data[:length]), int.from_bytes(data[length:]))
+    heard, recent, unlisted = msgspec.msgpack.decode(
+        data, type=tuple[bytes, bytes, dict[str, bool]]
+    )
+    return MemberBits(int.from_bytes(heard), int.from_bytes(recent), unlisted)
 
 
 @dataclass
@@ -56,10 +69,14 @@ class _Report:
 
 class Health:
     def __init__(
-        self, broadcast: Callable[[bytes], None], is_quorum: Callable[[int], bool]
+        self,
+        broadcast: Callable[[bytes], None],
+        is_quorum: Callable[[int], bool],
+        get_member_indexes: Callable[[], Mapping[str, int]] = dict,
     ) -> None:
         """`is_quorum` takes a bit set of members, and is false if no job runs."""
         self._broadcast, self._is_quorum = broadcast, is_quorum
+        self._get_member_indexes = get_member_indexes
         self._reports: dict[int, _Report] = {}
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
         self._unreachable_intervals = 0
@@ -86,6 +103,8 @@ class Health:
         bits, previous = decode_member_bits(data), self._reports.get(peer_id, _Report())
         if previous.is_direct and not is_direct:
             return
+        if bits.unlisted:
+            bits = bits.add_unlisted_members(self._get_member_indexes())
         cut_off_bits = previous.cut_off_bits | bits.recent & ~reduce(or_, self._heard_history)
         self._reports[peer_id] = _Report(bits.heard, cut_off_bits & bits.heard, is_direct)
 

@@ -98,11 +98,12 @@ class Worker:
             pack_bits(indexes[name] for name in group if name in indexes)
             for group in (names, recent_names)
         )
+        unlisted = {name: name in recent_names for name in names if name not in indexes}
         pin = self._config.credentials.pin
         generations = filter(None, [pin.generation, *pin.conflicts.values()])
         return WorkerHeartbeat(
             len(names),
-            MemberBits(heard_bits, recent_bits).encode_bits(),
+            MemberBits(heard_bits, recent_bits, unlisted).encode_bits(),
             [generation for generation in generations if generation != self._generation],
         )
 

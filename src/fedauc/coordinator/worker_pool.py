@@ -78,7 +78,9 @@ class _Slot:
     channel: Channel | None = None
     absence_time: float | None = field(default_factory=time.monotonic)  # None while one listens.
     silence: _Silence = field(default_factory=_Silence)
-    heartbeat: WorkerHeartbeat = field(default_factory=lambda: WorkerHeartbeat(0, b""))
+    heartbeat: WorkerHeartbeat = field(
+        default_factory=lambda: WorkerHeartbeat(0, MemberBits(0, 0).encode_bits())
+    )
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
 
     def is_in_crash_loop(self) -> bool:
@@ -130,6 +132,7 @@ class WorkerPool:
     def get_member_bits(self) -> MemberBits | None:
         """Return the connected members, or None if a heartbeat is out of date."""
         heard_bits = recent_bits = 0
+        unlisted: dict[str, bool] = {}
         for slot in self._slots:
             is_silent = slot.silence.interval_count > TOLERATED_SILENT_INTERVALS
             if is_silent or slot.absence_time or slot.is_in_crash_loop():
@@ -137,7 +140,8 @@ class WorkerPool:
             bits = decode_member_bits(slot.heartbeat.member_bits)
             heard_bits |= bits.heard
             recent_bits |= bits.recent
-        return MemberBits(heard_bits, recent_bits)
+            unlisted |= bits.unlisted
+        return MemberBits(heard_bits, recent_bits, unlisted)
 
     async def run(self) -> None:
         await run_concurrently(*map(self._supervise_worker, range(len(self._slots))))
