@@ -496,3 +496,20 @@ def test_mistake_in_the_last_day_of_a_single_file_is_a_finding(tmp_path, factor,
         days = [*days[1:], bank.draw_table(change, row_count=200, fraud_count=9)]
         pq.write_table(pa.concat_tables(days), bank.paths[0])
         assert bank.run_job() == ({f"{kind}:amount": False} if change else {})
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ([0, 1], {}),
+        ([0, -1], {"flag_spelling:flag": True}),
+        ([0, 1, 0, 1, -1], {"flag_spelling:flag": False}),
+    ],
+)
+def test_true_that_is_written_as_minus_one_does_not_train_as_false(tmp_path, values, expected):
+    def add_flag(values):
+        return lambda columns: {"flag": np.resize(values, len(columns["label"]))}
+
+    bank = WindowBank(tmp_path, day_count=2, change=add_flag([0, 1]))
+    bank.fit_spec(add_flag([0, 1]))
+    assert bank.run_day(add_flag(values)) == expected

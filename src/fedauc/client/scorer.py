@@ -14,12 +14,12 @@ import pyarrow as pa
 
 from fedauc.algorithms.column_effects import compute_column_effects
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
-from fedauc.client.flag_check import FlagCheck
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
 from fedauc.data.column_statistics import find_shifts
+from fedauc.data.flag_check import FlagCheck
 from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
 from fedauc.data.read_ahead import Result
 from fedauc.data.released_statistics import complete_statistics

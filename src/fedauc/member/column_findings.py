@@ -1,4 +1,4 @@
-"""A column's difference from the held-out table is a finding, and only another unit is a fault.
+"""A column's drift is a finding. Only another unit, or another spelling of a flag, is a fault.
 
 See journal/decisions/stateless-member-checks.md.
 """
@@ -23,7 +23,8 @@ from fedauc.data.column_statistics import (
     Values,
     compare_profiles,
 )
-from fedauc.data.partition_summary import PartitionSummary, summarize_partitions
+from fedauc.data.flag_check import AMBIGUOUS_FLAG_REASON, list_flag_columns
+from fedauc.data.partition_summary import SUMMARY_ROW_COUNT, PartitionSummary, summarize_partitions
 from fedauc.data.partitions import Partition, RowCounts, sum_row_counts
 from fedauc.data.profiling import MIN_TAIL_DISTINCT_COUNT, measure_unknown_shares
 from fedauc.data.spec import MAX_TEXT_LENGTH, CategoricalFeature, FeatureSpec, normalize_column_name
@@ -36,6 +37,7 @@ from fedauc.protocol.data_report import DataFinding
 UNKNOWN_SHARE_STEP = 1 / 4
 FILE_END_SHARE = 1 / 64  # Less than the smallest day of a month.
 MIN_END_SAMPLE_SIZE, MAX_END_SAMPLE_SIZE = 1 << 10, 1 << 14
+MIN_EXPECTED_ONE_COUNT = 14  # A sample then lacks the 1 of a flag with a probability of 1e-6.
 MAX_GROUP_COUNT = 8  # Of consecutive partitions that are too small to be checked alone.
 
 
@@ -70,6 +72,34 @@ def check_columns(
         # Files that a column divides, as by date, differ from the table in both directions.
         if kind != "distribution" or len({item.shift.direction for item in results}) == 1:
             yield _summarize_results(column, faults or results, bool(faults), partitions)
+
+
+def check_flags(partitions: Sequence[Partition], spec: FeatureSpec) -> Iterator[PartitionFinding]:
+    """-1 trains as 0. That is a fault where it has replaced 1, and else may mean unknown."""
+    if not (spec.statistics and (columns := list_flag_columns(spec))):
+        return
+    samples = {
+        item: item.sample.take_rows(
+            np.r_[
+                item.get_class_rows(0, SUMMARY_ROW_COUNT), item.get_class_rows(1, SUMMARY_ROW_COUNT)
+            ]
+        )
+        for item in partitions
+    }
+    for column in columns:
+        shares = spec.statistics.columns[key := normalize_column_name(column)].shares
+        affected, faulty, one_share = [], [], 1 - sum(shares.values())
+        for partition, sample in samples.items():
+            if -1 in (numbers := sample.read_numbers(column)):
+                affected.append(partition)
+                if 1 not in numbers and one_share * len(numbers) >= MIN_EXPECTED_ONE_COUNT:
+                    faulty.append(partition)
+        if affected:
+            text = f"column {key!r:.200} has -1: {AMBIGUOUS_FLAG_REASON}"
+            message = DataFinding(
+                kind="flag_spelling", column=key[:MAX_TEXT_LENGTH], text=text, is_fault=bool(faulty)
+            )
+            yield PartitionFinding(message, faulty or affected, None if faulty else 1)
 
 
 def _group_entries(

@@ -24,7 +24,7 @@ CONSENT_FILE = "consent.toml"
 MAX_LISTED_COLUMN_COUNT = 5
 # A column that a job ignores for one of these reasons may be a feature tomorrow, so it is pinned.
 WAIVABLE_KINDS = (
-    *("scale", "distribution", "missing_values", "unknown_values", "zero_values"),
+    *("scale", "distribution", "missing_values", "unknown_values", "zero_values", "flag_spelling"),
     *("label_rate", "label_excess", "label_spelling", "unchanged", "volume", "copies"),
 )
 

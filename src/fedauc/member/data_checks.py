@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fedauc.data.partitions import Partition, RowCounts, count_distinct_rows, sum_row_counts
 from fedauc.data.spec import FeatureSpec
-from fedauc.member.column_findings import check_columns
+from fedauc.member.column_findings import check_columns, check_flags
 from fedauc.member.consent import Consent
 from fedauc.member.count_findings import check_copies, check_labels, compare_counts
 from fedauc.member.data_history import DataHistory, JobRecord, PartitionRecord
@@ -55,6 +55,7 @@ def check_partitions(
     findings = [
         *check_labels(partitions, spec, row_ceilings),
         *check_columns(filled, spec, row_limits),
+        *check_flags(partitions, spec),
     ]
     faulty = {
         partition

@@ -11,27 +11,32 @@ from fedauc.data.spec import FeatureSpec, NumericFeature, normalize_column_name
 
 logger = logging.getLogger(__name__)
 
-_REASON = (
+AMBIGUOUS_FLAG_REASON = (
     "the model has learned only 0 and 1 in this column; if -1 means true, export it as 1, and "
     "if it means unknown, as an empty cell"
 )
+
+
+def list_flag_columns(spec: FeatureSpec) -> list[str]:
+    """Return the numeric features in which the held-out table has only 0 and 1."""
+    statistics = spec.statistics.columns if spec.statistics else {}
+    return [
+        feature.column
+        for feature in spec.features
+        if isinstance(feature, NumericFeature)
+        and feature.knots == (0, 1)
+        and any(feature.outputs)
+        and -1 not in feature.levels  # A warm start adds levels, and keeps the knots.
+        and (column := statistics.get(normalize_column_name(feature.column)))
+        and column.distinct_count <= 2
+    ]
 
 
 class FlagCheck:
     """Call `report_ambiguous_cells` after a table's last batch."""
 
     def __init__(self, spec: FeatureSpec) -> None:
-        statistics = spec.statistics.columns if spec.statistics else {}
-        self._columns = [
-            feature.column
-            for feature in spec.features
-            if isinstance(feature, NumericFeature)
-            and feature.knots == (0, 1)
-            and any(feature.outputs)
-            and -1 not in feature.levels  # A warm start adds levels, and keeps the knots.
-            and (column := statistics.get(normalize_column_name(feature.column)))
-            and column.distinct_count <= 2
-        ]
+        self._columns = list_flag_columns(spec)
         self._columns_with_one: set[str] = set()
         self._errors: dict[str, DataError] = {}  # Each names its column's first -1.
 
@@ -42,7 +47,7 @@ class FlagCheck:
                 self._columns_with_one.add(column)
             if column not in self._errors and (is_ambiguous := numbers == -1).any():
                 index = int(is_ambiguous.argmax())
-                self._errors[column] = batch.create_cell_error(_REASON, column, index)
+                self._errors[column] = batch.create_cell_error(AMBIGUOUS_FLAG_REASON, column, index)
 
     def report_ambiguous_cells(self) -> None:
         """Beside 1, -1 is not the table's spelling of true, so it gives only a warning."""
