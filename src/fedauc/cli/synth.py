@@ -13,6 +13,9 @@ class Preset(StrEnum):
     MIXED = "mixed"
     REGIONAL = "regional"
     CARDS = "cards"
+    CARD_WINDOW = "card_window"
+    INSTANT_SCAMS = "instant_scams"
+    BANK_PILOT = "bank_pilot"
 
 
 def write_synthetic_data(
@@ -21,13 +24,28 @@ def write_synthetic_data(
         Preset,
         typer.Option(
             help="`regional` adds categorical columns that identify members. `cards` writes one "
-            "directory per day, with merchants, drift, late labels and changing members."
+            "directory per day, with merchants, drift, late labels and changing members. "
+            "`card_window`, `instant_scams` and `bank_pilot` have weeks of payments, and a test "
+            "table."
         ),
     ] = Preset.MIXED,
-    members: Annotated[int, typer.Option(help="Number of members.")] = 300,
-    rows: Annotated[int, typer.Option(help="Rows over all members; 100 bytes each.")] = 40_000_000,
+    members: Annotated[
+        int | None, typer.Option(help="Number of members. Default: the preset's; 300 for `mixed`.")
+    ] = None,
+    rows: Annotated[
+        int | None,
+        typer.Option(
+            help="Rows over all members; 100 bytes each. Default: the preset's; 40,000,000 for "
+            "`mixed`."
+        ),
+    ] = None,
     seed: Annotated[int, typer.Option(min=0)] = 0,
-    fraud_rate: Annotated[float, typer.Option(help="Share of the rows that are fraud.")] = 0.001,
+    fraud_rate: Annotated[
+        float | None,
+        typer.Option(
+            help="Share of the rows that are fraud. Default: the preset's; 0.001 for `mixed`."
+        ),
+    ] = None,
     days: Annotated[
         int | None, typer.Option(help=f"Days of the `cards` preset. Default: {DEFAULT_DAY_COUNT}.")
     ] = None,
@@ -36,8 +54,18 @@ def write_synthetic_data(
     from dataclasses import replace
 
     from fedauc.data.synthetic.days import HOLDOUT_ROW_COUNTS, write_days
+    from fedauc.data.synthetic.window.writing import (
+        WINDOW_PRESETS,
+        create_default_settings,
+        write_window,
+    )
     from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
 
+    is_window = preset in WINDOW_PRESETS
+    defaults = create_default_settings(preset.value) if is_window else SyntheticSettings()
+    members = defaults.member_count if members is None else members
+    rows = defaults.row_count if rows is None else rows
+    fraud_rate = defaults.fraud_rate if fraud_rate is None else fraud_rate
     settings = SyntheticSettings(
         preset=preset.value, member_count=members, row_count=rows, seed=seed, fraud_rate=fraud_rate
     )
@@ -49,5 +77,6 @@ def write_synthetic_data(
         return
     if days is not None:
         raise typer.BadParameter("requires --preset cards", param_hint="--days")
-    write_consortium(data_directory, settings)
+    write_tables = write_window if is_window else write_consortium
+    write_tables(data_directory, settings)
     print(f"Wrote {rows:,} rows of {members:,} members and the held-out table to {data_directory}")

@@ -27,6 +27,7 @@ from fedauc.data.synthetic.population import IDENTITY_CARDINALITIES, Population,
 
 MANIFEST_NAME = "consortium.json"
 MANIFEST_FORMAT_VERSION = 1
+TEST_TABLE_NAME = "test.parquet"
 MAX_MEMBER_COUNT = 10_000
 MAX_ROW_COUNT = 2_000_000_000
 CHUNK_ROW_COUNT = 1 << 16
@@ -34,10 +35,12 @@ _MARKER_NAME = ".fedauc-synth"
 # `simulate` refuses a directory without a held-out table, so that is deleted first and moved last.
 _OUTPUT_PATTERNS = ("holdout.*", "holdout", "members", MANIFEST_NAME)
 
+PresetName = Literal["mixed", "regional", "cards", "card_window", "instant_scams", "bank_pilot"]
+
 
 @dataclass(frozen=True, kw_only=True)
 class SyntheticSettings:
-    preset: Literal["mixed", "regional", "cards"] = "mixed"
+    preset: PresetName = "mixed"
     member_count: int = 300
     row_count: int = 40_000_000
     seed: int = 0
@@ -91,9 +94,10 @@ def _write_files(data_directory: Path, settings: SyntheticSettings) -> None:
 
 
 @contextmanager
-def stage_directory(data_directory: Path) -> Iterator[Path]:
+def stage_directory(data_directory: Path, *extra_names: str) -> Iterator[Path]:
     """Yield a directory whose files replace the earlier output if the block succeeds."""
-    outputs = OwnedOutputs(data_directory, _MARKER_NAME, _OUTPUT_PATTERNS, "synth", DataError)
+    patterns = *_OUTPUT_PATTERNS, *extra_names
+    outputs = OwnedOutputs(data_directory, _MARKER_NAME, patterns, "synth", DataError)
     staging_directory = data_directory / f"{_MARKER_NAME}.tmp"
     with outputs.lock_directory():
         outputs.check_ownership()
@@ -103,7 +107,7 @@ def stage_directory(data_directory: Path) -> Iterator[Path]:
             yield staging_directory
             outputs.delete_outputs()
             outputs.record_outputs(staging_directory)
-            for name in (MANIFEST_NAME, "members", "holdout.parquet"):
+            for name in (*extra_names, MANIFEST_NAME, "members", "holdout.parquet"):
                 (staging_directory / name).rename(data_directory / name)
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
