@@ -60,7 +60,7 @@ def _sample_class_events(
     population: Population, generator: np.random.Generator, label: int, row_count: int, days: Array
 ) -> Events:
     workload, banks, profiles = population.workload, population.banks, population.profiles
-    bank = generator.choice(banks.bank_count, row_count, p=banks.shares[label])
+    bank: Array = generator.choice(banks.bank_count, row_count, p=banks.shares[label])
     day = generator.choice(days, row_count)
     noise_rate = workload.false_claim_rate if label else workload.unreported_rate
     true_class = label ^ (generator.random(row_count) < noise_rate)
