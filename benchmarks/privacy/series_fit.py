@@ -49,7 +49,8 @@ def observe_scores(model, recorded, row_counts, indexes, reference, generator):
     broadcast, network = decode_broadcast(recorded.broadcast), model.network
     table = broadcast.weights[network.parameter_count :]
     noise = draw_score_errors(network, broadcast, reference, generator)
-    rate = TrainingSettings().positive_batch_rows / broadcast.class_totals[0]
+    fraud_total = broadcast.class_totals[0]
+    rate = TrainingSettings().compute_round_rows(fraud_total)[0] / fraud_total
     variance = noise.var() / np.clip(int(rate), 1, MAX_REPEAT_COUNTS[0])
     expected = gaussian_filter1d(broadcast.tables[0], noise.std() * GRID_POINTS_PER_UNIT + 1e-3)
 

@@ -16,11 +16,11 @@ ROW_COUNT = 600  # More than one block.
 class DenseProblem:
     """A small problem, with G and K built element by element from each row's gradient."""
 
-    def __init__(self, hidden_sizes=None, input_scales=1):
+    def __init__(self, hidden_sizes=None, input_scales=1, lookup_inputs=()):
         settings = ModelSettings(
             unit_count=4, head_size=2, negative_head_size=2, hidden_sizes=hidden_sizes
         )
-        self.model = model = create_model(settings, 3, (0, 1))
+        self.model = model = create_model(settings, 3, (0, 1), lookup_inputs)
         self.hyperparameters = select_hyperparameters(settings)
         generator = np.random.default_rng(0)
         rows = generator.standard_normal((ROW_COUNT, 3), np.float32) * np.float32(input_scales)
@@ -82,6 +82,22 @@ def test_damping_does_not_fall_above_the_nominal_row_count():
         for row_count in (4000, 40_000, 1_200_000)
     )
     assert few > nominal == many
+
+
+def test_step_on_a_value_that_the_curvature_rows_lack_does_not_grow_with_the_row_count():
+    dense = DenseProblem(input_scales=(1, 1, 0), lookup_inputs=[(2, 64)])
+    optimizer = gauss_newton.GaussNewton(
+        dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
+    )
+    state, gradient = optimizer.create_state(dense.weights, True), np.zeros_like(dense.weights)
+    gradient[-1] = 1e-3
+    nominal, many = (
+        optimizer.prepare_step(state, dense.problem._replace(rare_row_count=row_count))(
+            Gradient(gradient, False)
+        ).iterate[-1]
+        for row_count in (40_000, 1_200_000)
+    )
+    assert 0 < many / nominal < 2
 
 
 def test_step_from_a_huge_gradient_stays_in_the_trust_region():

@@ -18,14 +18,6 @@ def test_warm_start_learns_a_rare_new_pattern_as_well_as_a_cold_start():
     assert compute_pattern_recall(warm) > 0.9 * compute_pattern_recall(cold)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the anchor keeps only a part of it")
-def test_warm_start_keeps_the_recall_of_an_absent_members_pattern():
-    consortium, other_members = create_consortia(150)
-    parent = train_weights(consortium)
-    warm = train_weights(other_members, parent)
-    assert compute_pattern_recall(warm) > 0.9 * compute_pattern_recall(parent)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job has the whole tolerance")
 def test_selection_limits_the_total_loss_of_ten_warm_starts():
     """Each job's step loses 0.001 validation AUC, as in the month data's chain."""
@@ -35,7 +27,7 @@ def test_selection_limits_the_total_loss_of_ten_warm_starts():
         validator = Validator(ScoreLookup(), rows, weights, ValidatorState())
         aucs.append(validator.get_auc())
         stepped = weights - np.float32(10) * (np.arange(len(weights)) == job_index)
-        validator.validate_step(1, stepped, has_slow_members=False)
+        validator.validate_step(1, stepped, prefers_newest=False)
         weights = np.frombuffer(validator.get_selected_weights(), np.float32)
     assert aucs[-1] > aucs[0] - 0.002
 
@@ -51,6 +43,6 @@ def test_slow_decline_with_few_validation_rows_selects_the_parent():
     for version in range(1, 5):
         weights = weights.copy()
         weights[5 * version : 5 * version + 5] += [-20, -20, -20, 20, 20]
-        validator.validate_step(version, weights, has_slow_members=False)
+        validator.validate_step(version, weights, prefers_newest=False)
     selected = np.frombuffer(validator.get_selected_weights(), np.float32)
     assert Validator(ScoreLookup(), rows, selected, ValidatorState()).get_auc() > parent_auc - 0.002

@@ -7,7 +7,7 @@ from fedauc.training.holdout import LabelledRows
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import Consortium, run_rounds
 
-MAX_CLIPPING_LOSS = 0.04  # Of the AUC, averaged over `SEEDS`.
+MAX_CLIPPING_LOSS = 0.02  # Of the AUC, averaged over `SEEDS`.
 SEEDS = range(2)
 MEMBER_COUNT, MEMBER_ROW_COUNTS = 6, (3000, 5000)
 HOLDOUT_ROW_COUNTS = 2000, 10_000
@@ -45,9 +45,9 @@ def create_consortium(generator):
 
 
 def measure_auc(consortium, sum_noise):
-    settings = TrainingSettings(sum_noise=sum_noise)
-    *_, last = run_rounds(consortium, settings, evaluation_interval=1000)
-    return last.metrics.auc
+    """Return the AUC before the final selection, which discards the pattern with any noise."""
+    *_, trained, _ = run_rounds(consortium, TrainingSettings(sum_noise=sum_noise))
+    return trained.metrics.auc
 
 
 def test_clipping_costs_little_auc_with_a_coarse_pattern_that_the_reference_lacks():

@@ -14,6 +14,7 @@ from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.interface import TrainingError, TrainingPlan
 from fedauc.training.settings import TrainingSettings
+from tests.training.support import Job, create_consortium
 
 
 def create_plan(input_width, row_ceilings=()):
@@ -47,6 +48,25 @@ def test_held_out_table_with_one_class_is_refused():
         engine.compute_metrics([shard])
 
 
+@pytest.mark.parametrize(
+    ("fraud_row_count", "fields", "expected_rows"),
+    [
+        (50_000, {}, (40_000, 64_000)),
+        (200_000, {}, (80_000, 128_000)),
+        (1_200_000, {}, (120_000, 192_000)),
+        (1_200_000, {"positive_batch_rows": 50_000}, (50_000, 192_000)),
+    ],
+)
+def test_default_batches_grow_with_the_fraud_row_count(fraud_row_count, fields, expected_rows):
+    """Each of 16 members enrolls its exact row counts."""
+    consortium, row_counts = create_consortium([(13_000, 13_000)]), (fraud_row_count // 16, 10**6)
+    consortium.members = [consortium.members[0]._replace(row_counts=row_counts)] * 16
+    job = Job(consortium, TrainingSettings(**fields))
+    update = job.members[0].compute_update(job.snapshots[0].broadcast, 0)
+    assert 16 * np.array(update.batch_sizes) == pytest.approx(expected_rows, abs=16)
+    assert job.engine.create_member_plan(job.plan, 0).row_limits == expected_rows
+
+
 def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():
     ceilings = [(100, 10**7)] * 99 + [(0, 100), None]
     engine, plan = TrainingEngine(), create_plan(500, ceilings)
@@ -54,7 +74,7 @@ def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():
     assert all(positive >= 100 for positive, _ in large)
     assert sum(negative for _, negative in large) * 500 * 4 == pytest.approx(MAX_SAMPLE_BYTES, 1e-3)
     assert small == (MIN_ROW_LIMIT, MIN_ROW_LIMIT)
-    assert unenrolled == (65_536, 65_536)
+    assert unenrolled == (262_144, 262_144)
 
 
 @pytest.mark.parametrize(

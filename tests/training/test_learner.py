@@ -1,6 +1,7 @@
 """Whole jobs in which one member holds a fraud pattern that the held-out table lacks."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -100,13 +101,16 @@ def test_warm_start_learns_a_new_pattern(consortium, other_members, parent_weigh
     assert compute_learned_share(weights, parent_weights) > 0.85
 
 
-def test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start(consortium, parent_weights):
-    margins = []
-    for result in run_rounds(consortium, SETTINGS, initial_weights=parent_weights):
+@pytest.mark.parametrize("seed", range(5))
+def test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start(consortium, seed):
+    settings, margins = msgspec.structs.replace(SETTINGS, seed=seed), []
+    *_, parent = run_rounds(consortium, settings)
+    for result in run_rounds(consortium, settings, initial_weights=parent.snapshot.weights):
         iterate = decode_broadcast(result.snapshot.broadcast).weights
         positive, negative = compute_pattern_scores(iterate.tobytes())
         margins.append(np.median(positive) - np.quantile(negative, 0.99))
-    assert abs(np.diff(margins)).max() < 0.3
+    pairs = pairwise(np.diff(margins))
+    assert all(min(abs(first), abs(second)) < 0.3 for first, second in pairs if first * second < 0)
 
 
 def test_warm_starts_on_unchanged_rows_keep_the_auc_and_the_weight_norm():

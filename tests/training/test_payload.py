@@ -39,7 +39,7 @@ def test_update_survives_encoding(update):
         {"gradients": UPDATE.gradients * 1e30},
         {"gradients": UPDATE.gradients[:, :2]},
         {"row_counts": (8, 70)},
-        {"row_counts": (9, 10**6), "batch_sizes": (9, 5000)},
+        {"row_counts": (9, 10**6), "batch_sizes": (9, 16_385)},
         {"batch_sizes": (3, 32)},
         {"score_codes": (NO_CODES, CODES)},
         {"score_codes": (CODES[::-1], CODES)},

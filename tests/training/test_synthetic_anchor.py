@@ -29,7 +29,7 @@ def test_warm_start_keeps_most_of_an_absent_holders_recall(parent):
     consortium, parent_weights = parent
     outages = {HOLDER_INDEX: range(SETTINGS.get_round_limit())}
     weights = train_weights(consortium, parent_weights, outages=outages)
-    assert compute_pattern_recall(weights) > 0.82 * compute_pattern_recall(parent_weights)
+    assert compute_pattern_recall(weights) > 0.9 * compute_pattern_recall(parent_weights)
 
 
 def test_new_leader_has_the_same_synthetic_rows(parent):

@@ -30,14 +30,7 @@ def test_rejected_step_on_reversed_labels_keeps_its_parents_weights(seed):
     assert all(snapshots[key].weights == snapshots[key - 1].weights for key in rejected)
 
 
-UNDETECTED_DECLINE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the validation AUC rises during a slow decline"
-)
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[UNDETECTED_DECLINE] * (seed == 4)) for seed in range(12)]
-)
+@pytest.mark.parametrize("seed", range(12))
 def test_warm_start_on_reversed_labels_ends_with_its_best_weights(seed):
     settings = msgspec.structs.replace(SETTINGS, seed=seed)
     *_, parent = run_rounds(CONSORTIUM, settings)

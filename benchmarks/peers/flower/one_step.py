@@ -71,10 +71,11 @@ class OneStep:
             self._engine.create_member_plan(self._plan, member_index),
             self._rates[member_index],
         )
+        positive_rows, negative_rows = plan.settings.compute_round_rows(0)
         settings = msgspec.structs.replace(
             plan.settings,
-            positive_batch_rows=math.ceil(plan.settings.positive_batch_rows / rate),
-            negative_batch_rows=math.ceil(plan.settings.negative_batch_rows / rate),
+            positive_batch_rows=math.ceil(positive_rows / rate),
+            negative_batch_rows=math.ceil(negative_rows / rate),
         )
         plan = msgspec.structs.replace(plan, settings=settings)
         return MemberTask(plan.row_limits, partial(_EncodingTrainer, plan))

@@ -41,7 +41,7 @@ def _list_unmeasured_conditions(job: JobDescription) -> Iterator[str]:
     elif names := [name for name, is_enabled in settings["screening"].items() if not is_enabled]:
         yield f"[screening] disables {', '.join(names)}"
     for name in "positive_batch_rows", "negative_batch_rows":
-        if settings[name] < MIN_BATCH_ROW_COUNT:
+        if 0 < settings[name] < MIN_BATCH_ROW_COUNT:
             yield f"{name} is below {MIN_BATCH_ROW_COUNT:,}"
     if settings["sum_noise"] > defaults.sum_noise:
         yield f"sum_noise is above {defaults.sum_noise:g}"

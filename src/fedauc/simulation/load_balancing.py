@@ -14,8 +14,7 @@ def estimate_batch_rows(roster: list[Enrollment]) -> dict[str, float]:
     """Return the rows that each member with ceilings uses per round, with default settings."""
     ceilings = {member.name: member.row_ceilings for member in roster if member.row_ceilings}
     counts = np.array(list(ceilings.values()), np.float64).reshape(-1, 2)
-    settings = TrainingSettings()
-    round_rows = settings.positive_batch_rows, settings.negative_batch_rows
+    round_rows = TrainingSettings().compute_round_rows(counts[:, 0].sum())
     return dict(zip(ceilings, counts / counts.sum(axis=0).clip(1) @ round_rows, strict=True))
 
 

@@ -10,7 +10,7 @@ from fedauc.algorithms.scores import MAX_SCORE_CODE
 from fedauc.errors import FedaucError
 from fedauc.masking.codec import UpdateCodec
 
-MAX_BATCH_ROWS = 4096  # Per member and class.
+MAX_BATCH_ROWS = 16_384  # Per member and class.
 MAX_GRADIENT_VALUE = 65536.0
 HEADER = struct.Struct("<I2I2H2H")  # Format version, row counts, batch sizes, score counts.
 

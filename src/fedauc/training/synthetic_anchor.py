@@ -19,8 +19,8 @@ from fedauc.training.reference import CoordinatorRows
 MIN_ABSENT_SHARE = 0.01  # Of all members' fraud rows.
 CANDIDATE_BLOCK_SIZE, MAX_BLOCK_COUNT, MAX_ROW_COUNT = 1024, 40, 2048
 REDRAWN_INPUT_COUNT, MAX_REDRAWN_SHARE = 8, 0.4  # Means per row.
-SCORE_QUANTILE = 0.98  # Of the probe rows. Only a candidate with a higher score is kept.
-WEIGHT = 0.3  # The rows' total curvature, over that of the loss.
+SCORE_QUANTILE = 0.9  # Of the probe rows. Only a candidate with a higher score is kept.
+WEIGHT = 2.0  # The rows' total curvature, over that of the loss.
 MAX_SLOPE = 1.0  # The step ignores that curvature, so a large slope would make it oscillate.
 # `score` is relative to the probe rows' mean.
 _TARGET_DTYPE = np.dtype([("candidate_index", "<u2"), ("score", "<f2")])
