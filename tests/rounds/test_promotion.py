@@ -314,3 +314,18 @@ def test_sampling_error_of_one_round_does_not_prevent_a_promotion(monkeypatch):
     run_job(system, warm_start_version=4, rounds=3)
     aucs = (0.83,) * 4 + (0.822, 0.822, 0.819)
     assert review_with_member_aucs(system, monkeypatch, aucs, auc=0.7).is_promoted
+
+
+@pytest.mark.parametrize(
+    ("kind", "fraud_count", "is_promoted"),
+    [("label_rate", 140, False), ("label_rate", 190, True), ("volume", 140, True)],
+)
+def test_large_holder_that_reports_lost_labels_must_keep_its_share(
+    system, kind, fraud_count, is_promoted
+):
+    set_row_counts(system.members[0], (fraud_count, 200))
+    start_job(system)
+    report_data(system.members[0], findings=[DataFinding(kind=kind, text="fewer rows")])
+    promotion = finish_with_promotion(system)
+    assert promotion.is_promoted == is_promoted
+    assert promotion.absent_members == ([] if is_promoted else ["bank_0"])

@@ -5,7 +5,7 @@
 2. Not worse: neither the AUC nor the recall is lower on those rows.
 3. Control: the promoted model's AUC and alert rates on those rows match its record.
 4. Members agree: their rows and their findings do not contradict the held-out table.
-5. Holders present: no large holder of fraud rows is newly absent.
+5. Holders present: no large holder of fraud rows is newly absent, or has lost many labels.
 
 The promoted model may have another feature spec, and only the operator has the raw held-out table.
 So the client scores the report rows with that model, and submits the scores and the findings of
@@ -33,6 +33,7 @@ from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
+    LARGE_HOLDER_SHARE,
     FindingKey,
     compute_fraud_shares,
     estimate_member_auc,
@@ -62,6 +63,7 @@ MIN_SEPARATION_SHARE = 0.6  # Of the held-out classes' separation, on the member
 # Absent members of similar size together delay a promotion by at most this many held-out tables.
 MAX_ABSENT_TABLE_COUNT = 3
 MAX_ABSENT_ROUND_COUNT = 8  # A holder without an update in this many last rounds is absent.
+MAX_LOST_LABEL_SHARE = 0.1  # Of a holder's share, which also varies from day to day.
 # A job's first rounds can have more input noise and dropout, which lower the members' AUC.
 NOISY_ROUND_COUNT = 2
 MAX_LISTED_OBJECTIONS = 3
@@ -224,7 +226,7 @@ def review_promotion(
     accepted_keys = earlier.column_faults if earlier else []
     accepted_columns = _list_accepted_columns(promotion, state, archive)
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
-    absent_shares = _find_absent_holders(record, job, state, archive)
+    absent_shares = _find_absent_holders(record, job, reports, state, archive)
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
         # Rules 1 and 3.
@@ -426,9 +428,13 @@ def _describe_lost_share(name: str, earlier_share: float, share: float) -> str:
 
 
 def _find_absent_holders(
-    record: VersionCommitted, job: JobStarted, state: ReplicatedState, archive: Archive
+    record: VersionCommitted,
+    job: JobStarted,
+    reports: Mapping[str, DataReport],
+    state: ReplicatedState,
+    archive: Archive,
 ) -> dict[str, tuple[float, float]]:
-    """Return the earlier and current share of each large holder that has lost most of it."""
+    """Return the earlier and current share of each large holder that has lost too much of it."""
     if not state.promoted_version:
         return {}
     promoted_job, members = archive.find_job(state.promoted_version), state.list_active_members()
@@ -436,6 +442,15 @@ def _find_absent_holders(
     start_version = max(job.plan.start_version, record.version - 2 * MAX_ABSENT_ROUND_COUNT)
     shares = compute_fraud_shares(updates, job.row_ceilings, start_version, record.version)
     holders = promoted_job.large_holders
+
+    def compute_min_share(name: str) -> float:
+        """A member that reports lost labels must not lose the share of a whole large holder."""
+        findings = reports[name].findings if name in reports else []
+        min_share = DEPLETED_SHARE * holders[name]
+        if not any(finding.kind == "label_rate" for finding in findings):
+            return min_share
+        max_loss = max(LARGE_HOLDER_SHARE, MAX_LOST_LABEL_SHARE * holders[name])
+        return max(min_share, holders[name] - max_loss)
 
     def has_waited_for(share: float) -> bool:
         """Much smaller members' absences do not use up the wait for a holder of `share`."""
@@ -453,6 +468,6 @@ def _find_absent_holders(
         name: (share, shares[members[name]])
         for name, share in holders.items()
         if name in members
-        and shares[members[name]] < DEPLETED_SHARE * share
+        and shares[members[name]] < compute_min_share(name)
         and not has_waited_for(share)
     }
