@@ -7,6 +7,7 @@ from fedauc.client.evaluation import Comparison, Evaluation, compare_models, eva
 from fedauc.client.job_check import JobCheck
 from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.prediction import Predictor, predict_table
+from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
 from fedauc.member.consent import extend_consent
 from fedauc.protocol.job import JobSpec
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 __all__ = [
     "Cluster",
     "Comparison",
+    "CsvSettings",
     "Evaluation",
     "FedaucError",
     "Job",

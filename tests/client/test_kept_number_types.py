@@ -5,6 +5,7 @@ from itertools import product
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from fedauc.api import FedaucError, Predictor
 from tests.client.test_cell_readings import fit_model
@@ -53,10 +54,12 @@ def test_every_pair_of_number_types_is_exact_and_has_no_exponent(tmp_path):
         pa.array(["123456789001"]),
         pa.array([2.0**62, 0, 2.0**-22, None]),
         pa.array([123456792.0], pa.float32()),
-        pa.array([-(2**63)]),
+        pa.array([-(2**63), 2**60 + 1]),
+        pa.array([2**64 - 1], pa.uint64()),
+        pa.array([None], pa.float64()),
         pa.array([2**32 - 1], pa.uint32()),
     ]
-    for index, pair in enumerate(product(columns[:3], columns)):
+    for index, pair in enumerate(product(columns, columns)):
         (directory := tmp_path / str(index)).mkdir()
         ids = copy_ids(directory, *pair)
         assert getattr(ids.type, "precision", 0) <= 38
@@ -69,3 +72,17 @@ def test_nested_decimals_of_two_precisions_are_kept(tmp_path):
     keys = [[{"number": Decimal(7)}]]
     types = (pa.list_(pa.struct({"number": pa.decimal128(n, 0)})) for n in (9, 18))
     assert copy_ids(tmp_path, *(pa.array(keys, type_) for type_ in types)).to_pylist() == keys * 2
+
+
+def test_kept_float_has_no_exponent_in_csv(tmp_path):
+    pq.write_table(pa.table({"id": [12345678901.0], "x": [1]}), path := tmp_path / "rows.parquet")
+    predictor = Predictor(fit_model(tmp_path, "x", [1, 2, 3]))
+    predictor.write_scores(path, tmp_path / "scores.csv", ["id"])
+    assert "12345678901" in (tmp_path / "scores.csv").read_text()
+
+
+@pytest.mark.parametrize("prefix", ["", "large_"])
+def test_kept_text_must_be_utf8(tmp_path, prefix):
+    ids = pa.array([b"\xff"], f"{prefix}binary").view(f"{prefix}string")
+    with pytest.raises(FedaucError, match="column 'id': the text is not UTF-8"):
+        copy_ids(tmp_path, ids)

@@ -185,15 +185,15 @@ def test_kept_columns_identify_the_scored_rows(tmp_path, model, monkeypatch, suf
 
 
 @pytest.mark.parametrize(("row_index", "is_offset"), [(1, True), (5, True), (301, False)])
-def test_empty_rows_that_offset_the_scores_are_reported(
-    tmp_path, model, caplog, row_index, is_offset
-):
+def test_empty_rows_before_the_last_row_get_no_score(tmp_path, model, row_index, is_offset):
     path = tmp_path / "rows.csv"
     pyarrow.csv.write_csv(TABLE, path)
     lines = path.read_text().splitlines()
     path.write_text("\n".join(["Title", *lines[:row_index], ",,,,,,", "", *lines[row_index:]]))
-    np.testing.assert_allclose(predict_table(model, path), predict_table(model, TABLE), atol=1e-5)
-    assert ["2 empty rows" in message for message in caplog.messages] == [True] * is_offset
+    expected = np.insert(predict_table(model, TABLE), [row_index - 1] * 2, np.nan)
+    np.testing.assert_allclose(
+        predict_table(model, path), expected[: 300 + 2 * is_offset], atol=1e-5
+    )
 
 
 def test_column_of_unknown_categories_is_reported(model, caplog):

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedauc.data.errors import DataError
 from fedauc.data.spec import MAX_INPUT_WIDTH, NumericFeature
 from tests.data.support import fit_holdout, get_feature
 
@@ -85,3 +86,30 @@ def test_indicators_of_a_wide_table_are_limited(tmp_path, column_count):
     spec = fit_holdout(tmp_path, table | {"label": INDEXES[:200] % 2}).spec
     assert len(spec.features) == column_count
     assert spec.input_width <= MAX_INPUT_WIDTH
+
+
+def test_numbers_with_a_null_marker_or_a_unit_are_categories_only_if_declared(tmp_path):
+    markers = ["missing", "n.a.", "--", ".", "(null)", "<NA>", "#DIV/0!", "k. A.", "X"]
+    units = ["${}", "{} €", "{}%", "₹{}", "R$ {}", "EUR {}", "{} kg", "{} km/h", "{}°C", "{} days"]
+    for seed in range(100):
+        generator = np.random.default_rng(seed)
+        numbers = INDEXES[:400] % generator.choice([3, 10, 60, 400])
+        template = generator.choice(units) if seed % 3 else "{}"
+        cells = list(map(template.format, numbers / 4 if seed % 2 else numbers))
+        if seed % 3 < 2:
+            count = generator.choice([1, 40, 360])
+            cells[:count] = [str(generator.choice(markers))] * count
+        table = {"x": cells, "y": INDEXES[:400] % 5, "label": INDEXES[:400] % 2}
+        with pytest.raises(DataError, match=r"column 'x'.*features\.categorical"):
+            print(seed, fit_holdout(tmp_path, table).spec)
+        if seed < 6:
+            fit_holdout(tmp_path, table, categorical=("x",))
+
+
+@pytest.mark.parametrize(
+    "text", ["yes,no,unknown", "3G,4G,5G", "36 months,60 months", "1,2,3,4+", "250,401,V57"]
+)
+def test_categories_with_digits_need_no_declaration(tmp_path, text):
+    values = text.split(",")
+    spec = fit_columns(tmp_path, x=np.array(values)[INDEXES % len(values)]).spec
+    assert len(spec.features[0].categories) == len(values)

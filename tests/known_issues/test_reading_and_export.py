@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pytest
 
-from fedauc.api import export_onnx, predict_table
+from fedauc.api import export_onnx
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
 from tests.client.support import run_onnx_outputs
@@ -34,17 +34,6 @@ def test_unseen_integers_keep_their_order_among_few_parquet_texts(tmp_path, valu
     assert model.feature_spec.features[0].quantity
     cells = ["3", "7", "14", "25"]
     assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
-
-
-@expect_failure("predict scores a total row, and skips an empty row")
-@pytest.mark.parametrize(
-    ("text", "expected_count"),
-    [("id,amount\na,1.5\nb,2.5\nTotal,4\n", 2), ("id,amount\na,1.5\n,\nb,2.5\n", 3)],
-)
-def test_scores_correspond_to_the_lines_above_a_total(tmp_path, text, expected_count):
-    model = fit_model(tmp_path, "amount", [1.5, 2.5, 3.5])
-    (tmp_path / "rows.csv").write_text(text)
-    assert len(predict_table(model, tmp_path / "rows.csv")) == expected_count
 
 
 @expect_failure("-1 is also a code for unknown, and a graph cannot refuse a cell")

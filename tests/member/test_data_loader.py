@@ -12,9 +12,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedauc.api import extend_consent
-from fedauc.data.loading import read_holdout
+from fedauc.data.loading import check_member_rows, read_holdout
 from fedauc.data.spec import FeatureSettings
-from fedauc.deployment.config import MemberConfig, ReplicaAddress, save_config
+from fedauc.deployment.config import MemberConfig, ReplicaAddress, load_member_config, save_config
 from fedauc.member.consent import CONSENT_FILE, ConsentError
 from fedauc.member.data_history import HISTORY_FILE
 from fedauc.member.data_loader import DataLoader
@@ -250,3 +250,15 @@ def test_skipped_files_are_named_only_at_the_member(bank):
     assert bank.checked.findings[0].detail.endswith(": day0.csv, day2.xlsx")
     assert bank.report.findings[0].text.endswith(": 2")
     assert b"day" not in msgspec.json.encode(bank.report)
+
+
+def test_member_file_declares_the_csv_dialect(tmp_path):
+    bank = Bank(tmp_path)
+    pyarrow.csv.write_csv(bank.draw_table(), path := tmp_path / "d" / "rows.csv")
+    spec = read_holdout(path, "label", FeatureSettings()).spec
+    path.write_text(path.read_text() + "(2000 rows affected)\n")
+    with (tmp_path / "member.toml").open("a") as file:
+        file.write("[csv]\nfooter_row_count = 1\n")
+    config = load_member_config(tmp_path)
+    assert DataLoader(config).load_rows(1, "label", spec, (99, 99), 0).row_counts == (40, 1960)
+    assert check_member_rows(path, "label", spec, csv=config.csv) == (40, 1960)

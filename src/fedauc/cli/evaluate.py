@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedauc.cli.csv_option import CsvOptions, parse_csv_options
 from fedauc.cli.model_options import AllowedModules
 from fedauc.cli.options import JsonOutput, open_cluster, print_json, print_table
 from fedauc.errors import FedaucError
@@ -37,6 +38,7 @@ def show_evaluation(
     label: LabelColumn = None,
     operator: OptionalOperator = None,
     allow_module: AllowedModules = None,
+    csv: CsvOptions = None,
     all_rows: AllRows = False,
     json_output: JsonOutput = False,
 ) -> None:
@@ -45,7 +47,12 @@ def show_evaluation(
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
-        _resolve_model(model, operator), table, allow_module or (), label=label, all_rows=all_rows
+        _resolve_model(model, operator),
+        table,
+        allow_module or (),
+        label=label,
+        all_rows=all_rows,
+        csv=parse_csv_options(csv),
     )
     if json_output:
         print_json(evaluation)
@@ -80,6 +87,7 @@ def show_comparison(
     label: LabelColumn = None,
     operator: OptionalOperator = None,
     allow_module: AllowedModules = None,
+    csv: CsvOptions = None,
     all_rows: AllRows = False,
     json_output: JsonOutput = False,
 ) -> None:
@@ -88,7 +96,14 @@ def show_comparison(
 
     logging.basicConfig(format="warning: %(message)s")
     models = _resolve_model(first, operator), _resolve_model(second, operator)
-    comparison = compare_models(*models, table, allow_module or (), label=label, all_rows=all_rows)
+    comparison = compare_models(
+        *models,
+        table,
+        allow_module or (),
+        label=label,
+        all_rows=all_rows,
+        csv=parse_csv_options(csv),
+    )
     if json_output:
         print_json(comparison)
         return

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.csv_option import CsvOptions, parse_csv_options
 from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
 
 
@@ -26,6 +27,7 @@ def predict_scores(
         typer.Option(min=0, metavar="N", help="Add the N columns that raise each score the most."),
     ] = 0,
     allow_module: AllowedModules = None,
+    csv: CsvOptions = None,
 ) -> None:
     """Write the column `score` for the rows of TABLE, in input order."""
     import logging
@@ -41,6 +43,7 @@ def predict_scores(
         fraud_rate=fraud_rate,
         reason_count=explain,
         may_fork=True,
+        csv=parse_csv_options(csv),
     )
     with _interrupt_once():
         row_count = predictor.write_scores(table, output, keep_column or ())

@@ -24,6 +24,7 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
 from fedauc.data.row_hashes import Hashes, Mask, hash_rows
@@ -76,10 +77,11 @@ def evaluate_model(
     *,
     label: str | None = None,
     all_rows: bool = False,
+    csv: CsvSettings = UNDECLARED,
 ) -> Evaluation:
     """`label` defaults to the model's label column. `all_rows` returns only that result."""
     rows = _score_rows(
-        model, table, allowed_modules, label or model.label, model.feature_spec.labels
+        model, table, csv, allowed_modules, label or model.label, model.feature_spec.labels
     )
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
     complete = _evaluate_rows(rows, np.ones_like(rows.labels), rows.group_ids)
@@ -96,6 +98,7 @@ def compare_models(
     *,
     label: str | None = None,
     all_rows: bool = False,
+    csv: CsvSettings = UNDECLARED,
 ) -> Comparison:
     """Label values are read as the job of the newer model read them."""
     if not label and normalize_column_name(first.label) != normalize_column_name(second.label):
@@ -105,7 +108,7 @@ def compare_models(
         )
     label_values = max(second, first, key=lambda model: model.version).feature_spec.labels
     first_rows, second_rows = (
-        _score_rows(model, table, allowed_modules, label or first.label, label_values)
+        _score_rows(model, table, csv, allowed_modules, label or first.label, label_values)
         for model in (first, second)
     )
     labels = first_rows.labels
@@ -153,6 +156,7 @@ class _ScoredRows(NamedTuple):
 def _score_rows(
     model: TrainedModel,
     table: str | Path | pa.Table,
+    csv: CsvSettings,
     allowed_modules: Collection[str],
     label: str,
     label_values: LabelValues,
@@ -160,7 +164,7 @@ def _score_rows(
     spec = model.feature_spec
     hashes = {rule: [np.empty(0, np.uint64)] for rule in (spec.split.rules if spec.split else ())}
     columns = [name for rule in hashes for name in rule.list_columns()]
-    source = PredictionInput(table, spec, [label], columns, optional_columns=columns)
+    source = PredictionInput(table, spec, [label], columns, optional_columns=columns, csv=csv)
     scorer, label_reader = Scorer(model, allowed_modules), LabelReader(label, label_values)
     scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
     for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):

@@ -13,7 +13,11 @@ _MAX_PRECISION = 38  # Polars refuses a wider decimal, and DuckDB rounds it.
 
 def find_common_type(types: Collection[pa.DataType]) -> pa.DataType:
     """Return a type that holds the values of all `types` exactly, or else `pa.string()`."""
-    if any(map(pa.types.is_decimal, types)):
+    value_types = {t.value_type if pa.types.is_dictionary(t) else t for t in types}
+    if value_types & {pa.int64(), pa.uint64()} and any(map(pa.types.is_floating, value_types)):
+        return pa.string()  # A float64 has 53 significant bits.
+    exceeds_int64 = pa.uint64() in value_types and any(map(pa.types.is_signed_integer, value_types))
+    if exceeds_int64 or any(map(pa.types.is_decimal, types)):
         types = list(map(_convert_integer_type, types))
     try:
         schemas = [pa.schema({"column": _VIEW_TYPES.get(type_, type_)}) for type_ in types]

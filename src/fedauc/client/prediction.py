@@ -13,9 +13,11 @@ import pyarrow.parquet as pq
 from fedauc.algorithms.model import FloatArray
 from fedauc.arguments import list_names
 from fedauc.client.explanation import Explainer
+from fedauc.client.kept_types import cast_values
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.sources import list_source_files
 from fedauc.errors import report_file_errors
@@ -25,12 +27,20 @@ _FORMULA_START = r"^(\s*[-+=@])"
 
 
 def predict_table(
-    model: TrainedModel, table: str | Path | pa.Table, allowed_modules: Collection[str] = ()
+    model: TrainedModel,
+    table: str | Path | pa.Table,
+    allowed_modules: Collection[str] = (),
+    *,
+    csv: CsvSettings = UNDECLARED,
 ) -> FloatArray:
-    """Return one score per row. Columns that are not features are ignored."""
+    """Return one score per row, and NaN for an empty CSV row. Only features are read."""
     scorer = Scorer(model, allowed_modules)
-    parts = scorer.map_batches(PredictionInput(table, scorer.spec), scorer.compute_scores)
-    return np.concatenate([np.empty(0, np.float32), *(scores for _, scores in parts)])
+    source = PredictionInput(table, scorer.spec, csv=csv)
+    parts = (
+        np.asarray(pa.array(scores).take(source.list_output_indexes(batch)))
+        for batch, scores in scorer.map_batches(source, scorer.compute_scores)
+    )
+    return np.concatenate([np.empty(0, np.float32), *parts])
 
 
 class Predictor:
@@ -52,10 +62,11 @@ class Predictor:
         fraud_rate: float | None = None,
         reason_count: int = 0,
         may_fork: bool = False,
+        csv: CsvSettings = UNDECLARED,
     ) -> None:
         if reason_count < 0:
             raise DataError(f"reason_count={reason_count} must not be negative")
-        self._model = model
+        self._model, self._csv = model, csv
         self._scorer = Scorer(model, allowed_modules, may_fork)
         self._fraud_rate = fraud_rate
         self._threshold = (
@@ -81,7 +92,7 @@ class Predictor:
             raise DataError("the output would replace the input table", output)
         parts = self._score_batches(table, kept_columns)
         if suffix == ".csv":
-            parts = (_format_csv_cells(part, output) for part in parts)
+            parts = (_format_csv_cells(part, output, list_names(kept_columns)) for part in parts)
         first_part, row_count = next(parts), 0
         with (
             report_file_errors(output),
@@ -101,10 +112,15 @@ class Predictor:
         kept_columns = list_names(kept_columns)
         for name in self._empty_columns.keys() & kept_columns:
             raise DataError(f"the kept column {name!r} has the name of an output column")
-        source, is_empty = PredictionInput(table, self._scorer.spec, kept_columns), True
+        source, is_empty = (
+            PredictionInput(table, self._scorer.spec, kept_columns, csv=self._csv),
+            True,
+        )
         for batch, columns in self._scorer.map_batches(source, self._compute_columns):
             is_empty = False
-            yield pa.table(source.get_kept_columns(batch) | columns)
+            part = pa.table(source.get_kept_columns(batch) | columns)
+            indexes = source.list_output_indexes(batch)
+            yield part.take(indexes) if indexes.null_count else part
         if is_empty:
             no_text = pa.array([], pa.string())
             yield pa.table(dict.fromkeys(kept_columns, no_text) | self._empty_columns)
@@ -123,12 +139,14 @@ class Predictor:
         return columns
 
 
-def _format_csv_cells(part: pa.Table, output: Path) -> pa.Table:
+def _format_csv_cells(part: pa.Table, output: Path, kept_columns: Sequence[str]) -> pa.Table:
     """Convert each text column to strings that a spreadsheet does not run as formulas."""
     for index, field in enumerate(part.schema):
         data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         if data_type == pa.uuid():
             text = pa.array([uuid and str(uuid) for uuid in part[index].to_pylist()], pa.string())
+        elif pa.types.is_floating(data_type) and field.name in kept_columns:
+            text = cast_values(part[index].cast(data_type).combine_chunks(), pa.string())
         elif pa.types.is_primitive(data_type):
             continue
         else:
@@ -151,6 +169,8 @@ def _open_writer(
     if output.suffix.lower() == ".parquet":
         return pq.ParquetWriter(file, schema, use_dictionary=False)
     options = pyarrow.csv.WriteOptions(quoting_header="none" if len(schema) == 1 else "needed")
+    if len(schema) == 1:
+        options.null_string = "NaN"  # Most readers would skip an empty line.
     try:
         return pyarrow.csv.CSVWriter(file, schema, write_options=options)
     except pa.ArrowException as error:

@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 
 from fedauc.algorithms.model import FloatArray
@@ -48,6 +49,7 @@ class PredictionInput:
             names = dataset.list_columns()
             if dataset.skipped_paths:
                 logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
+        self._last_output_rows = {table.path: table.header_row for table in self._tables}
         keys = set(map(normalize_column_name, names))
         present = [name for name in other_columns if normalize_column_name(name) in keys]
         selection = select_features(spec, present, kept_columns, converts_all_rows=True)
@@ -56,25 +58,25 @@ class PredictionInput:
         self.column_names, self._feature_columns = self._selection.columns, set(spec.column_names)
 
     def read_batches(self) -> Iterator[Batch]:
-        """Log a warning if the batches do not correspond to the files' rows one to one."""
+        """Skip the empty rows of CSV files."""
         kept_features = self._feature_columns.intersection(self._kept_types)
-        row_count = file_row_count = 0
+        row_count = 0
         for table in self._tables:
-            last_row = table.header_row
             # A cast to another file's type can change a feature's value, such as a duration's unit.
             types = self._kept_types | {name: _unify_types(name, [table]) for name in kept_features}
             for batch in table.read_batches(self._selection):
-                row_count, last_row = row_count + len(batch), int(batch.row_numbers[-1])
+                row_count += len(batch)
                 yield _cast_columns(batch, types)
-            file_row_count += last_row - table.header_row
         if not row_count:
             logger.warning("%s: the table has no rows", self.path)
-        if file_row_count > row_count:
-            logger.warning(
-                "%s: no score was written for %d empty rows, so later scores are offset from the "
-                "file's rows; --keep-column copies a key to the output",
-                *(self.path, file_row_count - row_count),
-            )
+
+    def list_output_indexes(self, batch: Batch) -> pa.Array:
+        """Return the index in `batch` of each row since the last call; null for an empty row."""
+        offsets = batch.row_numbers - self._last_output_rows[batch.path] - 1
+        self._last_output_rows[batch.path] = int(batch.row_numbers[-1])
+        indexes = np.full(offsets[-1] + 1, -1)
+        indexes[offsets] = np.arange(len(batch))
+        return pa.array(indexes, mask=indexes < 0)
 
     def encode_batch(self, batch: Batch) -> FloatArray:
         """Threads may call this concurrently."""

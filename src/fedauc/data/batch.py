@@ -30,6 +30,7 @@ UNPARSED_COLUMN = "\0line"
 AMBIGUOUS_NUMBER = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 _PLAIN_NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 POINT_GROUPED_CODE = r"^-?[1-9]\d{0,2}(\.\d{3}){1,2}$"  # An IPv4 address has three points.
+_TEXT_TYPES = pa.string(), pa.large_string(), pa.string_view()
 _SMALL_DICTIONARY_SIZE = 64
 _BOOLEAN_CELLS = ("false", "true", "False", "True", "FALSE", "TRUE")
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
@@ -74,7 +75,7 @@ class Batch:
         for index, (column, values) in enumerate(
             zip(cells.column_names, cells.columns, strict=True)
         ):
-            if getattr(values.type, "value_type", values.type) == pa.string():
+            if getattr(values.type, "value_type", values.type) in _TEXT_TYPES:
                 try:
                     values.validate(full=True)
                 except pa.ArrowInvalid:  # A dictionary's invalid value may be another batch's.

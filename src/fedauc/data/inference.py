@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
+from fedauc.data.number_text import are_annotated_numbers
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_CATEGORY, MISSING_SPELLINGS, merge_spellings
 
@@ -160,16 +161,18 @@ def infer_column(column: Column) -> ColumnValues:
         return _infer_identifier_column(column)
     if is_code:
         return _require_concentration(column.count_categories())
+    is_time = (
+        len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max())
+    )
     if text_count:
         # A few bad cells in a numeric column are an error, not a reason to make it categorical.
         if len(present) > text_count and (not is_integer or len(np.unique(present)) > 128):
             column.require_numbers(_TYPE_REMEDY)
-        point_count = sum(n for text, n in column.spelling_counts.items() if text.strip() == ".")
-        has_numbers = point_count == text_count and len(np.unique(present)) > MAX_CODE_COUNT
-        if has_numbers and not _is_spelled_as_code(column, present):
-            column.require_numbers("; write a missing value as an empty cell" + _TYPE_REMEDY)
+        if not is_time and are_annotated_numbers(column.spelling_counts):
+            remedy = "; write numbers without units, and a missing value as an empty cell"
+            column.require_numbers(remedy + _TYPE_REMEDY)
         return _infer_text_column(column, name)
-    if len(present) and _TIME_NAME.search(name) and _is_date_range(present.min(), present.max()):
+    if is_time:
         raise UnusableColumnError("timestamp")
     if len(present) and is_integer:
         if len(present) >= 100 and (_is_serial_number(present) or present.min() >= 1e9):

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.holdout import open_holdout, read_holdout
@@ -80,17 +81,22 @@ def count_member_rows(
 
 
 def check_member_rows(
-    source: str | Path, label: str, spec: FeatureSpec | None, withheld_columns: Collection[str] = ()
+    source: str | Path,
+    label: str,
+    spec: FeatureSpec | None,
+    withheld_columns: Collection[str] = (),
+    csv: CsvSettings = UNDECLARED,
 ) -> tuple[int, int]:
     """Validate every label, and every feature cell if `spec` is given. Return the row counts."""
     if spec is None:
-        return count_member_rows(source, label)
+        parts = _read_source(source, Selection([label]), label, LabelValues(), csv)
+        return _count_classes(labels for _, labels in parts)
     encoder = Encoder(spec)
 
     def check_batches() -> Iterator[NDArray[np.bool_]]:
         selection = select_features(spec, [label], converts_all_rows=True)
         selection = replace(selection, withheld_columns=withheld_columns)
-        for batch, labels in _read_source(source, selection, label, spec.labels):
+        for batch, labels in _read_source(source, selection, label, spec.labels, csv):
             encoder.encode_batch(batch)
             yield labels
 
@@ -116,10 +122,14 @@ def _sample_files(
 
 
 def _read_source(
-    source: str | Path, selection: Selection, label: str, label_values: LabelValues
+    source: str | Path,
+    selection: Selection,
+    label: str,
+    label_values: LabelValues,
+    csv: CsvSettings = UNDECLARED,
 ) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
     reader = LabelReader(label, label_values)
-    for batch in Dataset(source, selection.columns).read_batches(selection):
+    for batch in Dataset(source, selection.columns, csv).read_batches(selection):
         batch, labels = reader.select_rows(batch)
         if len(batch):
             yield batch, labels

@@ -15,6 +15,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
@@ -144,6 +145,7 @@ class MemberConfig(ClientConfig, kw_only=True):
     role = "member"
 
     data: str | None = None  # A file, a directory or a glob.
+    csv: CsvSettings = UNDECLARED
     min_class_rows: Annotated[int, Meta(ge=1)] = 1
     # Lets this member join a one-replica test cluster. It is off because that replica can unmask
     # updates and compute rows from them (journal/masking.md).
@@ -192,7 +194,9 @@ def save_config(config: Config) -> None:
     """Write the configuration of any role into `config.directory`."""
     fields = msgspec.to_builtins(config, enc_hook=str)
     stored = {
-        key: value for key, value in fields.items() if key != "directory" and value is not None
+        key: value
+        for key, value in fields.items()
+        if key != "directory" and value not in (None, {})
     }
     path = config.directory / f"{config.role}.toml"
     write_private_file(path, tomli_w.dumps(stored).encode(), is_durable=True)

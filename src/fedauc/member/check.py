@@ -65,7 +65,7 @@ def _check_files(
     if spec is None:
         report("no replica reported a job, so only the label column is checked")
     withheld_columns = consent.list_refused_columns(spec.optional_columns if spec else ())
-    row_counts = check_member_rows(loader.source, label, spec, withheld_columns)
+    row_counts = check_member_rows(loader.source, label, spec, withheld_columns, config.csv)
     report(f"{loader.source}: {row_counts[0]:,} fraud and {row_counts[1]:,} legitimate rows")
     for warning in list_source_warnings(row_counts, config.min_class_rows):
         report(f"warning: {warning}")

@@ -155,7 +155,7 @@ class DataLoader:
         row_limits = max(row_limits[0], min_limit), max(row_limits[1], min_limit)
         consent = self._load_consent()
         withheld_columns = consent.check_job(label, spec)
-        request = create_request(label, spec, withheld_columns)
+        request = replace(create_request(label, spec, withheld_columns), csv=self._config.csv)
         pinned_label = normalize_column_name(consent.label or label)
         history = self._history.select_earlier_jobs(job_id, attempt_id, pinned_label)
         job = JobRecord(job_id=job_id, attempt_id=attempt_id, label=normalize_column_name(label))
@@ -300,16 +300,20 @@ class DataLoader:
 
     def _predict_job(self) -> JobRequest:
         """Return the last job as far as today's consent allows it, or else a guess."""
-        consent, job = self._load_consent(), self._last_job
+        consent, job, csv = self._load_consent(), self._last_job, self._config.csv
         if (
             job
             and consent.allows_label(job.request.label)
             and consent.allows_id_column(job.request.id_column)
         ):
             withheld_columns = tuple(consent.list_refused_columns(job.request.columns or ()))
-            return replace(job, request=replace(job.request, withheld_columns=withheld_columns))
+            return replace(
+                job, request=replace(job.request, withheld_columns=withheld_columns, csv=csv)
+            )
         columns = None if consent.columns is None else tuple(consent.columns)
-        return JobRequest(ColumnRequest(consent.label or JobSpec().label, columns=columns), None)
+        return JobRequest(
+            ColumnRequest(consent.label or JobSpec().label, columns=columns, csv=csv), None
+        )
 
     def _load_consent(self) -> Consent:
         unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
@@ -318,7 +322,11 @@ class DataLoader:
 
 def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:
     try:
-        table = open_table(Path(partition.path), [partition.request.label, *required_columns])
+        table = open_table(
+            Path(partition.path),
+            [partition.request.label, *required_columns],
+            partition.request.csv,
+        )
         table.require_columns(required_columns)
     except DataError as error:
         return error

@@ -12,6 +12,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 import numpy as np
 
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.spec import FeatureSettings
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.training.settings import TrainingSettings
@@ -47,6 +48,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     ) = None
     promote: bool = True  # If False, the job is a trial: only `fedauc promote` can promote it.
     features: FeatureSettings = msgspec.field(default_factory=FeatureSettings)
+    csv: CsvSettings = UNDECLARED  # Of `holdout` and `reference`.
 
     quorum_fraction: Fraction = 2 / 3
     quorum_weight_fraction: Fraction = 0.5
