@@ -102,7 +102,7 @@ async def run_deployment(
         await cluster.start(Scenario(), worker_count, [])
         files = list_member_files(data_directory)
         members = LocalMembers(directory, cluster.deployment_directory, files, start_group)
-        members.enroll_members(spec.label)
+        members.enroll_members(spec)
         if idle_member_names:
             idle_members = [(name, (10, 10)) for name in idle_member_names]
             enroll_members(cluster.deployment_directory, idle_members)

@@ -98,7 +98,7 @@ async def run_linked_deployment(
         await cluster.start(Scenario(), 2, ["benchmarks.faults.endless_loop:unused"])
         files = list_member_files(data_directory)
         members = LocalMembers(directory, cluster.deployment_directory, files, start_group)
-        members.enroll_members(SMALL_JOB.label)
+        members.enroll_members(SMALL_JOB)
         for name in files:
             member_config = load_member_config(cluster.deployment_directory / "members" / name)
             member_config.replicas = member_addresses

@@ -56,7 +56,7 @@ def provision_deployment(
     create_deployment(
         deployment, [ReplicaAddress(host, port, port + 1, port + 2) for host in replica_hosts]
     )
-    enroll_consortium(deployment, list_member_files(data_directory), "label")
+    enroll_consortium(deployment, list_member_files(data_directory), JobSpec())
 
 
 @app.command("replica")

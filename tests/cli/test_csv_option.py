@@ -1,5 +1,6 @@
 """The commands read a table with its declared CSV dialect."""
 
+import json
 import subprocess
 import sys
 
@@ -36,6 +37,20 @@ def test_job_file_declares_the_dialect_of_the_holdout(tmp_path):
     (tmp_path / "job.toml").write_text('holdout = "rows.csv"\ncsv.encoding = "windows-1252"')
     result = run_command(tmp_path, "job check job.toml")
     assert result.returncode == 0, result.stderr
+
+
+def test_simulated_members_read_their_files_with_the_declared_dialect(tmp_path):
+    (tmp_path / "data/members").mkdir(parents=True)
+    for offset, name in enumerate(["holdout", "members/a", "members/b", "members/c"]):
+        lines = (f"{index * 37 % 4001}.{offset + 1},{index % 5 == 0}\n" for index in range(4000))
+        text = "Gebühr,label\n" + "".join(lines)
+        (tmp_path / f"data/{name}.csv").write_text(text, "windows-1252")
+    (tmp_path / "job.toml").write_text('csv.encoding = "windows-1252"')
+    result = run_command(tmp_path, "simulate data --output run --job job.toml --rounds 1")
+    assert result.returncode == 0, result.stderr
+    report = json.loads((tmp_path / "run/report.json").read_text())
+    assert report["versions"][0]["participant_count"] == 3
+    assert "ceilings are missing" not in report["margin"]
 
 
 @pytest.mark.parametrize("option", ["sep=;", "delimiter=;;", "encoding=hex", "header_row=0"])

@@ -39,7 +39,8 @@ def test_listed_code_decides_the_meaning_of_a_point_beside_decimal_commas(tmp_pa
 def test_hidden_code_keeps_its_point_beside_decimal_commas(tmp_path):
     codes = [f"5.{index}" for index in range(101, 140)]
     columns = {"amount": [1.5, 2.5] * 234, "rule": codes * 6 + ["A", "B"] * 117}
-    model = create_basis_model(fit_holdout(tmp_path, columns | {"label": [0, 0, 0, 1] * 117}).spec)
+    columns["label"] = [0, 0, 0, 1] * 117
+    model = create_basis_model(fit_holdout(tmp_path, columns, categorical=("rule",)).spec)
     (tmp_path / "rows.csv").write_text("amount;rule\n" + "".join(f"1,5;{c}\n" for c in codes))
     expected = predict_table(model, pa.table({"amount": [1.5] * len(codes), "rule": codes}))
     np.testing.assert_allclose(predict_table(model, tmp_path / "rows.csv"), expected, atol=1e-5)

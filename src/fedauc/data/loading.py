@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -55,10 +56,11 @@ def load_member_rows(
     row_limits: tuple[int, int],
     seed: int,
     withheld_columns: Collection[str] = (),
+    csv: CsvSettings = UNDECLARED,
 ) -> MemberRows:
     """Sample at most `row_limits` (positive, negative) rows from a file, directory or glob."""
-    request = create_request(label, spec, withheld_columns)
-    dataset = Dataset(source, [label, *spec.column_names])
+    request = msgspec.structs.replace(create_request(label, spec, withheld_columns), csv=csv)
+    dataset = Dataset(source, [label, *spec.column_names], csv)
     nullable_columns = {*spec.optional_columns, *withheld_columns}
     for table in dataset.tables:
         table.require_columns([c for c in (label, *spec.column_names) if c not in nullable_columns])
@@ -70,13 +72,14 @@ def count_member_rows(
     label: str,
     label_values: LabelValues | None = None,
     id_column: str | None = None,
+    csv: CsvSettings = UNDECLARED,
 ) -> tuple[int, int]:
     """Return the (positive, negative) counts of the rows, or of the distinct IDs."""
     label_values = label_values or LabelValues()
     if id_column:
-        request = ColumnRequest(label, label_values, (), (), id_column=id_column)
-        return _sample_files(Dataset(source, [label]).paths, request, (0, 0), 0).row_counts
-    parts = _read_source(source, Selection([label]), label, label_values)
+        request = ColumnRequest(label, label_values, (), (), id_column=id_column, csv=csv)
+        return _sample_files(Dataset(source, [label], csv).paths, request, (0, 0), 0).row_counts
+    parts = _read_source(source, Selection([label]), label, label_values, csv)
     return _count_classes(labels for _, labels in parts)
 
 

@@ -9,7 +9,6 @@ import msgspec
 
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
-from fedauc.data.spec import LabelValues
 from fedauc.deployment.provisioning import enroll_members
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation import member_host
@@ -21,16 +20,11 @@ from fedauc.simulation.simulated_member import HostSummary
 from fedauc.simulation.watchdog import SimulationError
 
 
-def enroll_consortium(
-    deployment_directory: Path,
-    files: dict[str, Path],
-    label: str,
-    label_values: LabelValues | None = None,
-    id_column: str | None = None,
-) -> None:
+def enroll_consortium(deployment_directory: Path, files: dict[str, Path], spec: JobSpec) -> None:
     def read_ceilings(path: Path) -> tuple[int, int] | None:
         try:
-            return compute_row_ceilings(count_member_rows(path, label, label_values, id_column))
+            arguments = spec.label, spec.features.labels, spec.id_column, spec.csv
+            return compute_row_ceilings(count_member_rows(path, *arguments))
         except (DataError, OSError):
             return None  # The member reports the error itself when it declines the job.
 
@@ -56,10 +50,8 @@ class LocalMembers:
         self._files = files
         self._start_group = start_group
 
-    def enroll_members(
-        self, label: str, label_values: LabelValues | None = None, id_column: str | None = None
-    ) -> None:
-        enroll_consortium(self._deployment_directory, self._files, label, label_values, id_column)
+    def enroll_members(self, spec: JobSpec) -> None:
+        enroll_consortium(self._deployment_directory, self._files, spec)
 
     def start(
         self, settings: SimulationSettings, spec: JobSpec, is_audited: bool, gate_path: Path | None

@@ -94,6 +94,7 @@ def host_members(
     """Run simulated members until SIGTERM or SIGINT."""
     files = list_member_files(data_directory)
     behaviors = assign_behaviors(load_scenario(scenario_path), list(files), seed)
+    job = msgspec.json.decode(job_path.read_bytes(), type=JobSpec) if job_path else None
     configs = {}
     for config in map(load_member_config, member_directories):
         name = config.credentials.identity.name
@@ -104,6 +105,7 @@ def host_members(
         config.allow_single_replica = len(config.replicas) == 1
         config.job_minimums = JobMinimums(sum_noise=0, regularization=0, min_sum_rows=1)
         config.cache = config.cache if has_cache else "off"
+        config.csv = job.csv if job else config.csv
         configs[name] = config
     hostile_specs = {
         name: HostileSpec(group.attacks, group.start_version)
@@ -111,7 +113,6 @@ def host_members(
         if (group := behavior.hostile_group)
     }
     coalition = Coalition(data_directory, hostile_specs, seed)
-    job = msgspec.json.decode(job_path.read_bytes(), type=JobSpec) if job_path else None
     plan = _HostPlan(configs, behaviors, coalition, job, gate_path, log_payloads)
     replica_count = len(next(iter(configs.values())).replicas)
     roster = load_operator_config(operator_directory).read_roster() if operator_directory else []
@@ -184,7 +185,7 @@ async def _serve_members(plan: _HostPlan, names: list[str], history_path: Path) 
 
 def _prepare_coalition(coalition: Coalition, job: JobSpec) -> None:
     with suppress(FedaucError):  # The submission or the file's member reports the error.
-        coalition.preload_sample(read_job_holdout(job, None).spec, job.label)
+        coalition.preload_sample(read_job_holdout(job, None).spec, job.label, job.csv)
 
 
 async def _run_members(supervisors: Sequence[MemberSupervisor]) -> None:

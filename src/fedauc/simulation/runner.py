@@ -193,12 +193,7 @@ class _Simulation:
         await self._cluster.start(
             self._scenario, self._worker_count, self._modules, self._settings.worker_host_count
         )
-        await asyncio.to_thread(
-            self._members.enroll_members,
-            self._spec.label,
-            self._spec.features.labels,
-            self._spec.id_column,
-        )
+        await asyncio.to_thread(self._members.enroll_members, self._spec)
         await supervise_task(self._cluster.wait_until_healthy(0), lambda: "no leader was elected")
         has_cluster_faults = bool(self._scenario.list_cluster_faults())
         gate_path = self._injector.gate_path if has_cluster_faults else None

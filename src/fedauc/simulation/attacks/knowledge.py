@@ -8,7 +8,7 @@ mean gradient of each version. Everything is computed on first use and shared by
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import repeat
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from fedauc.algorithms.curvature import KroneckerFactors, LinearMap
 from fedauc.algorithms.model import BLOCK_ROW_COUNT, FloatArray, Model
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.algorithms.working_set import WorkingSet
+from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
@@ -35,16 +36,24 @@ BATCH_ROWS = 64
 
 
 class HonestSample:
-    def __init__(self, files: Mapping[str, Path], spec: FeatureSpec, label: str, seed: int) -> None:
-        self._paths = list(files.values())
+    def __init__(
+        self,
+        files: Mapping[str, Path],
+        spec: FeatureSpec,
+        label: str,
+        seed: int,
+        csv: CsvSettings = UNDECLARED,
+    ) -> None:
+        self._paths, self._csv = list(files.values()), csv
         self._spec, self._label, self._seed = spec, label, seed
         self._member_rows: dict[float, MemberRows] = {}
 
     @cached_property
     def _row_counts(self) -> np.ndarray:
         with ThreadPoolExecutor() as executor:
+            count_rows = partial(count_member_rows, csv=self._csv)
             arguments = self._paths, repeat(self._label), repeat(self._spec.labels)
-            return np.array(list(executor.map(count_member_rows, *arguments)))
+            return np.array(list(executor.map(count_rows, *arguments)))
 
     @cached_property
     def class_rows(self) -> list[FloatArray]:
@@ -82,7 +91,9 @@ class HonestSample:
 
     def _load_rows(self, index: int, row_limits: tuple[int, int]) -> MemberRows:
         path = self._paths[index]
-        return load_member_rows(path, self._spec, self._label, row_limits, self._seed)
+        return load_member_rows(
+            path, self._spec, self._label, row_limits, self._seed, csv=self._csv
+        )
 
 
 @dataclass
