@@ -39,6 +39,7 @@ class Helper:
         self._key_slots = environment.list_worker_slots()
         self._aggregator = HelperAggregator()
         self._sums = SumCollector(len(self._worker_indexes))
+        self._early_keys: list[AddKeys] = []  # On a new connection, they may overtake `StartRound`.
         self._early_opening: OpenSum | None = None  # The screener's may overtake `OpenScores`.
         environment.send(self._worker_indexes, SetHelperSecrets((secret, noise_seed)))
 
@@ -49,8 +50,11 @@ class Helper:
                 self._aggregator.start_round(message.version, message.min_sum_rows)
                 self._sums, self._early_opening = SumCollector(len(worker_indexes)), None
                 send(worker_indexes, message)
-            # Without a round, a message was lost, and the epoch ends.
-            case AddKeys() if self._aggregator.version is not None:
+                while self._early_keys:
+                    self.handle_request(self._early_keys.pop(0))
+            case AddKeys() if self._aggregator.version is None:
+                self._early_keys.append(message)
+            case AddKeys():
                 keys: dict[int, list[MemberKey]] = defaultdict(list)
                 for key in message.keys:
                     keys[self._key_slots[key.member_index % len(self._key_slots)]].append(key)
