@@ -36,10 +36,11 @@ The Spin model had passed before any code was written. These faults are in steps
 - **A backup that was copied over a voter made it vote in the parent generation with the child's segments.** Scanning the log for records did not help,
   because the copy had overwritten the record. Each adopted record now has a file of its own.
 - **A base that changed after the plan blocked its generation without a reason** (seed 1083, two overlapping commands). It still blocks, and the status names the remedy.
-- Four other failures were the harness's. It had freed the budget of lost disks while a removed voter still held needed entries, had not counted a rolled-back
-  voter's acknowledgement in two, and had started an unsealed copy.
+- The other failures were the harness's. For example, it had freed the budget of lost disks while a removed voter still held needed entries, had not counted a rolled-back
+  voter's acknowledgement, and had started an unsealed copy.
 
-A first version of the random schedules detected only 7 of 13 removed rules in 250 seeds each. So each rule also has a scripted schedule in
+A first version of the random schedules detected only 7 of 13 removed rules in 250 seeds each. Faults at the steps of a command, and a partition that joins a stale minority with a lost
+disk, raised that to 13 of 15 within 400 seeds; `keeps-trust` and `next-leader-ignores-record` stay undetected. So each rule also has a scripted schedule in
 tests/replication/test_generation_rules.py, which passes with the rule and loses an entry without it. `no-crash-vectors` already had one. Spin's
 `fetches-longer-log` has no counterpart, because voters do not fetch from each other without ranking.
 
@@ -77,6 +78,10 @@ Names omit `test_`. New tests are in tests/replication unless a directory is nam
 | Four other cases of `handover_stalls`, the outdated replica of `partial_partitions`, and two repairs of `log_format_2` | Open. They cost availability only |
 
 [docs/guarantees.md](../../docs/guarantees.md#what-no-protocol-can-do) has the arguments for "impossible".
+
+Of the 13 regression scripts for 0.4.0's log on real processes, nine pass unchanged. `recover_discards_running_log` passes with the new steps. `committed_tail_discarded` passes once it accepts the role
+`candidate`, which a leader has while its unreadable last entry may be a record. `unreadable_revocation_file` no longer applies, because replicas write no such file.
+`torn_entry_with_one_replica_down` still shows the documented wait.
 
 | Removed file | Its scenarios |
 |---|---|
