@@ -7,10 +7,9 @@ report's legitimate rows are covered too if the larger filter is affordable.
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from fedauc.data.hash_filter import HashFilter, create_hash_filter
-from fedauc.data.row_hashes import MAX_COPY_COUNT
+from fedauc.data.row_hashes import MAX_COPY_COUNT, mix_bits
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
 
@@ -68,6 +67,6 @@ def remove_report_rows(
 def hash_inputs(inputs: NDArray[np.float32], spec: FeatureSpec) -> NDArray[np.uint64]:
     """Hash each encoded row, without the optional columns, which a member may lack."""
     is_required = [feature.column not in spec.optional_columns for feature in spec.features]
-    required = inputs[:, np.repeat(is_required, [feature.width for feature in spec.features])]
-    rows = np.add(required, np.float32(0), order="C")  # Adding 0 turns -0 into 0.
-    return np.fromiter(map(xxh3_64_intdigest, rows), np.uint64, len(rows))
+    multipliers = np.random.PCG64(0).random_raw(spec.input_width)  # NumPy keeps this stream fixed.
+    multipliers *= np.repeat(is_required, [feature.width for feature in spec.features])
+    return mix_bits(np.einsum("ij,j->i", inputs.view(np.uint32), multipliers))
