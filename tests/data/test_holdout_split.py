@@ -227,6 +227,11 @@ def test_whole_days_alternate_between_the_parts(tmp_path, settings):
     assert mark_parts(holdout)[0].reshape(10, -1).mean(axis=1).tolist() == [1, 0] * 5
 
 
+def test_card_as_id_column_is_an_error(tmp_path):
+    with pytest.raises(DataError, match="id_column must identify one transaction, but 1,500 rows"):
+        read_table(tmp_path, TABLE, id_column="card_id")
+
+
 def test_days_that_cannot_divide_both_classes_are_not_used(tmp_path):
     labels, times = WINDOW["label"].to_numpy(), WINDOW["event_time"].to_numpy()
     for table in (

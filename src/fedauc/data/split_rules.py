@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedauc.data.days import is_named_as_mutable, is_named_as_time
+from fedauc.data.errors import DataError
 from fedauc.data.hashed_table import HashedTable
 from fedauc.data.row_hashes import (
     decode_days,
@@ -19,6 +20,7 @@ from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.data.split import UNUSED_ROW_HASH, Split, SplitRule
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split
 
+MIN_ID_SHARE = 0.5  # Distinct IDs per held-out row.
 MIN_DAY_COUNT = 6
 MAX_SHARE_ERROR = 0.25  # Of the smaller part's size, in each class, when whole days are assigned.
 MAX_UNDATED_SHARE = 0.01  # Of each class. Rows without a date are in neither part.
@@ -53,6 +55,14 @@ def require_keys(table: HashedTable, settings: SplitSettings) -> None:
     if column := settings.id_column:
         is_missing = table.hash_ids(column) == UNUSED_ROW_HASH
         table.reject_rows(is_missing, column, "every held-out row needs a value in id_column")
+        # Members count the rows of one ID once, so a card's ID would cost them most of their rows.
+        if (id_count := len(np.unique(table.hash_ids(column)))) < MIN_ID_SHARE * len(is_missing):
+            raise DataError(
+                f"id_column must identify one transaction, but {len(is_missing):,} rows have only "
+                f"{id_count:,} values; remove repeated rows, or use split_column for a card's ID",
+                table.batches[0].path,
+                column=column,
+            )
     elif (column := settings.split_column) and not settings.has_immutable_rows:
         reason = "a row without a value in split_column needs id_column or has_immutable_rows"
         table.reject_rows(table.mark_empty_cells(column), column, reason)
