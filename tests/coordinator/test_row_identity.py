@@ -6,7 +6,7 @@ from contextlib import closing
 import pyarrow.parquet as pq
 import pytest
 
-from fedauc.api import FedaucError, JobSpec
+from fedauc.api import FedaucError, JobSpec, compare_models, evaluate_model
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.rounds.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
@@ -41,9 +41,20 @@ def test_latest_starts_warm_only_if_the_table_is_unchanged_or_its_identity_holds
             False,
             "started cold: version 3 has no id_column",
         )
+        # The rule has changed, so only the comparison omits the earlier rule's rows.
+        job, models = client.list_jobs()[-1], (client.get_model(3), client.get_model(4))
+        assert job.holdout_auc == pytest.approx(evaluate_model(models[1], table).auc.value)
+        client.promote_version(2)
+        run_job(table, id_column=ID_COLUMN)
+        expected = compare_models(client.get_model(2), client.get_model(5), table)
+        promotion = client.list_jobs()[-1].promotion
+        assert promotion.baseline_auc == pytest.approx(expected.first.auc.value)
+        assert promotion.auc_difference.value == pytest.approx(
+            expected.auc_difference.value, abs=1e-6
+        )
         assert run_job(changed, id_column=ID_COLUMN) == (True, "")
         is_warm, text = run_job(renumber_rows(changed, 10**6), id_column=ID_COLUMN)
-        assert not is_warm and "version 5 trained on" in text
+        assert not is_warm and "version 6 trained on" in text
 
 
 async def list_records(operator_directory):

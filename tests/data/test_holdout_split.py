@@ -188,11 +188,12 @@ def test_recurring_cards_and_payments_do_not_end_warm_starts(tmp_path, declarati
         ({"id_column": ID_COLUMN, "reference_fraction": 0.3}, "larger reference_fraction 0.5"),
     ],
 )
-def test_changed_rule_costs_one_cold_start_and_one_smaller_report(tmp_path, settings, expected):
+def test_changed_rule_costs_one_cold_start_and_one_smaller_comparison(tmp_path, settings, expected):
     first, _, trained_ids = read_next_table(tmp_path, TABLE, None, id_column=ID_COLUMN)
     second, report, _ = read_next_table(tmp_path, TABLE, first.spec, **settings)
     assert expected in second.warm_start_error
-    assert not second.baseline_caveat and report and not report & trained_ids
+    assert not second.baseline_caveat and len(report) > 0.42 * len(TABLE)
+    assert set(np.flatnonzero(second.is_compared)) == report - trained_ids
     third, report, _ = read_next_table(tmp_path, TABLE, second.spec, **settings)
     assert not third.warm_start_error and len(report) > 0.42 * len(TABLE)
 
@@ -225,6 +226,12 @@ def test_whole_days_alternate_between_the_parts(tmp_path, settings):
     holdout = read_table(tmp_path, table, **settings)
     assert holdout.spec.split.rules[0].time_column == "event_time"
     assert mark_parts(holdout)[0].reshape(10, -1).mean(axis=1).tolist() == [1, 0] * 5
+
+
+def test_job_without_its_parents_id_column_names_that_key(tmp_path):
+    spec = read_table(tmp_path, TABLE, id_column=ID_COLUMN).spec
+    holdout = read_table(tmp_path, create_table(1), parent_spec=spec)
+    assert holdout.warm_start_error == "has id_column = 'transaction_id'"
 
 
 def test_card_as_id_column_is_an_error(tmp_path):

@@ -102,13 +102,13 @@ def test_exported_version_and_old_model_file_give_the_same_scores(cluster, root,
     support.assert_version_exports(cluster, root, version)
 
 
-def test_job_with_another_split_starts_cold_and_reports_no_trained_row(cluster, root):
+def test_job_with_another_split_starts_cold_and_compares_no_trained_row(cluster, root):
     spec = replace(load_job_spec(root / "job-1.toml"), has_immutable_rows=True)
     parent = cluster.get_model(LAST_VERSION)
     is_trained = ~compute_report_mask(read_job_holdout(spec, parent), None, False)
     holdout = read_job_holdout(replace(spec, reference_fraction=0.1), parent, promoted=parent)
     assert "larger reference_fraction" in holdout.warm_start_error
-    assert is_trained.any() and not (is_trained & compute_report_mask(holdout, 0.1, False)).any()
+    assert is_trained.any() and not (is_trained & holdout.is_compared).any()
 
 
 @pytest.mark.parametrize(("day", "expected"), [(1, ROLLBACK_VERSION), (4, None)])

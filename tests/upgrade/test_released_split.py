@@ -56,7 +56,9 @@ def test_no_row_that_0_4_trained_on_is_measured(tmp_path, name, settings, is_war
     holdout = read_table(tmp_path, CARD_DAY, parent_spec=spec, promoted_spec=spec, **settings)
     evaluation = evaluate_model(create_basis_model(spec), CARD_DAY)
 
-    is_report = mark_parts(holdout)[0]
+    is_report = holdout.is_compared
+    assert "from before fedauc 0.5" in holdout.baseline_caveat
+    assert not is_warm or np.array_equal(mark_parts(holdout)[0], is_report)
     assert (not holdout.warm_start_error) == is_warm and not (is_report & ~was_report).any()
     if name != "optional":  # Equal rows that a guessed ID divided now all count as trained.
         assert np.array_equal(is_report, was_report)

@@ -67,7 +67,8 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
 
 
-def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> ClassScores:
+def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) -> ClassScores:
+    """A row on which `model` may have trained gets NaN."""
     if normalize_column_name(model.label) != normalize_column_name(spec.label):
         raise ModelFileError(f"it predicts the label {model.label!r}, not {spec.label!r}")
     module = model.model_settings.module
@@ -84,6 +85,8 @@ def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: Holdout) -> 
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")
+    if holdout.is_compared is not None:
+        scores[~holdout.is_compared[is_report]] = np.nan
     return scores[labels], scores[~labels]
 
 

@@ -103,9 +103,10 @@ def _profile_columns(
 def list_score_findings(
     model: TrainedModel, holdout: Holdout, scores: ClassScores
 ) -> list[DataFinding]:
-    """`scores` are those that `model` gives the job's report rows."""
+    """`scores` are those that `model` gives the job's report rows, or NaN if it trained on one."""
     assert model.metrics is not None
-    arguments = scores, model.metrics, model.version
+    positive, negative = (item[~np.isnan(item)] for item in scores)
+    arguments = (positive, negative), model.metrics, model.version
     shares = _measure_distinct_shares(model, holdout)
     counts = [round(share * len(item)) for share, item in zip(shares, scores, strict=True)]
     results = [

@@ -1,4 +1,4 @@
-"""A report row is one that neither the job's rule selects nor an earlier model has trained on."""
+"""A report row is one that neither the job's rule selects nor an ancestor has trained on."""
 
 import dataclasses
 
@@ -39,7 +39,8 @@ class SplitHoldout(Holdout):
     """Both texts are messages of a `RowIdentityError`."""
 
     warm_start_error: str = ""  # Why the parent's weights cannot be measured on the report rows.
-    baseline_caveat: str = ""  # Why the promoted model may have trained on report rows.
+    baseline_caveat: str = ""  # Why the promoted model may have trained on compared rows.
+    is_compared: Mask | None = None  # The report rows that the promoted model's rule omits too.
 
 
 def split_table(
@@ -61,10 +62,10 @@ def split_table(
     rule = rule or create_rule(table, settings, spec, promoted)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
-    is_report, caveat = ~is_trained, ""
+    is_report, is_compared, caveat = ~is_trained, None, ""
     if promoted:
         is_excluded, caveat = _find_promoted_rows(table, settings, is_report, promoted)
-        is_report &= ~is_excluded
+        is_compared = is_report & ~is_excluded
     hashes = np.where(is_report | is_selected, table.hash_rows(rule), np.uint64(UNUSED_ROW_HASH))
 
     trained_hashes, separate = [_list_trained_hashes(table, is_trained, spec)], None
@@ -83,6 +84,7 @@ def split_table(
         separate,
         warm_start_error=warm_start_error,
         baseline_caveat=caveat,
+        is_compared=is_compared,
     )
     return _set_report_filter(holdout, is_report, [table.labels])
 
@@ -141,6 +143,11 @@ def _find_promoted_rows(
         if not min(table.compute_class_shares(is_report & ~is_found)):
             raise RowIdentityError("may have trained on all report rows of a class")
         is_trained = is_report & is_found
+        if not split.table_digest:
+            raise RowIdentityError(
+                "is from before fedauc 0.5, so it trained on any held-out rows in members' files; "
+                "if there are such rows, run `fedauc promote`"
+            )
         require_identity(table, settings, split)
     except RowIdentityError as error:
         return is_trained, str(error)

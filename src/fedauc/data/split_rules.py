@@ -132,7 +132,10 @@ def require_identity(table: HashedTable, settings: SplitSettings, split: Split) 
         settings.has_reference_table or not split.trained_row_hashes
     ):
         return
-    if split.table_digest != table.compute_digest(split.rules[0]):
+    if split.table_digest != table.compute_digest(rule := split.rules[0]):
+        if column := rule.split_column or rule.id_column:
+            key = "split_column" if rule.split_column else "id_column"
+            raise RowIdentityError(f"has {key} = {column!r}")
         raise RowIdentityError(
             "has no row identity; set id_column, split_column or has_immutable_rows"
         )

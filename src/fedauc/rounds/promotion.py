@@ -19,7 +19,7 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
-from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc
+from fedauc.algorithms.comparison import ClassScores, Estimate, compare_auc, estimate_auc
 from fedauc.algorithms.thresholds import (
     COMPARED_RATES,
     MAX_ALERT_RATE_FACTOR,
@@ -118,6 +118,10 @@ def _compare_models(
     data = b"".join(chunks[digest] for digest in baseline.chunk_digests)
     baseline_scores = np.frombuffer(data, np.float32)
     scores = collect_report_scores(shard_scores)
+    if not (is_compared := ~np.isnan(baseline_scores)).all():  # The baseline trained on the others.
+        masks = np.split(is_compared, [len(scores[0])])
+        scores = scores[0][masks[0]], scores[1][masks[1]]
+        baseline_scores, auc = baseline_scores[is_compared], estimate_auc(*scores).value
     positive, negative = np.split(baseline_scores, [len(scores[0])])
     difference = compare_auc((positive, negative), scores)
     baseline_auc = auc - difference.value
