@@ -11,10 +11,13 @@ import pytest
 from fedauc.api import Cluster
 from fedauc.cli.revoke import revoke_identity
 from fedauc.coordinator.allowlist_file import ALLOWLIST_FILE, AllowlistFile
+from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
+from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.certificates import Credentials
 from testing.credentials import enroll_copy
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster, run_members
+from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
 
 
@@ -104,3 +107,23 @@ def test_member_trains_with_its_new_key_while_the_old_one_still_dials(tmp_path, 
             cluster.client.cancel_job(1)
             cluster.client.wait_for_job(cluster.submit_job(rounds=2, quorum_fraction=1.0).job_id)
             assert cluster.client.list_versions()[-1].participant_count == 8
+
+
+def test_restore_from_the_archive_keeps_another_operators_last_revocations(tmp_path):
+    with open_runbook(tmp_path) as runbook:
+        cluster, deployment = runbook.cluster, runbook.cluster.directory
+        runbook.reconfigure_cluster("--archive", tmp_path / "archive")
+        roles = "member", "operator", "worker"
+        revoked = [enroll_copy(deployment, role, "0.a") for role in roles]
+        single, replaced = (enroll_copy(deployment, "operator", name) for name in ("bob", "alice"))
+        alice = enroll_copy(deployment, "operator", "alice", tmp_path / "alice")
+        with Cluster(alice.directory, TIMEOUT_SECONDS) as client:
+            client.revoke([single.identity.serial])
+            for role in roles:
+                client.revoke(client.list_serials(role, "0.a"))
+            runbook.destroy_replicas(*runbook.directories)
+        assert load_roster(deployment / "operator").allowlist == Allowlist()
+        runbook.start_replicas(*(runbook.enroll_replica(i, f"restored-{i}") for i in range(3)))
+        runbook.reconfigure_cluster("--force")
+        wait_until(lambda: all(map(cluster.is_revoked, [*revoked, single, replaced])))
+        assert can_list_jobs(alice)
