@@ -1,16 +1,22 @@
 """A bad or interrupted `fedauc reconfigure` names its cause, loses nothing and can be repeated."""
 
+import asyncio
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
+from fedauc.client.generation_connection import GenerationConnection
 from fedauc.deployment.archive_store import ArchiveStore
-from fedauc.deployment.authority_directory import load_authority
-from fedauc.pki.authority_signatures import sign_generation
+from fedauc.deployment.authority_directory import load_authority, load_authority_config
+from fedauc.deployment.config import load_operator_config, load_replica_config
+from fedauc.pki.authority_signatures import sign_delegation, sign_generation
 from fedauc.pki.generation_pin import PIN_FILE, write_pin
-from fedauc.replication.generation import create_initial_generation
+from fedauc.protocol import generation_messages as api
+from fedauc.replication.generation import GenerationError, create_initial_generation
 from fedauc.replication.planning import plan_generation
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
@@ -121,6 +127,45 @@ def test_member_of_a_conflicting_generation_joins_once_that_is_discarded(runbook
     assert "--discard" not in runbook.run_command("status")
     runbook.wait_for_replicas([0, 1, 2])
     runbook.run_command(*check)
+
+
+def test_archive_outage_stops_reports_and_changes_until_it_ends(runbook):
+    archive = runbook.root / "archive"
+    unmounted = archive.rename(runbook.root / "unmounted")
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            promotion = executor.submit(runbook.client.promote_version, 3)
+            wait_until(lambda: archive.as_uri() in str(runbook.client.get_replica_statuses()))
+            assert "check the URL and any mount" in run_failing_change(runbook)
+            assert not promotion.done()
+        finally:
+            unmounted.rename(archive)
+        promotion.result()
+    assert runbook.client.get_promoted_version() == 3
+
+
+def test_only_the_authority_prepares_a_change_and_only_its_replicas_copy_the_log(runbook):
+    operator = load_operator_config(runbook.cluster.directory / "operator")
+    authority_identity = load_authority_config(operator.directory).credentials.identity
+    replayed = sign_delegation(load_authority(operator.directory), authority_identity)
+    unnamed_replica = load_replica_config(runbook.enroll_replica(1, "unnamed"))
+    runbook.reconfigure_cluster("--cancel")
+    generation = operator.get_generation()
+
+    async def call_replica(config, request):
+        with closing(GenerationConnection(config, 0, config.replicas[0], [""])) as connection:
+            await connection.call_replica(request, object)
+
+    for config, request, message in [
+        (operator, api.PrepareGeneration(replayed, generation, "", []), "is not signed"),
+        (operator, api.ProposeGeneration(replayed, generation), "is not signed"),
+        (operator, api.CheckArchive(b"", generation.archive_url, True), "is not signed"),
+        (operator, api.FetchEntries(b""), "may copy the log only"),
+        (unnamed_replica, api.FetchEntries(b""), "may copy the log only"),
+        (unnamed_replica, api.GetReport(), "is not an operator"),
+    ]:
+        with pytest.raises(GenerationError, match=message):
+            asyncio.run(call_replica(config, request))
 
 
 @pytest.mark.parametrize(

@@ -43,7 +43,7 @@ def read_expected(root):
 
 
 @contextmanager
-def run_fixture(root, cancels_job=False):
+def run_fixture(root, cancels_job=False, restore_cluster=lambda: None):
     """Yield a client, once the job that was running has ended."""
     directory = root / "deployment"
     start_time = read_expected(root)["versions"][-1]["created_at"] + OUTAGE_SECONDS
@@ -59,6 +59,7 @@ def run_fixture(root, cancels_job=False):
         for replica_directory in (directory / "replicas").iterdir():
             command = [sys.executable, "-c", script, "coordinator", replica_directory]
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        restore_cluster()
         client = stack.enter_context(Cluster(directory / "operator", TIMEOUT_SECONDS))
         if cancels_job:
             client.cancel_job(JOB_IDS[-1])

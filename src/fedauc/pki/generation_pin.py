@@ -7,6 +7,7 @@
 import asyncio
 import fcntl
 import logging
+import os
 import threading
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -16,12 +17,13 @@ import msgspec
 from cryptography import x509
 
 from fedauc.errors import FedaucError
-from fedauc.files import write_private_file
+from fedauc.files import replace_file
 from fedauc.pki.authority_signatures import verify_generation
 from fedauc.pki.identity import Identity
 from fedauc.replication.generation import INITIAL_DIGEST, Generation, GenerationError
 
-PIN_FILE = "generation.json"
+PIN_FILE, LOCK_FILE = "generation.json", "generation.lock"
+_FILE_MODE = 0o644  # The service must read a pin that root has stored with `member --check`.
 
 Result = TypeVar("Result")
 
@@ -116,7 +118,8 @@ class GenerationPin:
 
     def _store_generation(self, generation: Generation) -> None:
         try:
-            with (self._directory / "generation.lock").open("w") as lock_file:
+            descriptor = os.open(self._directory / LOCK_FILE, os.O_RDONLY | os.O_CREAT, _FILE_MODE)
+            with os.fdopen(descriptor) as lock_file:
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
                 write_pin(self._directory, generation)
         except OSError as error:
@@ -148,4 +151,6 @@ def write_pin(directory: Path, generation: Generation) -> None:
         stored = None
     if stored is None or generation.is_newer_than(stored):
         data = msgspec.json.encode(_StoredPin(digest=generation.digest, generation=generation))
-        write_private_file(directory / PIN_FILE, msgspec.json.format(data), is_durable=True)
+        with replace_file(directory / PIN_FILE) as path:
+            path.write_bytes(msgspec.json.format(data))
+            path.chmod(_FILE_MODE)
