@@ -40,6 +40,7 @@ cluster no longer has. A member does this only under a forced generation, becaus
 - The command looked for the leader only under the parent's keys. It found none after an operator had installed a new key on the running leader.
 - A test expected a conflict after a restore with an outdated operator directory. There was none: the running members had already
   given the missing generation to the sealed replicas, from which the command learned it. A conflict needs members that are offline during the restore.
+- The check of the archive was the only request without a retry. A replica that was being rebuilt failed the command, in a test under load and in a run with random kills.
 - A refused handshake can raise its error before the moved pin cancels the caller. `run_per_generation` now also repeats after such an error.
 
 ## Ported tests

@@ -9,6 +9,7 @@ from contextlib import closing
 
 import pytest
 
+from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.client.generation_connection import GenerationConnection
 from fedauc.deployment.archive_store import ArchiveStore
 from fedauc.deployment.authority_directory import load_authority, load_authority_config
@@ -97,7 +98,7 @@ def test_bad_option_changes_nothing(runbook, options, message):
     ArchiveStore(str(runbook.root / "foreign")).initialize("other")
     number = get_generation_number(runbook)
     options = [option.format(root=runbook.root) for option in options]
-    assert message in run_failing_change(runbook, *options)
+    wait_until(lambda: message in run_failing_change(runbook, *options))  # It may lack a leader.
     assert get_generation_number(runbook) == number
 
 
@@ -105,11 +106,11 @@ def test_enrolled_replica_that_does_not_run_is_named_until_its_change_is_cancell
     number = get_generation_number(runbook)
     runbook.enroll_replica(1, "unused-1")
     runbook.enroll_replica(3, "unused-3", runbook.reserve_address())
-    assert "the enrollment of replica 3 is pending" in runbook.run_command("status")
+    assert "the enrollment of replica 3 is pending" in runbook.read_status()
     message = run_failing_change(runbook, "--timeout", 3)
     assert "replica 1 at" in message and "replica 3 at" in message and "--cancel" in message
     assert runbook.reconfigure_cluster("--cancel").startswith(f"generation {number} (")
-    assert "pending" not in runbook.run_command("status")
+    assert "pending" not in runbook.read_status()
 
 
 def test_member_of_a_conflicting_generation_joins_once_that_is_discarded(runbook, tmp_path):
@@ -122,9 +123,9 @@ def test_member_of_a_conflicting_generation_joins_once_that_is_discarded(runbook
     check = "member", member, "--check", "--data", runbook.root / "data/members/member_0000.parquet"
 
     assert "no connection to 3 of 3" in runbook.run_failing_command(*check)
-    wait_until(lambda: f"--discard {fork.digest}" in runbook.run_command("status"))
+    wait_until(lambda: f"--discard {fork.digest}" in runbook.read_status())
     runbook.reconfigure_cluster("--discard", fork.digest)
-    assert "--discard" not in runbook.run_command("status")
+    assert "--discard" not in runbook.read_status()
     runbook.wait_for_replicas([0, 1, 2])
     runbook.run_command(*check)
 
@@ -142,6 +143,19 @@ def test_archive_outage_stops_reports_and_changes_until_it_ends(runbook):
             unmounted.rename(archive)
         promotion.result()
     assert runbook.client.get_promoted_version() == 3
+
+
+def test_replica_that_restarts_during_the_archive_check_is_asked_again(runbook, monkeypatch):
+    call_replica, directories = GenerationConnection.call_replica, runbook.directories[:1]
+
+    async def restart_and_call(connection, request, result_type):
+        if isinstance(request, api.CheckArchive) and directories:
+            runbook.restart_replica(directories.pop())
+        return await call_replica(connection, request, result_type)
+
+    monkeypatch.setattr(GenerationConnection, "call_replica", restart_and_call)
+    reconfigure_replicas(runbook.cluster.directory, timeout_seconds=120)
+    assert not directories
 
 
 def test_only_the_authority_prepares_a_change_and_only_its_replicas_copy_the_log(runbook):

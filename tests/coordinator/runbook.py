@@ -59,6 +59,15 @@ class Runbook:
         assert result.returncode == 1 and "Traceback" not in result.stderr, result
         return result.stderr
 
+    def read_status(self, *options):
+        """Return the output of `fedauc status`, once it finds a leader."""
+
+        def run_status():
+            result = self.cluster.run_command("status", *options)
+            return result.returncode == 0 and result.stdout
+
+        return wait_until(run_status)
+
     def reconfigure_cluster(self, *options):
         options = *options, "--yes", "--timeout", TIMEOUT_SECONDS
         return self.run_command("reconfigure", self.cluster.directory, *options)

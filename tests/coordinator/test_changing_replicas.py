@@ -52,7 +52,7 @@ def test_cluster_grows_moves_replaces_and_shrinks_during_one_job(tmp_path):
         runbook.cluster.wait_for_versions(2)
         runbook.client.cancel_job(1)
 
-        status = json.loads(runbook.run_command("status", "--json"))["generation"]
+        status = json.loads(runbook.read_status("--json"))["generation"]
         assert (status["number"], status["replica_ids"]) == (5, [0, 1, 4])
         for directory in (runbook.cluster.directory / "members").iterdir():
             assert read_pin(directory).digest == status["digest"]
@@ -83,10 +83,10 @@ def test_worker_host_and_offline_member_follow_when_every_replica_moves(tmp_path
             return sum(host.member_count for host in hosts)
 
         wait_until(count_host_members)
+        runbook.wait_for_replicas([0, 1, 2])
         data = tmp_path / "data/members/member_0000.parquet"
         output = runbook.run_command("member", offline_member, "--check", "--data", data)
         assert output.count(": connected") == 3
-        runbook.wait_for_replicas([0, 1, 2])
         runbook.destroy_replicas(*runbook.directories[1:])
         runbook.run_job()
         assert runbook.list_digests(1) == digests

@@ -80,15 +80,16 @@ def test_old_machines_that_boot_as_a_quorum_after_a_restore_report_nothing(tmp_p
         runbook.start_replicas(*runbook.directories)
         with Cluster(old_operator, timeout_seconds=0.5) as old_client:
 
-            def has_lost_majority():
+            def has_sealed_leader():
                 for call in old_client.get_promoted_version, lambda: old_client.promote_version(1):
                     with pytest.raises(FedaucError, match="no leader answered"):
                         call()
                 statuses = old_client.get_replica_statuses()
                 roles = [item.log.role for item in statuses if not isinstance(item, str)]
-                return roles.count("sealed") >= 2
+                return "sealed" in roles
 
-            wait_until(has_lost_majority)
+            for _ in range(2):  # The second call is answered by the remaining majority, if at all.
+                wait_until(has_sealed_leader)
         runbook.run_job()
         assert runbook.list_digests(1) == digests
 
@@ -102,7 +103,7 @@ def test_one_survivor_recovers_the_cluster(tmp_path):
         runbook.wait_for_replicas([0, 1, 2], 3)
         runbook.destroy_replicas(*runbook.directories[:2])
         runbook.start_replicas(*(runbook.enroll_replica(index, f"new-{index}") for index in (0, 1)))
-        assert "generation 1 has no leader" in run_failing("--timeout", 5)
+        wait_until(lambda: "generation 1 has no leader" in run_failing("--timeout", 3))
         assert "requires sealed replicas, unlike 2" in run_failing("--force", "--yes")
 
         runbook.kill_replicas(survivor)

@@ -68,8 +68,12 @@ def test_revoked_machine_is_refused_by_a_replica_that_is_still_recovering(runboo
     runbook.kill_replicas(*kept_directories, replacement)
     runbook.start_replicas(*kept_directories)
     runbook.wait_for_log_line(runbook.start_old_machine(old_directory), '"role": "sealed"')
-    roles = [status.log.role for status in runbook.client.get_replica_statuses()[:2]]
-    assert roles == ["recovering", "recovering"]
+
+    def list_roles():
+        statuses = runbook.client.get_replica_statuses()[:2]
+        return str not in map(type, statuses) and [status.log.role for status in statuses]
+
+    assert wait_until(list_roles) == ["recovering", "recovering"]
 
     runbook.start_replicas(replacement)
     runbook.run_job()

@@ -10,7 +10,7 @@ from fedauc.errors import escape_text
 if TYPE_CHECKING:
     from fedauc.replication.generation import Generation
 
-DEFAULT_TIMEOUT_SECONDS = 20.0
+DEFAULT_TIMEOUT_SECONDS = 30.0
 
 
 def reconfigure_replicas(

@@ -8,10 +8,16 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from fedauc.client.connection import UnavailableError
 from fedauc.client.generation_connection import GenerationConnection
 from fedauc.deployment.config import OperatorConfig, ReplicaAddress
 from fedauc.errors import FedaucError
-from fedauc.protocol.generation_messages import GetReport, PrepareGeneration, ReplicaReport
+from fedauc.protocol.generation_messages import (
+    CheckArchive,
+    GetReport,
+    PrepareGeneration,
+    ReplicaReport,
+)
 from fedauc.replication.generation import Voter
 from fedauc.replication.interface import DirectoryReport
 
@@ -58,6 +64,17 @@ class Survey:
 
     def get_connection(self, voter: Voter) -> GenerationConnection:
         return self._endpoints[self._get_location(voter)].connection
+
+    async def check_archive(self, voter: Voter, request: CheckArchive) -> str:
+        """Return the replica's token. A replica that restarts meanwhile is asked again."""
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            try:
+                return await self.get_connection(voter).call_replica(request, str)
+            except UnavailableError:
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(POLL_SECONDS)
 
     def get_report(self, voter: Voter) -> DirectoryReport | None:
         answer = self._get_answer(voter)
