@@ -26,6 +26,7 @@ from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding, LevelRatios
 from fedauc.training.payload import LocalUpdate
+from fedauc.training.imputation import OptionalInputs
 from fedauc.training.settings import TrainingSettings
 
 if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
@@ -50,6 +51,7 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
     # By member index, as last declared in an earlier job.
     previous_row_counts: dict[int, tuple[int, int]] = {}
+    optional_inputs: tuple[OptionalInputs, ...] = ()
 
 
 class MemberPlan(msgspec.Struct, frozen=True):

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from fedauc.algorithms.factory import create_spec_model
 from fedauc.algorithms.model import FloatArray, ModelSettings, compute_precise_scores
 from fedauc.algorithms.thresholds import ALERT_RATE, MAX_ALERT_RATE_FACTOR
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.spec import FeatureSpec
 from fedauc.training.holdout_chunks import Part, decode_part
+from fedauc.training.imputation import list_optional_inputs
 
 MAX_SUBSET_COUNT = 16  # Bounds the scoring passes: further optional columns share a subset.
 MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
@@ -47,13 +48,5 @@ def list_needed_columns(
 
 def clear_optional_inputs(spec: FeatureSpec, rows: FloatArray) -> None:
     """Replace the inputs of each optional column by those of a missing value."""
-    offset = 0
-    for feature in spec.features:
-        inputs = rows[:, offset : (offset := offset + feature.width)]
-        if feature.column not in spec.optional_columns:
-            continue
-        inputs[:] = 0
-        if isinstance(feature, NumericFeature):
-            inputs[:, -1] = feature.has_missing_indicator
-        elif 0 <= (index := feature.get_matcher().find_index("")) < len(feature.categories):
-            inputs[:, bool(feature.quantity) + index] = 1
+    for inputs in list_optional_inputs(spec):
+        inputs.get_block(rows)[:] = inputs.missing_encoding
