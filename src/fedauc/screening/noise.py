@@ -16,7 +16,7 @@ sampling error is the same in every round, and would hide the noise. See journal
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.screening.cohort import RANDOM, Cohort, Vector, find_persistent_offsets
+from fedauc.screening.cohort import Cohort, Vector, find_persistent_offsets
 from fedauc.screening.discrepancy import DiscrepancyScreen
 from fedauc.screening.vectors import TINY
 
@@ -42,13 +42,11 @@ class NoiseScreen:
         multipliers = earlier * PENALTY_FACTOR**penalties
         if comparison := cohort.compare_to_reference(multipliers):
             reference, discrepancy, contributions, norms, counted_norms = comparison
-            class_products = np.array(reference.products)[:, RANDOM]
-            null_space = np.linalg.svd(class_products).Vh[len(class_products) :].T
-            noise = discrepancy[RANDOM] @ null_space
+            noise = comparison.remove_reference_span(discrepancy)
             screened_variance = float(np.square(noise).mean() + TINY)
             ratio = screened_variance / float(reference.max_noise_norm**2 + TINY)
             ratio = min(ratio, reference.missed_ratio)
-            offsets = contributions[:, RANDOM] @ null_space
+            offsets = comparison.remove_reference_span(contributions)
             is_persistent = find_persistent_offsets(
                 noise, offsets, earlier - multipliers, reference.max_noise_norm
             )
