@@ -3,18 +3,14 @@
 from dataclasses import astuple
 from functools import partial
 
-import numpy as np
 import pytest
-from scipy.stats import kstest
 
 from fedauc.masking.plan import MIN_GROUP_ROWS_WITHOUT_SCREENER
 from fedauc.training.local import MemberTrainer
-from fedauc.training.masked_payload import admit_leader_payload
 from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
 from tests.masking.test_plan import compute_full_levels, create_test_plan
-from tests.rounds.harness import System
 from tests.training.support import create_consortium
 from tests.training.test_local import MODEL
 
@@ -69,18 +65,3 @@ def test_sum_that_is_one_members_gradient_is_not_opened():
     plan = create_test_plan([(3000, 100), (1, 500)] + [(0, 500)] * 7)
     weights = plan.compute_shares()[:, 0] * plan.get_term_levels(compute_full_levels(plan))[:, 0]
     assert weights.max() <= 0.99 * weights.sum()
-
-
-@expect_failure(reason="masks of 20 bits hide a gradient statistically, not perfectly")
-def test_masked_gradients_are_uniformly_distributed():
-    system = System()
-    system.start_job(hidden_sizes=(1024,))
-    for _ in range(10):
-        system.send_updates()
-    length = len(system.list_records()[0].snapshot.aggregate) // 8
-    views = [
-        admit_leader_payload(item.payload, 0, length, item.helper_key)
-        for item in system.members[1].updates
-    ]
-    values = np.concatenate([view.share.get_gradient(0) for view in views])
-    assert kstest(values / 2**32, "uniform").pvalue > 1e-6

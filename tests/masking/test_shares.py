@@ -9,7 +9,6 @@ from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_vectors
 from fedauc.masking.shares import ShareReducer, TermKind
 from fedauc.masking.streams import (
     MAX_NOISE,
-    MIN_PACKED_LENGTH,
     KeyPair,
     MaskStream,
     expand_product_noise,
@@ -117,7 +116,7 @@ def test_values_that_wrap_around_fail_the_range_check(values):
     assert not any(check_range(padded, generator) for _ in range(50))
 
 
-@pytest.mark.parametrize("length", [2, 17, 81, 289, MIN_PACKED_LENGTH - 1, MIN_PACKED_LENGTH])
+@pytest.mark.parametrize("length", [2, 17, 81, 289, 4095, 4096])
 def test_wrong_mask_of_any_length_fails_the_range_check(length):
     generator, stream = np.random.default_rng(0), MaskStream(bytes(32))
     masks = np.array([stream.expand_gradient_mask(version, 0, length) for version in range(51)])

@@ -25,8 +25,8 @@ from fedauc.errors import FedaucError
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding, LevelRatios
-from fedauc.training.payload import LocalUpdate
 from fedauc.training.imputation import OptionalInputs
+from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 
 if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.

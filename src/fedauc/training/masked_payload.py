@@ -14,7 +14,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.codec import UpdateCodec
-from fedauc.masking.packing import EncodedValues, pack_values, read_packed_values
 from fedauc.masking.plan import Route
 from fedauc.masking.shares import MaskShare, TermKind, UpdateShare, get_term_kinds
 from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, KeyPair, MaskStream, Ring
@@ -27,7 +26,7 @@ from fedauc.training.payload import (
     admit_score_codes,
 )
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 
 class Masker:
@@ -87,7 +86,7 @@ class Masker:
             admit_score_codes(codes := update.score_codes[class_index])
             if kind != TermKind.ABSENT:
                 mask = stream.expand_gradient_mask(version, class_index, codec.encoded_length)
-                gradients += pack_values(combine(mask, values[class_index]))
+                gradients.append(combine(mask, values[class_index]).data)
             if kind == TermKind.GRADIENT_AND_HISTOGRAM:
                 histogram_mask = stream.expand_histogram_mask(version, class_index)
                 histograms.append(combine(histogram_mask, compute_histogram(codes)).data)
@@ -99,11 +98,11 @@ class MaskedValues:
     """An `UpdateShare` of views into an admitted payload. The dictionaries are by class index."""
 
     term_kinds: list[int]
-    gradients: dict[int, EncodedValues]
+    gradients: dict[int, Ring]
     histograms: dict[int, NDArray[np.uint8]]
 
     def get_gradient(self, class_index: int) -> Ring:
-        return self.gradients[class_index].unpack_values()
+        return self.gradients[class_index].copy()  # The view may be unaligned.
 
     def get_histogram(self, class_index: int) -> NDArray[np.uint8]:
         return self.histograms[class_index]
@@ -166,7 +165,8 @@ def _admit_values(payload: bytes, offset: int, kinds: list[int], length: int) ->
     try:
         for index, kind in enumerate(kinds):
             if kind != TermKind.ABSENT:
-                values.gradients[index], offset = read_packed_values(payload, offset, length)
+                values.gradients[index] = np.frombuffer(payload, np.uint32, length, offset)
+                offset += 4 * length
         for index, kind in enumerate(kinds):
             if kind == TermKind.GRADIENT_AND_HISTOGRAM:
                 values.histograms[index] = np.frombuffer(payload, np.uint8, HISTOGRAM_BYTES, offset)

@@ -8,10 +8,9 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 PAYLOAD_HEADER = struct.Struct("<I2I2H2HII32s")
-PAYLOAD_FORMAT_VERSION = 3
+PAYLOAD_FORMAT_VERSION = 4
 MIN_GROUP_ROWS = 32
 HISTOGRAM_BYTES = 1026
-MIN_PACKED_LENGTH = 4096
 TYPICAL_NORM = 2**13
 TOTAL_BASE_WEIGHT = 2**11
 FULL_SCALE_ROWS = 256
@@ -52,21 +51,9 @@ def unmask_payload(
         cipher = Cipher(algorithms.AES(mask_key), modes.CTR(counter))
         return cipher.encryptor().update(bytes(size_bytes))
 
-    def read_packed_values() -> NDArray[np.int64]:
-        values = np.frombuffer(read_field(2 * encoded_length), "<u2").astype(np.int64)
-        nibbles = np.frombuffer(read_field((encoded_length + 1) // 2), "u1").astype(np.int64)
-        values += 2**16 * np.r_[nibbles % 16, nibbles // 16][:encoded_length]
-        overflow_count = int.from_bytes(read_field(4), "little")
-        indexes, overflows = np.frombuffer(read_field(8 * overflow_count), "<u4").reshape(2, -1)
-        values[indexes] = overflows
-        return values
-
     def read_gradient(class_index: int) -> NDArray[np.int32]:
         words = np.frombuffer(expand_stream(class_index, 4 * encoded_length), "<u4")
-        if encoded_length < MIN_PACKED_LENGTH:
-            values = np.frombuffer(read_field(4 * encoded_length), "<u4").astype(np.int64) - words
-        else:
-            values = read_packed_values() - (words % 2**19 + 64 * (words // 2**19))
+        values = np.frombuffer(read_field(4 * encoded_length), "<u4").astype(np.int64) - words
         return np.asarray(-values if is_helper_route else values, np.int32)
 
     class_indexes = [index for index in (0, 1) if payload.batch_sizes[index]]
