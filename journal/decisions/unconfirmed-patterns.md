@@ -29,3 +29,6 @@ Its finding now says `unconfirmed pattern`, as does every finding of the referen
 | `test_honest_holder_of_a_new_pattern_keeps_half_of_its_weight`, `test_honest_holder_of_unfitted_pattern_is_not_named` | They pass unchanged, in `tests/screening/test_patterns.py` |
 | `test_honest_holders_of_bursts_that_the_reference_lacks_are_not_named`, `test_honest_holder_of_a_categorical_burst_is_not_named` | Those bursts are 55% and 82% of the fraud rows. `test_burst_that_the_reference_lacks_is_at_most_unconfirmed` has their tables, on two seeds each |
 | Two tests of findings in `test_screens.py` | Their members look like holders, and the tests need them at 1/16. They now run without the budget |
+
+The budget first covered only members below half of their weight. One of three members with false patterns then had all of it, and the three kept a mean of .52,
+against a test's limit of .5. Poorly fitted members at a higher weight now use their part of it too.

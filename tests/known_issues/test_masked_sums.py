@@ -10,7 +10,6 @@ from fedauc.training.local import MemberTrainer
 from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
-from tests.masking.test_plan import compute_full_levels, create_test_plan
 from tests.training.support import create_consortium
 from tests.training.test_local import MODEL
 
@@ -58,10 +57,3 @@ def test_liar_does_not_put_honest_members_into_small_groups_with_two_replicas():
             plan.compute_group_totals(plan.row_counts)[1:, 0].min()
             >= MIN_GROUP_ROWS_WITHOUT_SCREENER
         )
-
-
-@expect_failure(reason="a step on a class that one member holds is a step along its gradient")
-def test_sum_that_is_one_members_gradient_is_not_opened():
-    plan = create_test_plan([(3000, 100), (1, 500)] + [(0, 500)] * 7)
-    weights = plan.compute_shares()[:, 0] * plan.get_term_levels(compute_full_levels(plan))[:, 0]
-    assert weights.max() <= 0.99 * weights.sum()

@@ -29,7 +29,7 @@ def draw_price_rows(generator, row_count, is_fraud, member_index=None):
     return np.c_[prices, generator.random(row_count) < (0.6 if is_fraud else 0.3)]
 
 
-def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, **options):
+def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, id_column=None, **options):
     """`draw_class_rows` has the parameters of `draw_rows`. The held-out table has no member."""
     (data_directory / "members").mkdir(parents=True, exist_ok=True)
     for seed, index in enumerate([None, *range(member_count)]):
@@ -38,6 +38,8 @@ def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, **option
         fraud_rows = draw_class_rows(generator, counts[0], True, index)
         rows = np.vstack([fraud_rows, draw_class_rows(generator, counts[1], False, index)])
         columns = {f"x{column}": values for column, values in enumerate(rows.T)}
+        if id_column:  # A table's equal rows are one transaction.
+            columns[id_column] = 10**6 * seed + np.unique(rows, axis=0, return_inverse=True)[1]
         table = pa.table(columns | {"label": np.arange(len(rows)) < len(fraud_rows)})
         name = "holdout" if index is None else f"members/{index}"
         pq.write_table(
@@ -45,7 +47,7 @@ def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, **option
         )
     settings = TrainingSettings(**options)
     with threadpool_limits(1):
-        consortium = load_consortium(data_directory, settings)
+        consortium = load_consortium(data_directory, settings, id_column=id_column)
         return list(run_rounds(consortium, settings, evaluation_interval=1000))
 
 

@@ -50,6 +50,6 @@ def test_sums_do_not_reveal_the_values_of_a_row_with_32_copies():
     assert estimate_frequent_row(copy_count=32) != pytest.approx(FREQUENT_ROW)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its term exceeds the sum noise")
-def test_sums_do_not_reveal_the_values_of_a_frequent_row():
-    assert estimate_frequent_row(copy_count=200) != pytest.approx(FREQUENT_ROW)
+def test_same_fit_finds_a_pattern_of_200_transactions():
+    """A control. The privacy unit is one transaction, and the model must learn such a pattern."""
+    assert estimate_frequent_row(copy_count=200) == pytest.approx(FREQUENT_ROW)

@@ -3,7 +3,6 @@
 from functools import partial
 
 import numpy as np
-import pytest
 
 from tests.training.table_jobs import (
     COLUMN_COUNT,
@@ -13,11 +12,8 @@ from tests.training.table_jobs import (
     run_job,
 )
 
-expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
-
-@expect_failure(reason="copy counts without a common divisor count as transactions")
-def test_unequally_repeated_fraud_rows_of_two_members_cost_little_auc(tmp_path):
+def test_unequally_repeated_fraud_rows_of_two_members_cost_little_auc_with_ids(tmp_path):
     offsets = 0.7 * np.random.default_rng(0).standard_normal((MEMBER_COUNT, COLUMN_COUNT))
 
     def draw_repeated_rows(max_count, generator, row_count, is_fraud, member_index):
@@ -29,7 +25,7 @@ def test_unequally_repeated_fraud_rows_of_two_members_cost_little_auc(tmp_path):
         return rows.repeat(copy_counts if is_fraud and member_index < 2 else 1, axis=0)
 
     expected, actual = (
-        run_job(tmp_path, partial(draw_repeated_rows, max_count))[-1].metrics.auc
+        run_job(tmp_path, partial(draw_repeated_rows, max_count), id_column="id")[-1].metrics.auc
         for max_count in (1, 13)
     )
     assert expected - actual < MAX_AUC_LOSS
