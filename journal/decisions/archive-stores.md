@@ -21,3 +21,18 @@ error. `reconfigure` compares the token on all replicas. It also creates that ob
 
 One contract suite runs on a directory and on SeaweedFS 4.18. Four writers that raced for 20 objects had one winner each time, but took 74 s on SeaweedFS,
 about one second per loser. The suite therefore races for one object there, and for 50 in a directory.
+
+## A gap in the archive
+
+A test of the restore with 2 of 28 objects deleted lost every entry after the gap, without a warning: the search for the last index bisects, and took
+the gap for the end. `reconfigure --force` now lists the entries first, and refuses a gap. Missing objects at the very end cannot be detected from the archive alone.
+
+## Latency
+
+`python -m benchmarks.faults.replica_changes`, twice, on a shared 32-core machine with a load average of 70 to 130. Each cell has the two runs' medians
+of 50 creations. The archive adds one creation to each commit, and a remote store adds its round trip. Its effect on the time of a round was below that machine's noise.
+
+| Store | 1 KiB | 1 MiB | Slowest creation |
+|---|---|---|---|
+| Local directory | 5.1; 3.3 ms | 7.8; 9.0 ms | 32 ms |
+| SeaweedFS on loopback | 6.7; 2.0 ms | 35; 22 ms | 82 ms |

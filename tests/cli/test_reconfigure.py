@@ -158,6 +158,13 @@ def test_replica_that_restarts_during_the_archive_check_is_asked_again(runbook, 
     assert not directories
 
 
+def test_restore_refuses_an_archive_with_a_gap(runbook, tmp_path):
+    archive = shutil.copytree(runbook.root / "archive", tmp_path / "archive")
+    (archive / f"entries/{3:016d}").unlink()
+    message = run_failing_change(runbook, "--force", "--yes", "--archive", archive)
+    assert f"lacks entries/{3:016d}" in message
+
+
 def test_only_the_authority_prepares_a_change_and_only_its_replicas_copy_the_log(runbook):
     operator = load_operator_config(runbook.cluster.directory / "operator")
     authority_identity = load_authority_config(operator.directory).credentials.identity

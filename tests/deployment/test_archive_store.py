@@ -88,6 +88,16 @@ def test_one_of_several_concurrent_writers_creates_each_object(store, url):
         assert store.read_object(index) == bytes([results.index(True)]) * 9999
 
 
+def test_every_gap_before_the_last_entry_is_named(store):
+    store.check_completeness()
+    store.create_object(12, b"entry")
+    for index in range(1, 12):
+        with pytest.raises(ArchiveStoreError, match=f"up to 12, but lacks entries/{index:016d}"):
+            store.check_completeness()
+        store.create_object(index, b"entry")
+    store.check_completeness()
+
+
 def test_initialization_is_repeatable_and_bound_to_one_cluster(store, url, tmp_path):
     token = store.read_token("cluster")
     assert ArchiveStore(url).initialize("cluster") == token

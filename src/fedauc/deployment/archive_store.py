@@ -9,6 +9,7 @@ environment, and are removed from every error.
 """
 
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -44,6 +45,8 @@ class _Backend(Protocol):
         """Raise `FileNotFoundError` if the object is absent, as does `stat_object`."""
 
     def stat_object(self, name: str) -> object: ...
+
+    def list_entry_names(self) -> list[str]: ...
 
 
 class ArchiveStore:
@@ -99,6 +102,21 @@ class ArchiveStore:
                 self._read_identity()
                 return False
         return True
+
+    def check_completeness(self) -> None:
+        """Raise if an entry is missing before the last one. A search would take it for the end."""
+        with self._convert_errors():
+            names = self._backend.list_entry_names()
+        indexes = {int(name) for name in names if re.fullmatch("[0-9]{16}", name)}
+        last_index = max(indexes, default=0)
+        for index in range(1, last_index):
+            # A listing can omit an object that is created meanwhile.
+            if index not in indexes and not self.has_object(index):
+                raise ArchiveStoreError(
+                    f"archive {self.url} has entries up to {last_index}, but lacks "
+                    f"{_format_name(index)}. Restore each missing object, or give up the later "
+                    "entries by naming a copy of the archive without them"
+                )
 
     def _read_identity(self) -> bytes:
         with self._convert_errors():
@@ -181,6 +199,9 @@ class _DirectoryBackend:
     def stat_object(self, name: str) -> object:
         return (self._directory / name).stat()
 
+    def list_entry_names(self) -> list[str]:
+        return [path.name for path in (self._directory / ENTRY_DIRECTORY).iterdir()]
+
 
 class _S3Backend:
     def __init__(self, url: str) -> None:
@@ -218,3 +239,7 @@ class _S3Backend:
 
     def stat_object(self, name: str) -> object:
         return self._store.head(name)
+
+    def list_entry_names(self) -> list[str]:
+        batches = self._store.list(ENTRY_DIRECTORY)
+        return [item["path"].rpartition("/")[2] for batch in batches for item in batch]

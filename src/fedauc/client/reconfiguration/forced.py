@@ -48,6 +48,7 @@ class ForcedChange(Change):
         try:
             store = ArchiveStore(self.archive_url)
             token = await asyncio.to_thread(store.read_token, self.config.cluster_id)
+            await asyncio.to_thread(store.check_completeness)
             end = await asyncio.to_thread(read_archive_end, store)
         except ArchiveStoreError as error:
             raise GenerationError(
