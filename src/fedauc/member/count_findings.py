@@ -101,7 +101,7 @@ def check_copies(
         row_count = sum(sketch.row_count for sketch in sketches)
         if (copy_count := row_count - sum(distinct_counts)) > 0:
             text = f"{copy_count:,} of {row_count:,} rows repeat another row's ID, and do not count"
-            level = 10 * copy_count // row_count  # Under a tenth needs no attention.
+            level = 1 + 10 * copy_count // row_count
             yield PartitionFinding(DataFinding(kind="copies", text=text), (), level)
         return
     # The fraud rows also identify a copy in another format or order.
