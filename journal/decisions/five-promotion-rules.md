@@ -1,0 +1,42 @@
+# Five promotion rules
+
+## Problem
+
+Promotion had gained a rule for each wrong table that someone had tried: column shifts, truncation, unusable columns, copies,
+unconfirmed gains, and an exception for repeated measurements. They refused valid tables and overlapped. A replay of one run of
+`promotion_faults` suggested that five rules refuse the same harmful models: comparable, not worse, control, members agree, holders present.
+
+## Measurements
+
+`python -m benchmarks.quality.promotion_faults --seed N`, 44 jobs each.
+
+| Rules | Seed | Failed jobs | Harmful models; promoted | Harmless models; promoted |
+|---|---|---|---|---|
+| The five, as replayed | 21 | 7 | 24; **1** | 13; 4 |
+| | 22 | 10 | 20; **2** | 14; 4 |
+| With the two conditions below | 23 | 4 | 22; 0 | 18; 6 |
+| | 24 | 4 | 21; 0 | 19; 5 |
+| | 25, `regional`, stopped after 29 jobs | 3 | 16; 0 | 10; 1 |
+
+The replay was fitted to its one seed, and missed two cases. Both now belong to the first rule:
+
+- **A cold start on an emptied column** drops that column. Members then never read it, and the promoted model is lowered alike, so no
+  other rule sees the loss (AUC .917 against .932). A job must not lose a column of the promoted model.
+- **A table of 520 rows, repeated 100 times,** tripled the alert rate. The size of a table now counts distinct rows.
+
+Column shifts remain as warnings, since they name the cause. A leak in two columns of the fraud rows was promoted at an AUC of .920 on seed 22, near the limit
+for harm. The deleted gain rule would not have applied to it: its paired gain was .02.
+
+The acceptance of optional columns lost its path for models of 0.3, which scored the old weights again. Such a cluster needs one `fedauc promote`.
+
+## Former expected failures
+
+| Test | Outcome |
+|---|---|
+| `test_first_model_whose_alerts_need_an_optional_column_is_not_promoted`, `test_sampling_error_of_one_round_does_not_prevent_a_promotion` | Fixed; in `tests/rounds` |
+| `test_sliding_window_with_a_strong_periodic_column_is_accepted` | The prediction that it would pass was wrong. The control refuses some two-day tables, because the promoted model's alert rate really changes 3 times. A table of the whole period passes. `test_strong_periodic_column_is_refused_only_if_it_triples_the_alert_rate` asserts both |
+| `test_first_table_whose_legitimate_rows_include_fraud_is_not_promoted`, `test_small_table_with_unreported_fraud_is_refused`, `test_table_that_lacks_a_quarter_of_a_columns_range_is_refused` | Detection rates of `promotion_faults --only`, in docs/jobs.md |
+| `test_false_scores_cannot_tip_a_comparison_of_the_members_auc` | Open |
+
+Deleted with their rules: `test_copied_rows.py`, `test_promotion_sampling_error.py`, and the tests of filtered tables, drifting counters and large gains.
+So a first job's table of repeated rows is no longer refused.
