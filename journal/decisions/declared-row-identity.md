@@ -66,6 +66,10 @@ Every held-out row of the pilot was added to one member's file.
 | Nothing, with whole days | 3, in process | +.0176; +.212 |
 | The report's fraud rows | 5, in process | -.0004; +.072 |
 | **All report rows** | 5, cluster | +.0003; +.041 |
+| All report rows, by `id_column`; seeds 10 to 14 and a later trainer | 5, cluster | +.0022; +.051 |
+
+The last run misses the goal of .05 recall by .001. Without shared rows, the same seeds gave +.0021; +.039. LightGBM, trained on no held-out row, also has
+.030 more recall on these report rows than on the test table. `python -m benchmarks.quality.recorded_figures` gives the cluster figures.
 
 The plan was to filter only fraud rows. That is not enough: the model also learns the report's highest legitimate scores, which set the threshold.
 Legitimate rows make the filter about 20 times as large, and each member gets a copy. So they are included only while all copies stay within about 50 MB.
@@ -103,9 +107,11 @@ covers the same days. Every job after the first started warm. The *control* is o
 | First run, 1 to 30 | +.0067; +.024 | +.0066 AUC (LightGBM on the members' rows) |
 | Second run, 1 to 30 | +.0068; +.026 | +.0002; -.017 |
 | Second run, 31 to 60 | +.0028; +.016 | +.0076; +.048 |
+| Parts swapped, 1 to 30 | +.0092; +.031 | +.0119 AUC (LightGBM) |
 
-The goal was at most .005 AUC and .05 recall, and a single month can miss the AUC goal. A window's report has only about 1,700 fraud rows, and consecutive
-windows share nearly all of them, so 30 jobs do not average the sampling error away. Over all 60 jobs, the excess was .0048, against the control's .0039.
+The goal was at most .005 AUC and .05 recall, so the first month misses the AUC goal with either half as the report. The likely cause is sampling error: a window's
+report has only about 1,700 fraud rows, and consecutive windows share nearly all of them. LightGBM finds both halves of that month as much easier. But the second
+run's control, a job without reference rows, does not, so a leak of a few thousandths is not ruled out. Over all 60 jobs, the excess was .0048, against that control's .0039.
 
 ## Removed tests
 
