@@ -35,6 +35,24 @@ first run.
 **A discarded model is renamed.** Deleting it could destroy the last copy, and keeping its name lets a bank score with a model that the
 cluster no longer has. A member does this only under a forced generation, because a cluster that merely lost its log sends the same messages.
 
+## Gaps between commits
+
+`python -m benchmarks.faults.replica_changes DATA` gives the longest time in seconds between two commits that a client sees. The goal is 5 s.
+Each row is one run on loopback, at low priority on a shared 32-core machine. The runs with 100 members miss the goal when that machine is overloaded.
+Separate sites and 1,000 members are unmeasured.
+
+| Members | Load average | Round without a change | Grow to 5 | Move | Replace a disk | Shrink to 4 | Shrink to 3 |
+|---|---|---|---|---|---|---|---|
+| 4 | 35 to 40 at the start | 0.58 | 1.9 | 1.3 | 2.2 | 1.5 | 1.9 |
+| 4 | 35 to 40 at the start | 0.36 | 1.8 | 1.4 | 1.1 | 0.8 | 0.6 |
+| 4 | 35 to 40 at the start | 0.28 | 1.1 | 1.2 | 1.4 | 0.9 | 0.9 |
+| 100 | 11 at the start | 0.30 | 1.7 | 1.8 | 1.5 | 1.4 | 1.2 |
+| 100 | 74 to 88 | 1.44 | 9.0 | 5.5 | 5.5 | 7.2 | 2.9 |
+| 100 | 100 to 130 | 1.77 | 12.7 | 10.6 | 8.2 | 10.1 | 8.2 |
+
+A separate run made 19 random changes during one job, and killed replicas or the command during each. No reported version changed.
+The regression cases on replacement and restore pass with `reconfigure` added to their steps.
+
 ## Wrong guesses
 
 - The command looked for the leader only under the parent's keys. It found none after an operator had installed a new key on the running leader.
