@@ -73,3 +73,6 @@ the occupied ones. That change alone gave about .002: .8416 with 32,768 buckets,
 | Tests that each value has its own encoding | They keep that assertion for `public` columns, and require 95% for hashed ones |
 | `test_guesses_match_by_chance_far_more_often_than_truly` | Replaced by the stricter test of equal features |
 | Warm starts that hide the rare texts of their parent | They kept all scores. Now lookup weights pass to buckets, and rare indicators are learned again. A PyTorch module, whose layout is fixed, loses those values |
+| A warm start that makes a hashed column public | Weaker: its frequent values lose their buckets' weights, so the test compares only the rare ones |
+| Values that share an inherited digest | Weaker: they keep its weight, but no longer get separate ones |
+| An inherited column that now holds personal names | It is dropped. Before, its values became digests |
