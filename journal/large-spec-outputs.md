@@ -1,4 +1,4 @@
-# Large outputs in `[[features.spec]]` lower the AUC (open)
+# Large outputs in `[[features.spec]]` lower the AUC
 
 **Found by** an independent model tester. 0.3.0 has it too.
 
@@ -9,4 +9,4 @@
 **Rejected fixes.** Scaling the outputs restores the AUC, but the manual promises them as written, and stored weights depend on them.
 A lower limit refuses released job files. A scale inside the model needs a new model format; it was not tried.
 
-**Test.** `tests/known_issues/test_large_spec_outputs.py`.
+**Fix.** Scaling was adopted later, except for a parent's outputs: see [decisions/warm-starts-and-model-limits.md](decisions/warm-starts-and-model-limits.md).

@@ -1,0 +1,32 @@
+# A default job overfitted a weak linear signal
+
+## Problem
+
+With 2,400 fraud rows and log-odds that are linear in 8 of 20 columns, the test AUC was .823 after two rounds, and .800 at the end. Sum noise was not the cause.
+The 100 validation fraud rows measure such a loss with a standard error of about .008, so selection often missed it: in one job they gained .014 while the test table lost .014.
+
+## Options
+
+Test or report AUC, one seed; two for the last column.
+
+| Table | Before | L2 times 5 | L1 times 2 | **L1 up to 2 while overfitting** |
+|---|---|---|---|---|
+| Linear, two tables | .8091, .8081 | .8230, .8232 | .8253, .8244 | .8254, .8254 |
+| loans | .6177 | .6425 | .6442 | .6258 |
+| hotels | .9469 | .9419 | .9442 | .9460 |
+| birds | .8744 | .8684 | .8722 | .8740 |
+| crashes | .8740 | .8702 | .8716 | .8740 |
+| searches | .7230 | .7237 | .7213 | .7219 |
+| wages | .9210 | .9188 | .9207 | .9204 |
+
+No constant serves all tables, so the job must measure it. The validation AUC alone is too noisy, but its difference from the step rows' AUC is not.
+From round 3 to 12, the step rows gained .046 to .084 more than the validation rows on the linear tables, and at most .011 more on census, movies, stops, wages, crashes and diamonds.
+A false alarm costs about .002 and a miss .016, so the threshold is low. The L1 penalty also repairs the model: it removes the weights that fit noise.
+
+A job that has overfitted prefers its newest version. Otherwise a lucky validation AUC in round 12 selected a version that was .006 worse.
+
+## Limits
+
+- A job without reference rows cannot detect it.
+- A warm start begins with the usual penalty. Five of them on the linear table went from .8247 to .8231.
+- Leaving the step rows out of the gradient would give four times the validation rows. It was not tried, because they are a large part of a pilot's fraud rows.
