@@ -26,6 +26,9 @@ Neither share was tuned.
 
 The guard can delay a pattern that the reference lacks. In `tests/training/test_member_fraud_burst.py`, early steps towards the burst have no recall on the reference rows, and are rejected.
 
+On a table of 250 prices with experimental screening, selection kept version 8 against one with .017 more validation AUC, because the recall at 1% had fallen from .076 to .022.
+The gain was just under the limit of a rejection. A lower limit was not tried.
+
 ## Reversed labels
 
 A warm start on reversed labels could lose its fallback to the parent, because the validation AUC rose by chance. The fallback now stays while the members' own scores have an AUC below 0.5.
@@ -34,7 +37,7 @@ A warm start on reversed labels could lose its fallback to the parent, because t
 
 | Test | Why it was wrong | Replacement |
 |---|---|---|
-| `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start` | It limited any change of one seed to 0.3. The median of 20 seeds was 0.32, with and without these changes | It limits every reversal of five seeds to 0.3. With a least damping gain of 3 instead of 10, four seeds fail |
+| `test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start` | It limited any change of one seed to 0.3. The median of 20 seeds was 0.32, with and without these changes | It limits every reversal of five seeds to 0.3, and the mean change to 0.2. A single jump may now be larger. With a least damping gain of 3 instead of 10, four seeds fail |
 | `test_clipping_costs_little_auc_with_a_coarse_pattern_that_the_reference_lacks` | Selection publishes an arbitrary early version, from .72 to .85 AUC, with and without noise | It compares the last trained versions, with half the limit |
 
 The second shows an open fault: the trained version has .86, and the published one as little as .74. `tests/known_issues/test_discarded_patterns.py` now has it.

@@ -109,6 +109,7 @@ def test_scores_of_the_pattern_do_not_oscillate_in_a_warm_start(consortium, seed
         iterate = decode_broadcast(result.snapshot.broadcast).weights
         positive, negative = compute_pattern_scores(iterate.tobytes())
         margins.append(np.median(positive) - np.quantile(negative, 0.99))
+    assert abs(np.diff(margins)).mean() < 0.2
     pairs = pairwise(np.diff(margins))
     assert all(min(abs(first), abs(second)) < 0.3 for first, second in pairs if first * second < 0)
 

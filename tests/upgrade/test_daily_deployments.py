@@ -34,7 +34,10 @@ def root(release, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def is_job_resumable(release):
-    return JOB_FORMAT_VERSIONS[release] == (FIRST_NATIVE_FORMAT_VERSION, trainer.FORMAT_VERSION)
+    record_format, state_format = JOB_FORMAT_VERSIONS[release]
+    return (
+        record_format >= FIRST_NATIVE_FORMAT_VERSION and state_format >= trainer.MIN_FORMAT_VERSION
+    )
 
 
 @pytest.fixture(scope="module")
