@@ -20,7 +20,7 @@ def draw_rows(
     flags = generator.random((row_count, 4)) < np.where(is_pattern, 0.25, flag_rate)[:, None]
     channels = np.where(is_pattern, 3, generator.choice(4, row_count, p=[0.4, 0.3, 0.2, 0.1]))
     regions = np.where(is_pattern, 0, generator.choice(3, row_count))
-    return np.c_[flags, np.eye(4)[channels], np.eye(3)[regions]].astype(np.float32)
+    return np.asarray(np.c_[flags, np.eye(4)[channels], np.eye(3)[regions]], np.float32)
 
 
 def draw_class_rows(
