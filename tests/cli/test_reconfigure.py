@@ -19,6 +19,7 @@ from fedauc.pki.generation_pin import PIN_FILE, write_pin
 from fedauc.protocol import generation_messages as api
 from fedauc.replication.generation import GenerationError, create_initial_generation
 from fedauc.replication.planning import plan_generation
+from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
 
@@ -117,7 +118,7 @@ def test_member_of_a_conflicting_generation_joins_once_that_is_discarded(runbook
     deployment, current = runbook.cluster.directory, runbook.client.get_generation()
     initial = create_initial_generation(current.cluster_id, {})
     fork = plan_generation(initial, 99, current.voters, "")
-    member = shutil.copytree(deployment / "members/member_0000", tmp_path / "member")
+    member = copy_live_directory(deployment / "members/member_0000", tmp_path / "member")
     (member / PIN_FILE).unlink()
     write_pin(member, sign_generation(load_authority(deployment / "operator"), fork))
     check = "member", member, "--check", "--data", runbook.root / "data/members/member_0000.parquet"
@@ -159,7 +160,7 @@ def test_replica_that_restarts_during_the_archive_check_is_asked_again(runbook, 
 
 
 def test_restore_refuses_an_archive_with_a_gap(runbook, tmp_path):
-    archive = shutil.copytree(runbook.root / "archive", tmp_path / "archive")
+    archive = copy_live_directory(runbook.root / "archive", tmp_path / "archive")
     (archive / f"entries/{3:016d}").unlink()
     message = run_failing_change(runbook, "--force", "--yes", "--archive", archive)
     assert f"lacks entries/{3:016d}" in message

@@ -1,11 +1,11 @@
 """The procedures of docs/changing-replicas.md, on replica processes."""
 
 import json
-import shutil
 from functools import partial
 
 from fedauc.pki.generation_pin import read_pin
 from fedauc.simulation.local_cluster import reserve_port
+from testing.live_directory import copy_live_directory
 from tests.coordinator.runbook import open_runbook
 from tests.support import wait_until
 
@@ -63,7 +63,9 @@ def test_cluster_grows_moves_replaces_and_shrinks_during_one_job(tmp_path):
 def test_worker_host_and_offline_member_follow_when_every_replica_moves(tmp_path):
     with open_runbook(tmp_path) as runbook:
         deployment = runbook.cluster.directory
-        offline_member = shutil.copytree(deployment / "members/member_0000", tmp_path / "offline")
+        offline_member = copy_live_directory(
+            deployment / "members/member_0000", tmp_path / "offline"
+        )
         options = "--role", "worker", "--address", f"127.0.0.1:{reserve_port(runbook.stack)}"
         runbook.run_command("enroll", deployment, "0.a", *options)
         runbook.start_process("worker", deployment / "workers/0.a")

@@ -13,6 +13,7 @@ from sklearn.metrics import roc_auc_score
 from fedauc.api import Cluster, FedaucError, JobError, load_model, predict_table
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import FeatureSettings
+from testing.live_directory import copy_live_directory
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
@@ -148,7 +149,7 @@ def test_member_check_compares_the_columns_with_the_newest_job(cluster, tmp_path
 def test_verify_finds_a_flipped_bit(cluster, tmp_path):
     def verify_copy():
         shutil.rmtree(tmp_path / "copy", ignore_errors=True)
-        shutil.copytree(cluster.directory / "replicas" / "0", tmp_path / "copy")
+        copy_live_directory(cluster.directory / "replicas" / "0", tmp_path / "copy")
         result = json.loads(cluster.run_command("verify", tmp_path / "copy", "--json").stdout)
         return result["version"] >= 5 and not result["problems"]
 
