@@ -50,6 +50,7 @@ class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     # uint64 hashes of the trained fraud rows, which reveal a false declaration of row identity.
     # Only the job's log record has them: see `create_member_spec`.
     trained_row_hashes: bytes = b""
+    has_member_rows: bool = False  # Set when the model is read from the log: see `Promotion`.
 
     def list_selecting_rules(self) -> list[SplitRule]:
         return [rule for rule in self.rules if rule.reference_fraction]

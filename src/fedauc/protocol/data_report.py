@@ -20,6 +20,7 @@ class DataFinding(msgspec.Struct, frozen=True, kw_only=True):
     direction: Annotated[int, msgspec.Meta(ge=-1, le=1)] = 0
     is_gross: bool = False  # Whether that difference affects most values.
     is_steady: bool = False  # Whether the member's earlier jobs had the same condition.
+    fraud_count: Number = 0  # Estimated: the lost labels, or the rows shared with the report.
 
 
 class DataReport(Message, frozen=True, kw_only=True):

@@ -41,6 +41,7 @@ class Promotion(msgspec.Struct, frozen=True):
     absent_members: list[str] = []  # The promoted job's `large_holders` that this job lacked.
     # Optional columns on which the alerts have never depended. 0.3.0 did not measure that.
     unneeded_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
+    has_member_rows: bool = False  # Members found the report's fraud rows in their own files.
 
     @property
     def outcome(self) -> Literal["promoted", "unchanged", "not promoted"]:

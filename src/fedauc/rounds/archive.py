@@ -139,12 +139,13 @@ class Archive:
 
     def read_model(self, version: int) -> StoredModel:
         record, _ = self.read_version(version)
-        job = self.read_description(self.get_job(record.job_id))
+        summary = self.get_job(record.job_id)
+        job = self.read_description(summary)
         return StoredModel(
             version,
             job.settings["name"],
             job.settings["label"],
-            _restore_split(job),
+            _restore_split(job, bool(summary.promotion and summary.promotion.has_member_rows)),
             job.model_settings,
             record.snapshot.weights,
             record.metrics,
@@ -198,7 +199,7 @@ class ArchiveCopy(Archive):
         return self._versions[version]
 
 
-def _restore_split(job: JobDescription) -> FeatureSpec:
+def _restore_split(job: JobDescription, has_member_rows: bool) -> FeatureSpec:
     """Before fedauc 0.5, only the job had the table's digest, and in format 2 also the rule."""
     spec, settings = job.feature_spec, job.settings
     split = spec.split
@@ -208,4 +209,5 @@ def _restore_split(job: JobDescription) -> FeatureSpec:
         split = get_split(spec, settings["split_column"], fraction)
     if split and not split.table_digest:
         split = msgspec.structs.replace(split, file_digest=job.table_digests.get("holdout", ""))
+    split = split and msgspec.structs.replace(split, has_member_rows=has_member_rows)
     return msgspec.structs.replace(spec, split=split)
