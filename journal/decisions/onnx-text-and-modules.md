@@ -41,5 +41,4 @@ The tests of `ForwardPass` keep their modules, and now assert a refused export. 
 range, so only the exporter can find the branch. Two tests of the comparison relied on the trace's omission of in-place
 operations; they now omit the operation themselves while exporting.
 
-Still open: a module's float32 graph can differ by over 1e-5 for large scores, and a 0.3.0 version without parameter names
-cannot notice reordered layers.
+[The last differences](last-onnx-differences.md) were closed later.

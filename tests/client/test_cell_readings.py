@@ -39,13 +39,16 @@ def test_hidden_value_matches_its_upper_case(tmp_path, convert_case):
     assert_equal_scores(tmp_path, model, cells, list(map(str.upper, cells)))
 
 
-def test_warm_start_keeps_digests_of_unfolded_texts(tmp_path):
+def test_warm_start_from_unfolded_digests_matches_upper_case(tmp_path):
     digests = compute_digests(SHOPS, 24)
     parent = FeatureSpec((CategoricalFeature("merchant", digests),))
     table = pa.table({"merchant": SHOPS * 6, "label": np.arange(6 * len(SHOPS)) % 7 == 0})
     pq.write_table(table, path := tmp_path / "holdout.parquet")
     (feature,) = read_holdout(path, "label", FeatureSettings(), parent_spec=parent).spec.features
-    assert list(map(feature.get_matcher().find_index, SHOPS)) == list(range(len(SHOPS)))
+    indexes = list(map(feature.get_matcher().find_index, SHOPS))
+    assert [feature.get_matcher().find_index(text.upper()) for text in SHOPS] == indexes
+    for parent_index, (text, index) in enumerate(zip(SHOPS, indexes, strict=True)):
+        assert index >= len(digests) if "ß" in text else index == parent_index
 
 
 def test_public_code_matches_with_a_decimal_comma(tmp_path):
@@ -68,6 +71,29 @@ def test_true_that_is_written_as_minus_one_is_refused(tmp_path, caplog, period):
     for last_cell in 0, -1:
         predict_table(model, pa.table({"is_foreign": [*flags, last_cell]}))
         assert ("if -1 means true" in caplog.text) == (last_cell < 0)
+
+
+@pytest.mark.parametrize("is_standard", [False, True])
+def test_onnx_refuses_minus_one_where_predict_does(tmp_path, is_standard):
+    generator, names = np.random.default_rng(0), ["is_foreign", "is_online", "is_new"]
+    table = {name: generator.integers(2, size=600) for name in [*names, "label"]}
+    model = create_basis_model(fit_holdout(tmp_path, table).spec)
+    export_onnx(model, path := tmp_path / "model.onnx", standard_operators=is_standard)
+    refusal_count = 0
+    for row_count in generator.integers(4, size=40):
+        cells = generator.choice([0, 0, 1, 1, -1, np.nan], (len(names), row_count))
+        table = pa.table(dict(zip(names, cells, strict=True)))
+        try:
+            expected = predict_table(model, table)
+        except DataError:
+            refusal_count += 1
+            is_refused = (cells == -1).any(axis=1) & ~(cells == 1).any(axis=1)
+            pattern = f"'({'|'.join(np.compress(is_refused, names))})' has -1.*if -1 means true"
+            with pytest.raises(Exception, match=pattern):
+                run_onnx_outputs(path, table)
+        else:
+            np.testing.assert_allclose(run_onnx_outputs(path, table)["score"], expected, atol=1e-5)
+    assert 5 < refusal_count < 35
 
 
 @pytest.mark.parametrize("cells", [[0, -1], [0, -1, 1]])

@@ -115,6 +115,18 @@ def test_file_without_a_signature_assigns_its_tensors_by_name(tmp_path, install_
         predict_table(model, TABLE, [MODULE])
 
 
+def test_flat_file_without_a_signature_does_not_determine_its_scores(tmp_path, install_network):
+    """Two revisions stored equal bytes in 0.3.0, and each must keep its own scores."""
+    contents, scores = set(), []
+    for names in ("hidden", "output"), ("output", "hidden"):
+        install_network(names=names)
+        save_model(create_basis_model(SPEC, module=MODULE), tmp_path / "model")
+        contents.add((tmp_path / "model").read_bytes())
+        scores.append(predict_table(load_model(tmp_path / "model"), TABLE, [MODULE]))
+    assert len(contents) == 1
+    assert not np.allclose(*scores)
+
+
 def test_factory_with_its_own_random_generator_is_refused(install_network):
     def create_shuffled(input_width, draw_permutation):
         order = torch.as_tensor(draw_permutation(4))

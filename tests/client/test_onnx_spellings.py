@@ -1,7 +1,8 @@
 """An ONNX graph reads padded, mixed-case and decimal spellings as `predict` does."""
 
 import random
-from unicodedata import normalize
+import sys
+from unicodedata import category, combining, normalize
 
 import numpy as np
 import pyarrow as pa
@@ -102,14 +103,30 @@ def test_onnx_equals_predict_for_random_texts(tmp_path, has_rules):
         folds_sharp_s=has_rules,
         bucket_count=1024,
     )
-    table = pa.table({"code": [normalize(form, c) for c in cells for form in ("NFC", "NFD")]})
+    table = pa.table(
+        {"code": [normalize(form, c) for c in cells for form in ("NFC", "NFD")] + cells}
+    )
     model = create_basis_model(FeatureSpec((feature,)))
     assert_onnx_equals_predict(tmp_path / "model.onnx", model, table)
+
+
+def test_onnx_equals_predict_for_text_in_no_normal_form(tmp_path):
+    characters = [c for c in map(chr, range(sys.maxunicode + 1)) if category(c)[1] not in "sn"]
+    decomposed = {c: parts for c in characters if (parts := normalize("NFD", c)) != c}
+    marks, generator = [c for c in characters if combining(c)], random.Random(0)
+    cells = [*decomposed, *decomposed.values(), *marks]
+    for character, parts in decomposed.items():
+        parts = [*parts, *generator.choices(marks + marks[:20] * 50, k=generator.randrange(3))]
+        cells.append(generator.choice(["", character]) + "".join(parts))
+        cells.append(parts[0] + "".join(generator.sample(parts[1:], len(parts) - 1)) + character)
+    model = create_basis_model(FeatureSpec((CategoricalFeature("name", (), bucket_count=4096),)))
+    assert_onnx_equals_predict(tmp_path / "model.onnx", model, pa.table({"name": cells}))
 
 
 @pytest.mark.parametrize(
     ("column", "values", "is_public", "text"),
     [
+        ("name", ["q\u0323\u0301", "b"], True, "q\u0301\u0323"),
         ("merchant", [f"Café Straße {index}" for index in range(200)], True, "\uff23afé Straße 99"),
         ("merchant", [f"Vi\u1ec7t {index}" for index in range(200)], False, "Vi\u00ea\u0323t 99"),
         ("mcc", list(range(5400, 5440)), True, "\uff15411"),

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from torch import nn
 from torch.nn import functional
 
 from fedauc.api import FedaucError, export_onnx, predict_table
@@ -75,10 +76,23 @@ def test_module_that_mixes_rows_is_refused(tmp_path, create_model):
 
 
 def test_float32_rounding_of_large_scores_is_accepted(tmp_path, create_model):
-    model = create_model(torch.relu)
+    model = create_model(functional.gelu)  # ONNX Runtime has it only in float32.
     model = replace(model, weights=(30 * model.get_weights()).tobytes())
     tolerance = 1e-6 * np.abs(predict_table(model, TABLE, [MODULE])).max()
     assert not try_export(model, tmp_path / "model.onnx", tolerance)
+
+
+def create_wide_network(input_width):
+    return nn.Sequential(nn.Linear(input_width, 256), nn.ReLU(), nn.Linear(256, 1))
+
+
+def test_module_graph_equals_predict_for_large_scores(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "create_network", create_wide_network)
+    model = create_basis_model(SPEC, module=MODULE)
+    model = replace(model, weights=(30 * model.get_weights()).tobytes())
+    export_onnx(model, tmp_path / "model.onnx", [MODULE])
+    actual = run_onnx_outputs(tmp_path / "model.onnx", TABLE)["score"]
+    assert np.abs(actual - predict_table(model, TABLE, [MODULE])).max() <= 1e-5
 
 
 def test_export_is_refused_without_onnx_runtime(tmp_path, create_model, monkeypatch):

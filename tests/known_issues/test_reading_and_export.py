@@ -1,12 +1,9 @@
-"""Spellings that the readers or an ONNX graph still misread."""
+"""Spellings that the readers still misread."""
 
-import pyarrow as pa
 import pytest
 
-from fedauc.api import export_onnx
 from fedauc.data.loading import read_holdout
 from fedauc.data.spec import FeatureSettings
-from tests.client.support import run_onnx_outputs
 from tests.client.test_cell_readings import assert_equal_scores, fit_model
 
 
@@ -34,10 +31,3 @@ def test_unseen_integers_keep_their_order_among_few_parquet_texts(tmp_path, valu
     assert model.feature_spec.features[0].quantity
     cells = ["3", "7", "14", "25"]
     assert_equal_scores(tmp_path, model, cells, [f"{cell}.0" for cell in cells])
-
-
-@expect_failure("-1 is also a code for unknown, and a graph cannot refuse a cell")
-def test_onnx_scores_true_that_is_written_as_minus_one_as_true(tmp_path):
-    export_onnx(fit_model(tmp_path, "is_foreign", [0, 0, 0, 0, 1]), tmp_path / "model.onnx")
-    scores = run_onnx_outputs(tmp_path / "model.onnx", pa.table({"is_foreign": [1, -1]}))["score"]
-    assert scores[1] == pytest.approx(scores[0], abs=1e-5)

@@ -10,6 +10,7 @@ from onnx import TensorProto, helper
 
 from fedauc.algorithms.calibration import Calibration
 from fedauc.client.model_file import TrainedModel, write_model_file
+from fedauc.client.onnx_flags import add_flag_check
 from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx_inputs import add_encoded_inputs
 from fedauc.client.onnx_network import add_network
@@ -32,6 +33,7 @@ def export_onnx(
     builder = GraphBuilder()
     inputs = add_encoded_inputs(builder, model.feature_spec, standard_operators)
     scores = add_network(builder, model, inputs, allowed_modules)
+    scores = add_flag_check(builder, model.feature_spec, scores)
     values = {"score": (scores, TensorProto.FLOAT)}
     properties: dict[str, object] = {}
     if model.metrics and model.metrics.calibration:

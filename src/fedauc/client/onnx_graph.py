@@ -1,5 +1,6 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
+from collections.abc import Callable, Sequence
 from itertools import count
 from typing import Any
 
@@ -20,7 +21,8 @@ class GraphBuilder:
         self.inputs: list[onnx.ValueInfoProto] = []
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[TensorProto] = []
-        self._node_indexes = count()
+        self._name_indexes = count()
+        self._domains = {""}
 
     def add_input(self, column: str, element_type: int) -> None:
         self.inputs.append(helper.make_tensor_value_info(column, element_type, ["row_count"]))
@@ -48,7 +50,7 @@ class GraphBuilder:
         return self.add_node("Where", is_negative, replacement, value)
 
     def list_opsets(self) -> list[onnx.OperatorSetIdProto]:
-        domains = sorted({node.domain for node in self.nodes})
+        domains = sorted(self._domains)
         return [helper.make_opsetid(domain, _DOMAIN_VERSIONS[domain]) for domain in domains]
 
     def add_constant(self, value: ArrayLike, data_type: DTypeLike = np.float64) -> str:
@@ -57,9 +59,68 @@ class GraphBuilder:
         return name
 
     def add_node(self, operator: str, *inputs: str, **attributes: Any) -> str:
-        name = f"fedauc/{operator}_{next(self._node_indexes)}"
-        self.nodes.append(helper.make_node(operator, inputs, [name], **attributes))
-        return name
+        return self.add_outputs(operator, inputs, 1, **attributes)[0]
+
+    def add_outputs(
+        self, operator: str, inputs: Sequence[str], output_count: int, **attributes: Any
+    ) -> list[str]:
+        names = self._create_names(operator, output_count)
+        self.nodes.append(helper.make_node(operator, inputs, names, **attributes))
+        self._domains.add(self.nodes[-1].domain)
+        return names
+
+    def apply_operator(self, operator: str, *operands: str | int, **attributes: Any) -> str:
+        """An `int` operand becomes an int64 constant."""
+        names = (item if isinstance(item, str) else self.add_integers(item) for item in operands)
+        return self.add_node(operator, *names, **attributes)
+
+    def add_branches(
+        self, condition: str, add_value: Callable[[], str], default: str, element_type: int
+    ) -> str:
+        """Return `default` unless `condition` holds. Only then do the nodes of `add_value` run."""
+        branches = {
+            "then_branch": lambda: [add_value()],
+            "else_branch": lambda: [self.add_node("Identity", default)],
+        }
+        graphs = {key: self._create_subgraph(add, 0, element_type) for key, add in branches.items()}
+        return self.add_node("If", condition, **graphs)
+
+    def scan_columns(
+        self,
+        add_step: Callable[..., list[str]],
+        states: list[str],
+        matrices: list[str],
+        is_reversed: bool = False,
+    ) -> list[str]:
+        """`add_step` maps the states and int64 columns to new states and the results' columns."""
+        body = self._create_subgraph(add_step, len(states) + len(matrices), TensorProto.INT64)
+        result_count = len(body.output) - len(states)
+        return self.add_outputs(
+            "Scan",
+            states + matrices,
+            len(body.output),
+            body=body,
+            num_scan_inputs=len(matrices),
+            scan_input_axes=[1] * len(matrices),
+            scan_output_axes=[1] * result_count,
+            scan_input_directions=[int(is_reversed)] * len(matrices),
+            scan_output_directions=[int(is_reversed)] * result_count,
+        )[len(states) :]
 
     def add_cast(self, value: str, element_type: int = TensorProto.FLOAT) -> str:
         return self.add_node("Cast", value, to=element_type)
+
+    def _create_subgraph(
+        self, add_nodes: Callable[..., list[str]], input_count: int, element_type: int
+    ) -> onnx.GraphProto:
+        outer_nodes, self.nodes = self.nodes, []
+        name, *inputs = self._create_names("subgraph", 1 + input_count)
+        inputs_and_outputs = [
+            [helper.make_tensor_value_info(value, element_type, None) for value in values]
+            for values in (inputs, add_nodes(*inputs))
+        ]
+        nodes, self.nodes = self.nodes, outer_nodes
+        return helper.make_graph(nodes, name, inputs_and_outputs[0], inputs_and_outputs[1])
+
+    def _create_names(self, prefix: str, name_count: int) -> list[str]:
+        return [f"fedauc/{prefix}_{next(self._name_indexes)}" for _ in range(name_count)]

@@ -5,13 +5,12 @@ Texts become a matrix of character hashes, with one row per text, padded with sp
 """
 
 import re
-import unicodedata
-from functools import cache
 
 import numpy as np
 from onnx import TensorProto
 
 from fedauc.client.onnx_graph import RUNTIME_DOMAIN, GraphBuilder
+from fedauc.client.onnx_normalization import add_normalization
 from fedauc.data import spellings
 from fedauc.data.value_matching import (
     HASH_MODULUS,
@@ -21,8 +20,6 @@ from fedauc.data.value_matching import (
     hash_character,
 )
 
-_MAX_MARK_COUNT = 3  # In the canonical decomposition of one character.
-_PAIR_FACTOR = 1 << 30  # Combines two 32-bit character hashes into an int64.
 _EXPONENT_NUMBER = r"-?(?:[123456789](?:\.\d+)?|0)e\+0*\d\d?|0e-0*\d\d?"
 _FACTORS = np.array([0, *POSITION_FACTORS, 0])  # By position from 1. Any other position has 0.
 
@@ -38,16 +35,15 @@ def add_hashes(builder: GraphBuilder, texts: str, rules: KeyRules) -> tuple[str,
 
 
 class _CharacterMatrix:
-    """A value per text is a matrix of one column. An `int` operand becomes an int64 constant."""
+    """A value per text is a matrix of one column."""
 
     def __init__(self, builder: GraphBuilder, texts: str) -> None:
-        self._builder = builder
+        self._builder, self._apply_operator = builder, builder.apply_operator
         self._texts = builder.add_node("Unsqueeze", texts, builder.add_integers([1]))
         options = {"separators": [""], "mark": 0, "mincharnum": 1, "pad_value": " "}
         characters = builder.add_node("Tokenizer", texts, domain=RUNTIME_DOMAIN, **options)
         codes = builder.add_node("MurmurHash3", characters, domain=RUNTIME_DOMAIN, positive=1)
-        self._unfolded_codes = self._cast_to_integers(codes)
-        codes, self._is_absorbed = self._compose_characters(self._unfolded_codes)
+        codes = self._unfolded_codes = add_normalization(builder, self._cast_to_integers(codes))
         folding = {
             hash_character(source): hash_character(folded)
             for source, folded in spellings.map_folded_characters().items()
@@ -63,7 +59,7 @@ class _CharacterMatrix:
             "Min",
             self._sum_preceding(starts),
             self._sum_preceding(ends, is_reversed=True),
-            apply("Sub", 1, self._is_absorbed),
+            1,
         )
         # `ß` takes two positions, which both hold `s`.
         is_doubled = self._cast_to_integers(
@@ -155,31 +151,6 @@ class _CharacterMatrix:
             apply("Mul", powers, apply("Sign", digits)),
         )
 
-    def _compose_characters(self, codes: str) -> tuple[str, str]:
-        """Compose characters with the marks that follow them. Also return 1 for those marks."""
-        apply, builder = self._apply_operator, self._builder
-
-        def shift_left(matrix: str, offset: int) -> str:
-            padding = builder.add_integers([0, max(-offset, 0), 0, max(offset, 0)])
-            bounds = (offset, 1 << 62, 1) if offset > 0 else (0, offset, 1)
-            arguments = (builder.add_integers([bound]) for bound in bounds)
-            return apply("Slice", apply("Pad", matrix, padding), *arguments)
-
-        composed = result = codes
-        absorbed = []
-        for offset in range(1, _MAX_MARK_COUNT + 1):
-            pairs = apply("Add", apply("Mul", composed, _PAIR_FACTOR), shift_left(codes, offset))
-            composed = builder.map_integers(pairs, _map_compositions()[offset - 1])
-            result = builder.replace_negative(composed, result)
-            is_composed = self._cast_to_integers(apply("GreaterOrEqual", composed, 0))
-            absorbed.append(shift_left(is_composed, -offset))
-        return result, apply("Max", *absorbed)
-
-    def _apply_operator(self, operator: str, *operands: str | int) -> str:
-        add_integers = self._builder.add_integers
-        names = (item if isinstance(item, str) else add_integers(item) for item in operands)
-        return self._builder.add_node(operator, *names)
-
     def _cast_to_integers(self, values: str) -> str:
         return self._builder.add_cast(values, TensorProto.INT64)
 
@@ -205,21 +176,6 @@ class _CharacterMatrix:
     def _map_characters(self, values: dict[str, int], default: int) -> str:
         mapping = {hash_character(character): value for character, value in values.items()}
         return self._builder.map_integers(self._codes, mapping, default)
-
-
-@cache
-def _map_compositions() -> list[dict[int, int]]:
-    """Map a character and a mark to their composition. Table `n` has results of over `n` marks."""
-    tables: list[dict[int, int]] = [{} for _ in range(_MAX_MARK_COUNT)]
-    for character in map(chr, range(0x20000)):
-        parts = unicodedata.normalize("NFD", character)
-        for index in range(1, len(parts)):
-            base = unicodedata.normalize("NFC", parts[:index] + parts[index + 1 :])
-            if len(base) == 1 and unicodedata.normalize("NFC", base + parts[index]) == character:
-                pair = hash_character(base) * _PAIR_FACTOR + hash_character(parts[index])
-                for table in tables[: len(parts) - 1]:
-                    table[pair] = hash_character(character)
-    return tables
 
 
 def _build_raw_pattern(folded_pattern: str) -> str:

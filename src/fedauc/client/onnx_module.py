@@ -16,6 +16,7 @@ from fedauc.algorithms.torch_model import TorchModel
 from fedauc.client.model_file import ModelFileError
 from fedauc.client.onnx_graph import OPSET_VERSION, GraphBuilder
 from fedauc.client.onnx_operators import ExactOperatorMode
+from fedauc.client.onnx_precision import widen_graph
 from fedauc.client.onnx_verification import verify_module_graph
 from fedauc.data.spec import FeatureSpec
 
@@ -31,6 +32,7 @@ def add_torch_module(
     state = {name: torch.tensor(value) for name, value in parameters.items()}
     network.module.load_state_dict(state, strict=False)  # Buffers keep their initial values.
     exported = _export_module(network.module, spec.input_width)
+    widen_graph(exported)
     verify_module_graph(exported, network, parameters, spec)
     graph = onnx.compose.add_prefix(exported, "module/").graph
     builder.nodes += [helper.make_node("Identity", [inputs], ["module/rows"]), *graph.node]

@@ -17,7 +17,7 @@ from fedauc.data.spellings import MISSING_CATEGORY
 
 _PROBE_ROW_COUNT = 2048
 _SCORE_TOLERANCE = 1e-5
-# The graph is float32 and sums in another order, so its rounding error can exceed PyTorch's.
+# An operator without a float64 kernel runs in float32, and its error can exceed PyTorch's.
 _ROUNDING_ERROR_FACTOR = 4
 # One row's error is estimated from few samples, and without the runtime's approximations.
 _ROW_ERROR_FACTOR = 32

@@ -55,7 +55,8 @@ class CategoricalColumn:
         self._parent, self._is_public = parent, is_public
         self._inherits_texts = is_public or bool(parent and parent.lists_only_frequent_values)
         has_hashes = parent and parent.has_unlisted_values
-        self._rules = parent.get_matcher().rules if parent and has_hashes else KeyRules()
+        # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
+        self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
         self._counts: Counter[str] = Counter()
         for text, count in counts.items():
             self._counts[expand_java_code(text) if self._rules.expands_java_codes else text] += (
