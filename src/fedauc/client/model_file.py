@@ -32,6 +32,7 @@ from fedauc.protocol.stored_model import create_member_spec
 FORMAT_VERSION = 5
 _METADATA_KEY = "fedauc"
 _FLAT_TENSOR_NAME = "weights"
+_ENSEMBLE_TENSOR_NAME = "fedauc/ensemble"
 
 
 class ModelFileError(FedaucError):
@@ -46,6 +47,7 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
     weights: bytes  # The flat float32 vector.
     label: str
     metrics: Metrics | None = None
+    ensemble: bytes = b""  # The encoded rules. Empty if the network alone gives the score.
 
     def get_weights(self) -> FloatArray:
         return np.frombuffer(self.weights, np.float32)
@@ -106,7 +108,8 @@ class _Envelope(msgspec.Struct):
 
 class _Metadata(_Envelope):
     tensor_names: list[str]  # In the order of the weight vector.
-    model: TrainedModel  # Without its weights.
+    model: TrainedModel  # Without its weights and its ensemble.
+    has_ensemble: bool = False
 
 
 def save_model(
@@ -122,10 +125,12 @@ def save_model(
     else:
         tensors = {_FLAT_TENSOR_NAME: model.get_weights()}
     spec = create_member_spec(model.feature_spec)
-    model = msgspec.structs.replace(model, feature_spec=spec, weights=b"")
-    metadata = _Metadata(FORMAT_VERSION, list(tensors), model)
+    description = msgspec.structs.replace(model, feature_spec=spec, weights=b"", ensemble=b"")
+    metadata = _Metadata(FORMAT_VERSION, list(tensors), description, bool(model.ensemble))
+    rules = {_ENSEMBLE_TENSOR_NAME: np.frombuffer(model.ensemble, np.uint8)}
     content = safetensors.numpy.save(
-        tensors, {_METADATA_KEY: msgspec.json.encode(metadata).decode()}
+        tensors | rules if model.ensemble else tensors,
+        {_METADATA_KEY: msgspec.json.encode(metadata).decode()},
     )
     write_model_file(path, content, is_durable)
 
@@ -143,6 +148,7 @@ def load_model(path: str | Path) -> TrainedModel:
         with safetensors.safe_open(path, framework="numpy") as file:
             metadata = _decode_metadata(path, file.metadata() or {})
             tensors = [file.get_tensor(name) for name in metadata.tensor_names]
+            rules = file.get_tensor(_ENSEMBLE_TENSOR_NAME) if metadata.has_ensemble else b""
     except (safetensors.SafetensorError, msgspec.DecodeError, OSError, TypeError) as error:
         raise ModelFileError(f"{path}: cannot read the safetensors model: {error}") from error
     if not all(tensor.dtype == np.float32 and np.isfinite(tensor).all() for tensor in tensors):
@@ -151,6 +157,7 @@ def load_model(path: str | Path) -> TrainedModel:
         metadata.model,
         model_settings=_restore_signature(metadata, tensors),
         weights=b"".join(tensor.tobytes() for tensor in tensors),
+        ensemble=bytes(rules),
     )
 
 

@@ -15,6 +15,7 @@ class StoredModel(msgspec.Struct, frozen=True):
     model_settings: ModelSettings
     weights: bytes
     metrics: Metrics
+    ensemble: bytes = b""  # The encoded rules. Empty if the network alone gives the score.
 
 
 def create_member_spec(spec: FeatureSpec) -> FeatureSpec:
