@@ -1,4 +1,4 @@
-"""Rejected alternatives to the L1 gain. journal/unseen-data.md has their figures.
+"""Rejected alternatives to the L1 gain. journal/decisions/unseen-data.md has their figures.
 
 Each matrix is a layer's weights without its bias, with one row per input. The `_factors`
 functions scale the input layer's L1 thresholds, and were phased in over 20 rounds. The `shrink_`

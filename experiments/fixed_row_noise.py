@@ -1,4 +1,6 @@
-"""Measure the AUC when each fraud row has one offset in all jobs. See journal/sum-noise.md.
+"""Measure the AUC when each fraud row has one offset in all jobs.
+
+See journal/decisions/sum-noise.md.
 
 python -m experiments.fixed_row_noise DATA_DIRECTORY...
 """

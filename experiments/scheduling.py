@@ -2,7 +2,7 @@
 
     python experiments/scheduling.py DATA_DIR [simulate options]
 
-The settings alternate every two seconds. See journal/round-speed.md.
+The settings alternate every two seconds. See journal/decisions/round-speed.md.
 """
 
 import os

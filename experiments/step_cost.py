@@ -1,4 +1,4 @@
-"""Cheaper and more accurate Gauss-Newton steps. See journal/serial-step.md.
+"""Cheaper and more accurate Gauss-Newton steps. See journal/decisions/serial-step.md.
 
 python -m experiments.step_cost DATA_DIR TARGET_AUC [CASE...]
 """

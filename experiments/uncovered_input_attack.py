@@ -1,4 +1,4 @@
-"""An attack that the norm screen stops. See journal/colluding-attacks.md.
+"""An attack that the norm screen stops. See journal/decisions/colluding-attacks.md.
 
 Its name in the attack grid is `experiments.uncovered_input_attack:UncoveredInputs`.
 """

@@ -1,4 +1,6 @@
-"""Removes a protection from every process of a simulation, to time it (journal/round-speed.md).
+"""Removes a protection from every process of a simulation, to time it.
+
+See journal/decisions/round-speed.md.
 
     ABLATION=masks OPENBLAS_NUM_THREADS=1 PYTHONPATH=$PWD/experiments/cost_ablations \
         python -m benchmarks.speed.time_to_target mixed-1000 --rounds 16

@@ -1,7 +1,7 @@
 """One pooled gradient step per round, with every optimizer option that was tried.
 
 It has no members, screening or staleness, so a trial takes seconds. `run_trial` takes a dictionary
-that overrides `DEFAULTS`. The results are in journal/optimizer.md.
+that overrides `DEFAULTS`. The results are in journal/decisions/optimizer.md.
 """
 
 import numpy as np

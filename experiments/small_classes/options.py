@@ -1,6 +1,6 @@
 """Alternatives to withholding both classes of a member that has a class below `min_class_rows`.
 
-Each function returns a trainer factory for `run_rounds`. See journal/small-classes.md.
+Each function returns a trainer factory for `run_rounds`. See journal/decisions/small-classes.md.
 """
 
 import numpy as np

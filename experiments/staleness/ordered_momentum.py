@@ -1,4 +1,6 @@
-"""Late-update variants, as patches of the trainer for one in-process run. See journal/staleness.md.
+"""Late-update variants, as patches of the trainer for one in-process run.
+
+See journal/decisions/staleness.md.
 
 A late update's residual is its difference from the fresh mean of its base version. `immediate` is
 the weight with which residuals bypass the momentum, and `deferred` the weight with which they enter

@@ -1,4 +1,6 @@
-"""A fast model of a job with late members, for comparing options. See journal/staleness.md.
+"""A fast model of a job with late members, for comparing options.
+
+See journal/decisions/staleness.md.
 
     python prototype.py prepare DATA_DIR CACHE_DIR
     python prototype.py run CACHE_DIR,... slow,late 0,1,2,3 "rate=0.7" "residual=1,spread=0.5" ...

@@ -1,9 +1,10 @@
-"""The upload pacer that byte credit replaced (journal/flow-control.md).
+"""The upload pacer that byte credit replaced (journal/decisions/flow-control.md).
 
 A thousand simultaneous uploads overflow the link's queue. Some then wait for a TCP retransmission,
 and so do the replicas' heartbeats. TCP cannot prevent that, because an upload ends before its
 connection has seen a loss. So the messages that request uploads are held back here. To the protocol
-that is a network delay, and each member's messages stay in order. See journal/wide-area.md.
+that is a network delay, and each member's messages stay in order. See
+journal/decisions/wide-area.md.
 
 As in BBR, the window is the highest recent delivery rate times a little more than the base delay.
 The base delay is that of each round's first members, whose uploads meet an empty queue.

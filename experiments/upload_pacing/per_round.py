@@ -1,6 +1,6 @@
 """A rejected `upload_pacer`: the window changes once per round, by the mean delay.
 
-See journal/wide-area.md.
+See journal/decisions/wide-area.md.
 """
 
 import heapq

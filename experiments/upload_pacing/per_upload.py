@@ -1,6 +1,6 @@
 """A rejected `upload_pacer`: the window changes at each upload, by its lateness.
 
-See journal/wide-area.md.
+See journal/decisions/wide-area.md.
 """
 
 import heapq

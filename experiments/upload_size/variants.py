@@ -1,4 +1,4 @@
-"""Rounds to target with fewer uploaded values, in process. See journal/wide-area.md.
+"""Rounds to target with fewer uploaded values, in process. See journal/decisions/wide-area.md.
 
     python -m experiments.upload_size.variants DATA_DIR VARIANT SEED
 

@@ -20,7 +20,7 @@ at a finer scale. Even without noise, the network needs about 20 rounds before i
 
 I expected rows without noise to keep the fine signal, but they regained only a sixth of it. Half of the deviation gave .746 on seed 0, and a quarter .808.
 
-**Why the default stays.** Only a far weaker noise helps. It costs admissions .008, and the noise is also [what hides the rows of small sums](../row-hiding-limits.md):
+**Why the default stays.** Only a far weaker noise helps. It costs admissions .008, and the noise is also [what hides the rows of small sums](row-hiding-limits.md):
 the recoverable part of a gradient nearly doubles without it. Choosing the noise by validation was not built. It needs a second descent of 25 rounds in every job,
 because the gain does not show earlier.
 

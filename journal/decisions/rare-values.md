@@ -1,6 +1,6 @@
 # Rare values in hashed buckets
 
-Supersedes [hidden-values.md](../hidden-values.md).
+Supersedes [hidden-values.md](hidden-values.md).
 
 ## Problem
 Release 0.4 stored a short digest for each rare value of the held-out table. Three faults followed from that. A small

@@ -1,10 +1,10 @@
 # Equal rows count as transactions
 
 - **Symptom.** Bursts, fixed prices and small counts lost up to .28 AUC against `sum_noise = 0`.
-- **Cause.** Copies of a row shared one norm limit, and the regularization counted them once. [Rounded frequent rows](../frequent-rows-with-clipping.md) restored only a part of their weight.
+- **Cause.** Copies of a row shared one norm limit, and the regularization counted them once. [Rounded frequent rows](../bugs/training/frequent-rows-with-clipping.md) restored only a part of their weight.
 - **Fix.** Equal rows count separately, unless a whole class is repeated. The curvature has the share that clipping leaves of each row.
-  [The legitimate rows' share](../legitimate-clipping-limit.md) also applies if both classes are clipped.
-  In a clipped class, the reference screen takes a member's loss from its scores, which [lowers the weight of false patterns](../false-patterns-keep-weight.md) from .69 to .35.
+  [The legitimate rows' share](../bugs/training/legitimate-clipping-limit.md) also applies if both classes are clipped.
+  In a clipped class, the reference screen takes a member's loss from its scores, which [lowers the weight of false patterns](../bugs/screening/false-patterns-keep-weight.md) from .69 to .35.
 
 | Mean AUC of seeds 901-905, in one process | Before | After | `sum_noise = 0` |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 The loss confirmed itself: the model never learned the pattern, so the member's residual grew to 130 times the typical norm.
 
 **No screen can recognize an honest holder.** A hostile member can hold the same rows, and then sends the same messages. Whatever weight the honest one keeps,
-the hostile one keeps too. [Earlier attempts](../honest-members.md) looked for a separating statistic, and could not find one.
+the hostile one keeps too. [Earlier attempts](honest-members.md) looked for a separating statistic, and could not find one.
 What can be bounded is the effect. So all members that look like holders share 1% of the fraud weight and half of the sum's sampling error.
 
 | Seeds 0-4 of the test's table | Holder's last weight, of 16 | The pattern's AUC | Held-out AUC |
@@ -19,7 +19,7 @@ What can be bounded is the effect. So all members that look like holders share 1
 The first version dropped a holder as soon as the model began to fit it. A budget of a whole sampling error changed almost nothing.
 
 **Larger patterns conflict with the margin.** A false pattern with a share s of the fraud rows trains the model to rank its region above true fraud, and the loss grows with s.
-Without the reference screen, `separate_patterns` of a large set [cost .042](../reference-screen.md). Such a holder still loses its weight.
+Without the reference screen, `separate_patterns` of a large set [cost .042](reference-screen.md). Such a holder still loses its weight.
 Its finding now says `unconfirmed pattern`, as does every finding of the reference screen. A sample of its rows in the held-out table restores its weight.
 
 ## Tests

@@ -1,6 +1,6 @@
 # The open faults of warm starts and model limits
 
-[../warm-start-limits.md](../warm-start-limits.md) has the earlier attempts.
+[../warm-start-limits.md](../bugs/training/warm-start-limits.md) has the earlier attempts.
 
 ## Warm starts
 

@@ -1,4 +1,7 @@
-"""Each test needs one factor. journal/regularization-factors.md has each factor's AUC gain."""
+"""Each test needs one factor.
+
+journal/decisions/regularization-factors.md has each factor's AUC gain.
+"""
 
 import numpy as np
 import pytest

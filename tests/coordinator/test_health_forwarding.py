@@ -1,4 +1,7 @@
-"""Health reports and handovers under partial partitions. See journal/unelectable-successor.md."""
+"""Health reports and handovers under partial partitions.
+
+See journal/bugs/replication/unelectable-successor.md.
+"""
 
 from functools import partial
 from random import Random

@@ -1,4 +1,7 @@
-"""See journal/decline-handover-loop.md and journal/stalled-leader-not-replaced.md."""
+"""See journal/bugs/coordinator/decline-handover-loop.md.
+
+See also journal/bugs/replication/stalled-leader-not-replaced.md.
+"""
 
 import math
 from random import Random

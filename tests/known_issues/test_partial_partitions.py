@@ -1,4 +1,4 @@
-"""See journal/unelectable-successor.md."""
+"""See journal/bugs/replication/unelectable-successor.md."""
 
 import math
 

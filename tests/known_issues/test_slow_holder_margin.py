@@ -1,4 +1,4 @@
-"""See journal/slow-holders-exceed-the-margin.md."""
+"""See journal/bugs/screening/slow-holders-exceed-the-margin.md."""
 
 import numpy as np
 import pytest

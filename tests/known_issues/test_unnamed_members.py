@@ -1,4 +1,4 @@
-"""See journal/false-scores-unnamed-with-two-replicas.md."""
+"""See journal/bugs/screening/false-scores-unnamed-with-two-replicas.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/deferred-repair-kept-batch-open.md. The clock is simulated."""
+"""See journal/bugs/replication/deferred-repair-kept-batch-open.md. The clock is simulated."""
 
 from tests.replication.support import ScriptedCluster
 

@@ -1,4 +1,4 @@
-"""See journal/transient-read-error-persisted.md."""
+"""See journal/bugs/replication/transient-read-error-persisted.md."""
 
 import asyncio
 import errno

@@ -1,4 +1,4 @@
-"""See journal/accepted-fault-waives-table-fault.md."""
+"""See journal/bugs/member/accepted-fault-waives-table-fault.md."""
 
 from msgspec.structs import replace
 

@@ -1,4 +1,4 @@
-"""See journal/deposed-leader-refuses-an-accepted-update.md."""
+"""See journal/bugs/rounds/deposed-leader-refuses-an-accepted-update.md."""
 
 import pytest
 from msgspec.structs import replace

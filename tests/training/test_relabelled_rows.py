@@ -1,4 +1,4 @@
-"""Equal rows in all-honest default jobs. See journal/equal-row-quality.md."""
+"""Equal rows in all-honest default jobs. See journal/bugs/training/equal-row-quality.md."""
 
 from functools import partial
 

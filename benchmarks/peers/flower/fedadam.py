@@ -3,7 +3,7 @@
 With s+ and s- a member's shares of the two classes, it minimizes (s+ L+ + s- L-) / (s+ + s-) on
 stratified batches and has the weight s+ + s-, so the aggregate follows the class-balanced loss.
 Unlike Flower's built-in FedAdam, this one has a schedule, bfloat16 uploads and the same kinds of
-regularization as fedauc. The defaults come from journal/flower-comparison.md.
+regularization as fedauc. The defaults come from journal/decisions/flower-comparison.md.
 """
 
 import math

@@ -7,7 +7,7 @@
 Flower needs its own environment, because it conflicts with the pins in requirements-dev.txt.
 Time-to-target runs from the job's start, with every client connected but no file read, to the first
 round from which the held-out AUC stays at the pooled reference minus 0.002. Round times exclude the
-first round. The options and their measurements are in journal/flower-comparison.md.
+first round. The options and their measurements are in journal/decisions/flower-comparison.md.
 """
 
 import argparse

@@ -6,7 +6,7 @@ row is ranked correctly against. Its variance is the sum over the classes of var
 caller knows their clusters, such as cards.
 
 Few rows often lack the rare, badly ranked ones, so that variance is then too small. Both intervals
-allow for that, and tend to DeLong's with more rows. See journal/auc-intervals.md.
+allow for that, and tend to DeLong's with more rows. See journal/decisions/auc-intervals.md.
 """
 
 import math

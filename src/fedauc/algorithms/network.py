@@ -6,7 +6,7 @@
 
 A head scores a row by the best matching of several patterns: of fraud, or with the sign -1, of
 legitimate rows. The score is nearly linear in most weights, so a Gauss-Newton step predicts it
-well. See journal/gauss-newton.md.
+well. See journal/decisions/gauss-newton.md.
 """
 
 import copy

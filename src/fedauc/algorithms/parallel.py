@@ -2,7 +2,7 @@
 
 The caller fixes the blocks and combines their results in order, so no result depends on the thread
 count. A process computes serially until it calls `start_threads`. More threads, or blocks of many
-small operations, are slower than one thread (journal/round-speed.md).
+small operations, are slower than one thread (journal/decisions/round-speed.md).
 """
 
 import os

@@ -3,7 +3,7 @@
 A term's weights are one row of the matrix W that multiplies the embedding e. With the Kronecker
 approximation A (x) B of the curvature, A W B - gradient is the negative gradient at W = 0. Without
 an effect, a term's row of it has the covariance `variance` * A[term, term] * B.
-See journal/working-set.md.
+See journal/decisions/working-set.md.
 """
 
 import math

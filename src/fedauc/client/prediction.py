@@ -50,7 +50,7 @@ class Predictor:
     `reason_1`, `reason_1_effect` and so on.
 
     `may_fork` scores large tables several times faster, in forked processes. It is off because
-    forking is unsafe in a program with other threads (journal/prediction-processes.md).
+    forking is unsafe in a program with other threads (journal/decisions/prediction-processes.md).
     """
 
     def __init__(

@@ -1,7 +1,7 @@
 """Statistics of a table's columns, and the shifts between two tables.
 
 `profiling.py` measures them. The feature spec holds those of the held-out table, so this module
-must not import PyArrow. journal/data-checks.md gives the reasons for the limits.
+must not import PyArrow. journal/decisions/data-checks.md gives the reasons for the limits.
 """
 
 import math

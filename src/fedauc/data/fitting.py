@@ -8,7 +8,7 @@
 - In a warm start, the parent's inputs keep their meaning, so a model whose added weights are zero
   gives the parent's scores. `list_source_inputs` and `list_source_lookups` locate them.
 
-The alternatives and their measurements are in journal/feature-encoding.md.
+The alternatives and their measurements are in journal/decisions/feature-encoding.md.
 """
 
 from collections import Counter

@@ -1,4 +1,7 @@
-"""Estimates the quantiles that fedauc 0.2 did not store. See journal/old-model-statistics.md."""
+"""Estimates the quantiles that fedauc 0.2 did not store.
+
+See journal/bugs/deployment/old-model-statistics.md.
+"""
 
 from statistics import NormalDist
 

@@ -3,7 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-# More threads wait for the GIL longer than they compute (journal/split-lineage.md).
+# More threads wait for the GIL longer than they compute (journal/decisions/split-lineage.md).
 BATCH_THREAD_COUNT = 2
 COLUMN_THREAD_COUNT = 4  # A whole column makes each call longer.
 

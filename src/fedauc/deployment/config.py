@@ -148,7 +148,7 @@ class MemberConfig(ClientConfig, kw_only=True):
     csv: CsvSettings = UNDECLARED
     min_class_rows: Annotated[int, Meta(ge=1)] = 1
     # Lets this member join a one-replica test cluster. It is off because that replica can unmask
-    # updates and compute rows from them (journal/masking.md).
+    # updates and compute rows from them (journal/decisions/masking.md).
     allow_single_replica: bool = False
     allowed_modules: list[str] = []
     # Where samples of the partitions are kept between jobs. With "off", each job reads every file.

@@ -6,7 +6,7 @@
 - The key's fields of `Identity` are in an alternative name. That URI has a host, because Go
   refuses one without a host under a root with name constraints.
 - Only a replica's or a worker host's certificate can authenticate a server.
-- Keys are ECDSA P-256, which browsers accept for the dashboard (journal/transport.md).
+- Keys are ECDSA P-256, which browsers accept for the dashboard (journal/decisions/transport.md).
 """
 
 import hashlib

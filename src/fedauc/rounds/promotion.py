@@ -54,7 +54,7 @@ from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import list_needed_columns
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
-# runs, which does not shrink with more rows (journal/promotion.md).
+# runs, which does not shrink with more rows (journal/decisions/promotion.md).
 AUC_TOLERANCE = 0.002
 MIN_AUC = 0.55
 MAX_AUC_LOSS = 0.01  # However wide the interval of a small table is.

@@ -10,7 +10,8 @@ A reference penalty reduces the evidence likewise, so each member's test also om
 of other members stay, because their lasting offsets would increase the tested sum's variance.
 
 Near the optimum, D is the noise minus the reference gradients. Those are projected out first: their
-sampling error is the same in every round, and would hide the noise. See journal/noise-screen.md.
+sampling error is the same in every round, and would hide the noise. See
+journal/decisions/noise-screen.md.
 """
 
 import numpy as np

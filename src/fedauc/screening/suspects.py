@@ -2,7 +2,7 @@
 
 A finding needs a member's own products, and a group of 512 rows hides them. A suspect's products
 reveal more of its rows, so a poorly fitted member or a new fraud pattern must not suffice. See
-journal/false-scores-unnamed-with-two-replicas.md.
+journal/bugs/screening/false-scores-unnamed-with-two-replicas.md.
 """
 
 import numpy as np

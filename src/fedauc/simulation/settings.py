@@ -22,7 +22,7 @@ class SimulationSettings:
     member_process_count: int | None = None
     # Logs every payload, so that the checker recomputes each aggregate and score pool. 1,000
     # members write about 100 MB per round, so None turns it on only for a scenario with faults.
-    # Turn it on after a change to aggregation (journal/simulation-harness.md).
+    # Turn it on after a change to aggregation (journal/decisions/simulation-harness.md).
     audit: bool | None = None
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS
     has_member_cache: bool = True  # Without it, members read nothing before the submission.

@@ -7,7 +7,7 @@ curvature weights c, the scores s and the anchor's scores a of the coordinator's
 
 has the Hessian of the loss if half of the scores fall, so the parent counts as much as the members'
 rows. A new pattern's scores rise, which costs nothing. The parent's share, and so that of a hostile
-member that trained it, falls with each job. See journal/warm-start-anchor.md.
+member that trained it, falls with each job. See journal/decisions/warm-start-anchor.md.
 """
 
 import numpy as np

@@ -1,7 +1,8 @@
 """The rows for which a round's noise is sized, before it is known which members will report.
 
 A sum with less noise than its real rows require stays closed. So the noise has a reserve, and a
-sum that shrank by more than the reserve is remembered. See journal/noise-for-real-rows.md.
+sum that shrank by more than the reserve is remembered. See
+journal/bugs/training/noise-for-real-rows.md.
 """
 
 import numpy as np

@@ -4,7 +4,7 @@ The tail loss gives a few legitimate rows most of their class's weight, and a un
 few of them. So the member scores all its N rows, and adds row i to a batch of n rows with a
 probability p_i that follows the row's coefficient. The batch has each row with the probability
 n / N, so the weight 1 / (n + (N - n) p_i) keeps the mean unbiased, however stale p_i is.
-See journal/tail-loss.md.
+See journal/decisions/tail-loss.md.
 """
 
 import numpy as np

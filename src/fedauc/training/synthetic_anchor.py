@@ -2,7 +2,7 @@
 
 The coordinator has few rows near a pattern that only an absent member holds, so the anchor misses
 it. The synthetic rows are reference rows with a few continuous inputs drawn anew, and with high
-scores before the absence. See journal/warm-start-limits.md.
+scores before the absence. See journal/bugs/training/warm-start-limits.md.
 """
 
 from collections.abc import Container, Iterator

@@ -2,7 +2,7 @@
 
 A busy server or a slow link also delays a handshake, and a second one would add to their load. So a
 handshake counts as lost only if it has received no byte, although the server promptly answers later
-probes. See journal/silent-handshake-delays-reconnection.md.
+probes. See journal/bugs/transport/silent-handshake-delays-reconnection.md.
 """
 
 import asyncio

@@ -18,7 +18,7 @@ Members can forge delays. Samples are taken in proportion to delivered bytes, so
 real traffic. While few members are active, the capacity stays at least at its last value with many.
 
 All processes of a machine share the state, without a lock, so a paused process blocks nobody. The
-state holds only statistics, in which a lost update is noise. See journal/flow-control.md.
+state holds only statistics, in which a lost update is noise. See journal/decisions/flow-control.md.
 """
 
 import ctypes

@@ -17,7 +17,7 @@ from fedauc.data.synthetic.columns import COLUMN_INDEXES, COLUMN_NAMES, Latent
 Shape = Callable[[Latent], Latent]  # Maps independent standard normal rows to the pattern's rows.
 
 LOOKALIKE_RATE = 0.01  # The share of legitimate rows that follow a common fraud pattern.
-PATTERN_AMPLITUDE = 1.2  # Sets the pooled AUC; see journal/synthetic-consortium.md.
+PATTERN_AMPLITUDE = 1.2  # Sets the pooled AUC; see journal/decisions/synthetic-consortium.md.
 
 
 def _define_cluster(*center: float, spread: float = 0.6) -> Shape:

@@ -1,4 +1,4 @@
-"""Gradient attacks that are adapted to the norm screen. See journal/adapted-attacks.md.
+"""Gradient attacks that are adapted to the norm screen. See journal/decisions/adapted-attacks.md.
 
 Each adds a perturbation to the member's true gradients, and leaves its scores true. Its whitened
 norm is `strength` times that of the member's true residual. Most are concentrated on a few

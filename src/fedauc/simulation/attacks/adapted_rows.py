@@ -1,4 +1,4 @@
-"""Row attacks that are adapted to screening. See journal/adapted-attacks.md.
+"""Row attacks that are adapted to screening. See journal/decisions/adapted-attacks.md.
 
 Gradients and scores are computed honestly from the changed rows, so their norms are typical.
 """

@@ -1,4 +1,7 @@
-"""Score and count attacks that are adapted to screening. See journal/adapted-attacks.md."""
+"""Score and count attacks that are adapted to screening.
+
+See journal/decisions/adapted-attacks.md.
+"""
 
 import numpy as np
 

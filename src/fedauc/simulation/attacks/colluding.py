@@ -1,4 +1,4 @@
-"""Attacks that hostile members compute jointly. See journal/colluding-attacks.md.
+"""Attacks that hostile members compute jointly. See journal/decisions/colluding-attacks.md.
 
 Most read only `RoundView.coalition_rows` and the broadcast, so real members could run them. Those
 that cancel in the sum assume `count_inflation`, which makes each weight the member's row ceiling.

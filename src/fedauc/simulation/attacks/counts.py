@@ -1,7 +1,7 @@
 """False counts of one class, and gradient offsets that rely on them.
 
 The declared counts decide a class's weight in the sum. An offset goes unnoticed wherever screening
-assumes another weight. See journal/screened-and-summed-weights.md.
+assumes another weight. See journal/bugs/screening/screened-and-summed-weights.md.
 """
 
 import numpy as np

@@ -1,4 +1,7 @@
-"""Attacks on what the range check and the screens weigh least. See journal/admitted-attacks.md."""
+"""Attacks on what the range check and the screens weigh least.
+
+See journal/decisions/admitted-attacks.md.
+"""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -1,4 +1,4 @@
-"""Attacks on a wide table's working set of terms. See journal/admitted-attacks.md.
+"""Attacks on a wide table's working set of terms. See journal/decisions/admitted-attacks.md.
 
 They are sized by the coalition's share of the sum, and so assume `count_inflation`.
 """

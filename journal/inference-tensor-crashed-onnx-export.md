@@ -1,7 +1,0 @@
-# An inference tensor crashed the ONNX export
-
-- **Found by** an independent model tester. A module with a width check and a `torch.inference_mode()` block trained, but `export`
-  raised `RuntimeError: Inference tensors do not track version counter`. 0.3.0 exported it.
-- **Cause:** `ForwardPass` read `_version` of every operand.
-- **Fix:** An inference tensor never counts as a constant, so its version is not read. Reading its values in Python refuses the export.
-- **Test:** `tests/client/test_module_inspection.py`.

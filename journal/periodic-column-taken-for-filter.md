@@ -1,9 +1,0 @@
-# A periodic column was taken for a filter
-
-- **Found by:** an independent tester of [filtered-table.md](filtered-table.md).
-- **Symptom:** with tables of the last two days, 2 of 6 clean daily jobs were not promoted, for a month's running total and for the cosine of the weekday.
-- **Cause:** when a window moves over a periodic column, one end of the range disappears and the other stays. The column alone cannot tell that from a filter.
-- **Fix:** the finding is a fault only if the promoted model's alert rate at some recorded threshold also changes by 5 percentage points.
-  A filter harms a cold start through a column on which the scores depend.
-- **Test:** `test_sliding_window_with_a_periodic_column_is_accepted`. The tests of filtered tables are unchanged.
-- **Cost:** a filter that leaves the distribution of the scores unchanged is only reported. A periodic column with a strong effect on the scores can still be refused.

@@ -1,10 +1,0 @@
-# `status` named a replica of another history after it had stopped
-
-**Found by** an independent model tester. The message "replicas [N] have a history without ..." stayed after that machine
-was stopped, and hid other advice.
-
-**Cause.** Only that peer's next vote request or start removed it from the list.
-
-**Fix.** The message names reachable peers only.
-
-**Test.** `test_status_names_the_other_history_after_all_replicas_restart`.
