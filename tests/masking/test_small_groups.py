@@ -26,7 +26,8 @@ def test_class_with_too_few_rows_in_a_round_is_not_screened():
 
 def test_screener_refuses_a_small_group(monkeypatch):
     monkeypatch.setattr(
-        "fedauc.training.planner.create_plan", lambda *arguments, **_: create_plan(*arguments[:-1])
+        "fedauc.training.sum_planner.create_plan",
+        lambda *arguments, **_: create_plan(*arguments[:-1]),
     )
     with pytest.raises(RefusedOpeningError, match="fewer than 32 rows"):
         run_round_without_the_large_member()

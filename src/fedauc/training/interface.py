@@ -14,7 +14,7 @@ its roster index. Wherever a value is given per class, fraud (positive) comes fi
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -23,16 +23,13 @@ from numpy.typing import NDArray
 from fedauc.algorithms.metrics import Metrics
 from fedauc.errors import FedaucError
 from fedauc.masking.codec import Aggregate
+from fedauc.masking.plan import SumPlan
+from fedauc.masking.quantization import Vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding, LevelRatios
 from fedauc.training.imputation import OptionalInputs
 from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
-
-if TYPE_CHECKING:  # Each phase's value is defined beside the code that computes it.
-    from fedauc.training.planner import PlannedSum, PreparedRound
-    from fedauc.training.problem import RoundProblem
-    from fedauc.training.trainer import PreparedStep, ProposedStep
 
 
 class TrainingError(FedaucError):
@@ -111,10 +108,30 @@ class OpenedSum(NamedTuple):
     screening_reply: bytes
 
 
+class PreparedVectors(Protocol):
+    @property
+    def vectors(self) -> Vectors: ...
+
+
+class ScreeningPlan(Protocol):
+    @property
+    def plan(self) -> SumPlan: ...
+
+    @property
+    def screening_request(self) -> bytes:
+        """The input of `Engine.screen_products`."""
+
+
+class ProposedModel(Protocol):
+    @property
+    def weights(self) -> bytes: ...
+
+
 class Trainer(Protocol):
     """Computes one version per sequence of the phases below. `generator` must be secret.
 
-    Each phase returns an immutable value, which the later phases of the same round take.
+    Each phase returns an immutable value, which the later phases of the same round take. Its type
+    belongs to the implementation, apart from the fields of the three protocols above.
     """
 
     def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
@@ -123,36 +140,34 @@ class Trainer(Protocol):
     def create_candidate_request(self, worker_count: int) -> bytes:
         """Optional. Unless it is empty, `create_problem` takes every worker's result."""
 
-    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> "RoundProblem":
+    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> Any:
         """Do the work that needs neither an update nor a reference gradient."""
 
     def prepare_round(
         self,
-        problem: "RoundProblem",
+        problem: Any,
         generator: np.random.Generator,
         reference_results: Sequence[bytes] = (),
-    ) -> "PreparedRound":
+    ) -> PreparedVectors:
         """Create the screening vectors. Run the reference tasks unless they have results."""
 
-    def prepare_step(self, problem: "RoundProblem") -> "PreparedStep":
+    def prepare_step(self, problem: Any) -> Any:
         """Do the part of the step that needs no sum. It may run beside `plan_sum`."""
 
     def plan_sum(
         self,
-        prepared: "PreparedRound",
+        prepared: Any,
         summaries: Summaries,
         key_indexes: NDArray[np.int64],
         has_screener: bool,
         generator: np.random.Generator,
-    ) -> "PlannedSum":
+    ) -> ScreeningPlan:
         """Return the sum's plan, and the request for `Engine.screen_products`."""
 
-    def apply_step(
-        self, planned: "PlannedSum", prepared_step: "PreparedStep", opened: OpenedSum
-    ) -> "ProposedStep":
+    def apply_step(self, planned: Any, prepared_step: Any, opened: OpenedSum) -> ProposedModel:
         """Apply the optimizer. The weights are finite, but `Snapshot.weights` may still differ."""
 
-    def create_snapshot(self, step: "ProposedStep") -> Snapshot:
+    def create_snapshot(self, step: Any) -> Snapshot:
         """Validate the step and update the pool and the tables while the weights are evaluated."""
 
 

@@ -1,0 +1,162 @@
+"""The `JobDriver` of a training job: it runs a `Trainer`'s phases as tasks and on the workers."""
+
+import math
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.metrics import Metrics
+from fedauc.masking.summaries import Summaries
+from fedauc.protocol.operator_messages import Promotion
+from fedauc.rounds.archive import Archive
+from fedauc.rounds.driver import (
+    PhaseTimer,
+    Steps,
+    SumRequest,
+    VersionContent,
+    create_secret_generator,
+    run_task,
+    wait_for_task,
+)
+from fedauc.rounds.environment import Environment
+from fedauc.rounds.promotion import decide_promotion, has_same_interface, list_promotion_chunks
+from fedauc.rounds.records import JobStarted
+from fedauc.rounds.worker_messages import (
+    ComputeReference,
+    Evaluate,
+    ReferenceResult,
+    RoundMessage,
+    ScoreCandidates,
+    ShardScores,
+)
+from fedauc.training.holdout_chunks import Part, get_chunk_part
+from fedauc.training.interface import OpenedSum, ScreeningPlan, Snapshot, Trainer
+
+
+class BaseVersion(NamedTuple):
+    """The committed state from which an epoch resumes."""
+
+    version: int
+    snapshot: Snapshot
+    pool_indexes: Mapping[int, int]  # The log index of each version in its pool.
+
+
+class TrainingDriver:
+    def __init__(
+        self,
+        environment: Environment,
+        archive: Archive,
+        job: JobStarted,
+        base: BaseVersion,
+        request_ids: Iterator[int],
+    ) -> None:
+        self._environment, self._archive, self._job = environment, archive, job
+        self._base, self._request_ids = base, request_ids
+        self._snapshot = base.snapshot  # The newest.
+        self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
+        self._trainer: Trainer
+        # These belong to the open round.
+        self._planned: ScreeningPlan
+        self._solver_task: Future[object]
+
+    def handle_message(self, worker_index: int, message: RoundMessage) -> None:
+        if isinstance(message, ReferenceResult | ShardScores) and message.round_id in self._results:
+            self._results[message.round_id][worker_index] = message.data
+
+    def load_state(self) -> Steps[None]:
+        environment, job, archive, base = self._environment, self._job, self._archive, self._base
+        pool = {
+            version: archive.read_snapshot(index).pool_entries
+            for version, index in base.pool_indexes.items()
+        }
+        chunks = yield from archive.read_chunks(
+            (job.chunk_indexes[digest] for digest in job.chunk_digests),
+            lambda chunk: get_chunk_part(chunk) != Part.REPORT,
+        )
+        arguments = job.plan, base.version, base.snapshot, pool, chunks
+        task = partial(environment.engine.create_trainer, *arguments)
+        self._trainer = yield from run_task(environment, task)
+
+    def create_request(self) -> Steps[SumRequest]:
+        environment, trainer = self._environment, self._trainer
+        reference_id, scoring_id = self._open_request(), self._open_request()
+        if request := trainer.create_candidate_request(environment.worker_count):
+            environment.send_to_local_workers(ScoreCandidates(scoring_id, request))
+        tasks = trainer.create_reference_tasks(environment.worker_count)
+        for worker_index, task in enumerate(tasks):
+            environment.send([worker_index], ComputeReference(reference_id, task))
+        scores = yield from self._gather_results(
+            scoring_id, environment.worker_count * bool(request)
+        )
+        problem = yield from run_task(environment, partial(trainer.create_problem, scores))
+        results = yield from self._gather_results(reference_id, len(tasks))
+        generator = create_secret_generator(environment)
+        prepared = yield from run_task(
+            environment, partial(trainer.prepare_round, problem, generator, results)
+        )
+        self._solver_task = environment.start_task(partial(trainer.prepare_step, problem))
+
+        def plan_sum(
+            summaries: Summaries,
+            key_indexes: NDArray[np.int64],
+            has_screener: bool,
+            generator: np.random.Generator,
+        ) -> ScreeningPlan:
+            arguments = summaries, key_indexes, has_screener, generator
+            self._planned = trainer.plan_sum(prepared, *arguments)
+            return self._planned
+
+        return SumRequest(prepared.vectors, self._snapshot.gradient_norms, plan_sum)
+
+    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[VersionContent]:
+        environment, trainer = self._environment, self._trainer
+        solver = yield from wait_for_task(self._solver_task)
+        step = yield from run_task(
+            environment, partial(trainer.apply_step, self._planned, solver, opened)
+        )
+        timer.record_phase("step")
+        snapshot_task = environment.start_task(partial(trainer.create_snapshot, step))
+        shard_scores, metrics = yield from self._gather_metrics(step.weights)
+        timer.record_phase("evaluate")
+        self._snapshot = snapshot = yield from wait_for_task(snapshot_task)
+        if snapshot.weights != step.weights:  # Validation rejected them or selected others.
+            shard_scores, metrics = yield from self._gather_metrics(snapshot.weights)
+        timer.record_phase("snapshot")
+        promotion = None
+        if snapshot.is_final:
+            promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
+        return VersionContent(snapshot, metrics, promotion)
+
+    def _decide_promotion(
+        self, snapshot: Snapshot, shard_scores: list[bytes], auc: float
+    ) -> Steps[Promotion]:
+        job, archive, digests = self._job, self._archive, list_promotion_chunks(self._job)
+        chunks = yield from archive.read_chunks(job.chunk_indexes[digest] for digest in digests)
+        stored = dict(zip(digests, chunks, strict=True)), has_same_interface(job, archive)
+        task = partial(decide_promotion, job, *stored, snapshot.weights, shard_scores, auc)
+        return (yield from run_task(self._environment, task))
+
+    def _gather_metrics(self, weights: bytes) -> Steps[tuple[list[bytes], Metrics]]:
+        environment, shard_scores = self._environment, []
+        for batch_index in range(environment.count_chunk_batches(len(self._job.chunk_digests))):
+            request_id = self._open_request()
+            environment.send_to_local_workers(Evaluate(request_id, weights, batch_index))
+            shard_scores += yield from self._gather_results(request_id, environment.worker_count)
+        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
+        task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
+        return shard_scores, (yield from run_task(environment, task))
+
+    def _open_request(self) -> int:
+        self._results[request_id := next(self._request_ids)] = {}
+        return request_id
+
+    def _gather_results(self, request_id: int, worker_count: int) -> Steps[list[bytes]]:
+        """Return the results of the first `worker_count` workers, and close the request."""
+        while len(self._results[request_id]) < worker_count:
+            yield math.inf
+        results = self._results.pop(request_id)
+        return [results[index] for index in range(worker_count)]
