@@ -10,7 +10,13 @@ from fedauc.deployment.provisioning import create_deployment, enroll_members
 from fedauc.member import member as member_module
 from fedauc.member.consent import ConsentError
 from fedauc.protocol.compressed_spec import InvalidSpecError
-from fedauc.protocol.member_messages import Assignment, Leadership, decode_member_message
+from fedauc.protocol.member_messages import (
+    Assignment,
+    Leadership,
+    decode_member_message,
+    encode_message,
+)
+from fedauc.training.interface import MemberPlan
 from fedauc.training.settings import TrainingSettings
 from tests.support import wait_until_async
 from tests.transport.support import run_in_loop
@@ -50,7 +56,7 @@ def test_member_refuses_weak_privacy_settings_unless_its_owner_allows_them(tmp_p
     create_deployment(tmp_path, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
     enroll_members(tmp_path, [("bank", None)])
     directory, value = tmp_path / "members" / "bank", int(key == "min_sum_rows")
-    plan = SimpleNamespace(settings=TrainingSettings(**{key: value}))
+    plan = encode_message(MemberPlan(TrainingSettings(**{key: value}), 1, 0, 1, (1, 1)))
 
     def read_files():
         config = load_member_config(directory)

@@ -35,6 +35,7 @@ from fedauc.protocol.member_messages import (
     Schema,
     Update,
     compute_payload_digest,
+    encode_message,
 )
 from fedauc.training.interface import MemberPlan
 from fedauc.training.settings import TrainingSettings
@@ -72,7 +73,9 @@ class OfflineMember(member_module.Member):
     def create_assignment(self, job_id=1):
         spec = self.bank.spec
         plan = MemberPlan(TrainingSettings(), spec.input_width, 0, 1, self.bank.row_limits)
-        return Assignment(job_id, "job", "label", compress_spec(spec), plan, str(job_id))
+        return Assignment(
+            job_id, "job", "label", compress_spec(spec), encode_message(plan), str(job_id)
+        )
 
     def start_job(self, job_id=1):
         model = RoundModel(job_id, 0, b"", b"", b"weights")

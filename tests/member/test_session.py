@@ -1,6 +1,5 @@
 import math
 from dataclasses import replace
-from types import SimpleNamespace
 
 import pytest
 
@@ -17,10 +16,14 @@ from fedauc.protocol.member_messages import (
     Subscribe,
     Update,
     compute_payload_digest,
+    encode_message,
 )
+from fedauc.training.interface import MemberPlan
+from fedauc.training.settings import TrainingSettings
 from testing.deterministic.tracing_engine import create_update
 
-ASSIGNMENT = Assignment(1, "job", "label", None, SimpleNamespace(member_index=0))
+PLAN = MemberPlan(TrainingSettings(), 1, 0, 1, (1, 1))
+ASSIGNMENT = Assignment(1, "job", "label", None, encode_message(PLAN))
 UPDATE = create_update(0, 5, (40, 40))
 
 

@@ -80,7 +80,8 @@ class ReplicaConnections:
                 message = decode_replica_message(data)
                 if isinstance(message, Leadership):
                     set_silence_timeout(bool(host or message.helper_key))
-                routes.handle_message(replica_id, connection, message)
+                if message:
+                    routes.handle_message(replica_id, connection, message)
 
             def set_silence_timeout(has_fallback: bool) -> None:
                 connection.may_pause_pings = not has_fallback

@@ -5,6 +5,7 @@ import zstandard
 
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
+from fedauc.wire import decode_strictly
 
 MAX_SPEC_BYTES = 32 << 20
 
@@ -24,6 +25,6 @@ def decompress_spec(data: bytes) -> FeatureSpec:
             raise InvalidSpecError(
                 f"the job's feature spec declares {size:,} bytes; the limit is {MAX_SPEC_BYTES:,}"
             )
-        return msgspec.msgpack.decode(zstandard.decompress(data), type=FeatureSpec)
+        return decode_strictly(zstandard.decompress(data), FeatureSpec)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise InvalidSpecError(f"the job's feature spec is invalid: {error}") from error

@@ -1,11 +1,10 @@
 """The job file: what to train, and when a round may commit.
 
 Only `convert_settings` refuses unknown keys. The settings structs ignore them, because they are
-also decoded from log records and messages that another release wrote.
+also decoded from log records that another release wrote.
 """
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -16,6 +15,7 @@ from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.spec import FeatureSettings
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.training.settings import TrainingSettings
+from fedauc.wire import find_unknown_fields
 
 Settings = TypeVar("Settings")
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
@@ -94,7 +94,7 @@ def convert_settings(fields: dict[str, Any], settings_type: type[Settings]) -> S
         f"key `{key}` was removed after fedauc 0.1.0; delete it (see CHANGELOG.md)"
         if key in _REMOVED_KEYS
         else f"unknown field `{key}`"
-        for key in _find_unknown_keys(fields, settings)
+        for key, _ in find_unknown_fields(fields, settings)
     ]:
         raise msgspec.ValidationError("; ".join(problems))
     return settings
@@ -114,16 +114,3 @@ def validate_job_spec(spec: JobSpec) -> JobSpec:
         return convert_settings(msgspec.to_builtins(spec, enc_hook=convert_value), type(spec))
     except (msgspec.ValidationError, TypeError) as error:
         raise JobFileError(f"invalid JobSpec: {error}") from error
-
-
-def _find_unknown_keys(fields: Any, decoded: object, prefix: str = "") -> Iterator[str]:
-    """Yield the dotted name of each key in `fields` that was ignored when it became `decoded`."""
-    if isinstance(decoded, msgspec.Struct):
-        for key, value in fields.items():
-            if key in decoded.__struct_fields__:
-                yield from _find_unknown_keys(value, getattr(decoded, key), f"{prefix}{key}.")
-            elif key != decoded.__struct_config__.tag_field:
-                yield prefix + key
-    elif isinstance(decoded, tuple | list):
-        for value, item in zip(fields, decoded, strict=True):
-            yield from _find_unknown_keys(value, item, prefix)

@@ -11,6 +11,7 @@ import msgspec
 
 from fedauc.protocol.message import Message
 from fedauc.protocol.stored_model import StoredModel
+from fedauc.wire import decode_strictly
 
 ModelDigest = Annotated[bytes, msgspec.Meta(max_length=32)]  # Empty if there is no model.
 
@@ -28,7 +29,7 @@ def encode_stored_model(model: StoredModel) -> bytes:
 
 
 def decode_stored_model(data: bytes) -> StoredModel:
-    return msgspec.msgpack.decode(data, type=StoredModel)
+    return decode_strictly(data, StoredModel)
 
 
 def compute_model_digest(data: bytes) -> ModelDigest:

@@ -12,6 +12,7 @@ import msgspec
 from fedauc.data.spec import FeatureSpec
 from fedauc.protocol.compressed_spec import compress_spec
 from fedauc.protocol.data_report import DataReport
+from fedauc.protocol.features import list_required_features
 from fedauc.protocol.member_messages import (
     Assignment,
     Decline,
@@ -289,8 +290,15 @@ class Subscriptions:
         plan = self._engine.create_member_plan(job.plan, job.members[name])
         if self._compressed_spec is None or self._compressed_spec[0] is not job.feature_spec:
             self._compressed_spec = job.feature_spec, compress_spec(job.feature_spec)
-        spec = self._compressed_spec[1]
-        return Assignment(job.job_id, job.job_name, job.label, spec, plan, job.attempt_id)
+        return Assignment(
+            job.job_id,
+            job.job_name,
+            job.label,
+            self._compressed_spec[1],
+            msgspec.msgpack.encode(plan),
+            job.attempt_id,
+            list_required_features(plan, job.feature_spec),
+        )
 
 
 def _get_member_index(shard: Shard, link: MemberLink) -> int | None:
