@@ -14,7 +14,7 @@ from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.store import LogStore
-from fedauc.rounds import leader as job_leader
+from fedauc.rounds import training_driver
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.masked_sum import MaskedSum
@@ -24,7 +24,7 @@ from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import _Epoch
 from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.subscriptions import Subscriptions
-from fedauc.training import planner
+from fedauc.training import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
 from testing.deterministic.mutation import Mutation
 
@@ -159,7 +159,7 @@ MUTATIONS = {
         "system", ReplicatedState, "_is_overridden", lambda *arguments: False
     ),
     "promotion-without-comparison": Mutation(
-        "system", job_leader, "decide_promotion", _promote_every_job
+        "system", training_driver, "decide_promotion", _promote_every_job
     ),
     "no-fsync": Mutation("system", LogStore, "_queue_syncs", lambda original, store: None),
     "acknowledge-before-fsync": Mutation(
@@ -215,6 +215,6 @@ MUTATIONS = {
         "system", Relay, "_request_partial_sums", _forward_first_partial_sum
     ),
     "wrong-pool-tag": Mutation(
-        "training", planner, "_create_segment", _tag_scores_with_previous_version
+        "training", sum_planner, "_create_segment", _tag_scores_with_previous_version
     ),
 }
