@@ -15,6 +15,7 @@ from fedauc.rounds.records import compute_digest
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
+from fedauc.training.increments import join_broadcast
 from fedauc.training.interface import Engine
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import LocalUpdate
@@ -76,7 +77,8 @@ class Consortium:
             return create_update(member_index, model.version, rows.row_counts)
         assert model.broadcast is not None
         trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
-        return trainer.compute_update(model.broadcast, model.version)
+        broadcast = join_broadcast(model.broadcast, model.increments)
+        return trainer.compute_update(broadcast, model.version)
 
     def _draw_member_rows(self, row_counts: tuple[int, int]) -> MemberRows:
         positive, negative = (

@@ -35,6 +35,7 @@ from fedauc.rounds.submission import create_job_record
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
+from fedauc.training.increments import join_broadcast
 from fedauc.training.local import create_local_trainer
 from fedauc.training.masked_payload import Masker
 
@@ -143,7 +144,8 @@ class ManualMember:
     def compute_update(self, model=None):
         model = model or self.session.get_epoch_model()
         trainer = create_local_trainer(self.session.assignment.plan, self.rows, noise_seed=0)
-        return trainer.compute_update(model.broadcast, model.version)
+        broadcast = join_broadcast(model.broadcast, model.increments)
+        return trainer.compute_update(broadcast, model.version)
 
     def create_update(self, model=None):
         """Return an update under a new mask key, without the session."""

@@ -137,6 +137,15 @@ class Archive:
                 self._last_found = version, index
                 return index, record, entry
 
+    def read_increments(self, version: int, snapshot: Snapshot) -> tuple[bytes, ...]:
+        """Return all increments of `version`, whose snapshot is given."""
+        increments = snapshot.increments
+        while len(increments) < snapshot.increment_count:
+            record, _ = self.read_version(version - len(increments))
+            assert isinstance(record, VersionCommitted) and record.snapshot.increments
+            increments = record.snapshot.increments + increments
+        return increments
+
     def read_model(self, version: int) -> StoredModel:
         record, _ = self.read_version(version)
         summary = self.get_job(record.job_id)

@@ -126,10 +126,11 @@ class Subscriptions:
         self._staged = {update.member_index: update for update in updates}
 
     def publish_state(self, message: Publish) -> None:
-        if (shard := self._get_shard()) and message.model != self._model:
+        model = message.model and message.model.complete_increments(self._model)
+        if (shard := self._get_shard()) and model != self._model:
             shard.end_round()
             self.working_links.clear()
-        self._model = message.model
+        self._model = model
         if message.accepted is not None:
             self.stage_updates(message.accepted)
         self._accepted.update(self._staged)
@@ -257,7 +258,7 @@ class Subscriptions:
                 assignment = self._create_assignment(shard.job, link.name)
                 if assignment.compressed_spec == link.announced_spec:
                     assignment = msgspec.structs.replace(assignment, compressed_spec=b"")
-            link.newest = model.position
+            model, link.newest = model.omit_known_increments(link.newest), model.position
             if model.position > link.newest_sent:
                 link.newest_sent, link.message_allowance = model.position, MESSAGES_PER_MODEL
             link.is_model_requested = model.broadcast is None

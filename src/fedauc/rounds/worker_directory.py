@@ -271,4 +271,6 @@ class WorkerDirectory:
             state.parent_digest,
             snapshot.broadcast if snapshot else None,
             snapshot.gradient_norms if snapshot else (1.0, 1.0),
+            increment_count=snapshot.increment_count if snapshot else 0,
+            increments=self._archive.read_increments(state.version, snapshot) if snapshot else (),
         )

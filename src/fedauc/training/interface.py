@@ -77,7 +77,9 @@ class Validation(msgspec.Struct, frozen=True, kw_only=True):
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """The learning state of one version. Followers store it without interpreting it."""
 
-    weights: bytes  # float32, of the full model: 0 outside the working set.
+    # float32, of the full network: 0 outside the working set. It is empty in a boosting version
+    # other than the job's last, whose model is the sum of its increments.
+    weights: bytes
     broadcast: bytes  # What members need for the next update.
     gradient_norms: tuple[float, float]  # The next aggregate's expected norms; they set its scale.
     gradient_length: int = 0  # Of the next round's updates. Earlier releases did not record it.
@@ -95,6 +97,10 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     validation: Validation | None = None  # None if the job has too few validation rows.
     suspects: list[int] = []  # The indexes of the members that this version made suspects.
     is_repeated: bool = False  # If True, it replaces its parent's snapshot, and is no new version.
+    ensemble: bytes = b""  # Only in a job's last version. Empty for the network alone.
+    # From the network's last version on, each version but the job's last adds one `Increment`.
+    increment_count: int = 0
+    increments: tuple[bytes, ...] = ()  # The newest ones; see `select_stored_increments`.
 
 
 class LocalTrainer(Protocol):
