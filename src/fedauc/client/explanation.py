@@ -10,7 +10,7 @@ import pyarrow as pa
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
-from fedauc.data.encoding import encode_value_indexes
+from fedauc.data.encoding import Encoder, encode_value_indexes
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_name
 
 
@@ -20,7 +20,7 @@ class Explainer:
         self._scorer = scorer
         self._reason_count = min(reason_count, len(features))
         self._column_names = pa.array(scorer.spec.column_names)
-        self._typical_inputs = _encode_typical_row(scorer.spec)
+        self._typical_inputs = _encode_typical_row(scorer.spec, scorer.encoder)
 
     def compute_reasons(self, inputs: FloatArray) -> dict[str, pa.Array]:
         """Return `reason_<n>` and `reason_<n>_effect`, which are null unless the effect is > 0."""
@@ -34,13 +34,13 @@ class Explainer:
         return columns
 
 
-def _encode_typical_row(spec: FeatureSpec) -> FloatArray:
+def _encode_typical_row(spec: FeatureSpec, encoder: Encoder) -> FloatArray:
     if spec.statistics is None:  # Model format 1. Zeros encode a central number, or no category.
         return np.zeros(spec.input_width, np.float32)
     columns = spec.statistics.columns
     row = {name: [columns[normalize_column_name(name)].typical_value] for name in spec.column_names}
     source = PredictionInput(pa.table(row), spec)
-    (inputs,) = map(source.encode_batch, source.read_batches())
+    (inputs,) = map(encoder.encode_batch, source.read_batches())
     offsets = np.cumsum([feature.width for feature in spec.features])[:-1]
     for feature, block in zip(spec.features, np.split(inputs.T, offsets), strict=True):
         if isinstance(feature, CategoricalFeature) and isinstance(row[feature.column][0], float):

@@ -1,4 +1,4 @@
-"""Reads and encodes the table that a model scores."""
+"""Reads the table that a model scores."""
 
 import logging
 from collections.abc import Iterator, Sequence
@@ -9,11 +9,9 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from fedauc.algorithms.model import FloatArray
 from fedauc.client.kept_types import cast_values, find_common_type
 from fedauc.data.batch import Batch
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
-from fedauc.data.encoding import Encoder
 from fedauc.data.errors import DataError
 from fedauc.data.selection import select_features
 from fedauc.data.sources import describe_skipped_files
@@ -38,7 +36,6 @@ class PredictionInput:
         optional_columns: Sequence[str] = (),
         csv: CsvSettings = UNDECLARED,
     ) -> None:
-        self._encoder = Encoder(spec)
         self._tables: Sequence[Table]
         if isinstance(table, pa.Table):
             self.path, self._tables = "table", [MemoryTable(table)]
@@ -56,6 +53,11 @@ class PredictionInput:
         optional = set(optional_columns).intersection(present).difference(spec.column_names)
         self._selection = replace(selection, optional_columns=optional.union(spec.optional_columns))
         self.column_names, self._feature_columns = self._selection.columns, set(spec.column_names)
+
+    def has_fewer_rows(self, row_count: int) -> bool:
+        """Return False if that is unknown until the rows are read."""
+        counts = (row_count if t.row_count is None else t.row_count for t in self._tables)
+        return sum(counts) < row_count
 
     def read_batches(self) -> Iterator[Batch]:
         """Skip the empty rows of CSV files."""
@@ -77,10 +79,6 @@ class PredictionInput:
         indexes = np.full(offsets[-1] + 1, -1)
         indexes[offsets] = np.arange(len(batch))
         return pa.array(indexes, mask=indexes < 0)
-
-    def encode_batch(self, batch: Batch) -> FloatArray:
-        """Threads may call this concurrently."""
-        return self._encoder.encode_batch(batch)
 
     def get_kept_columns(self, batch: Batch) -> dict[str, pa.Array]:
         """Each column has the same type in all batches."""

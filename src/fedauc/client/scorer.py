@@ -18,8 +18,9 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.data.batch import Batch
-from fedauc.data.column_statistics import find_shifts
-from fedauc.data.flag_check import FlagCheck
+from fedauc.data.column_statistics import MIN_ROW_COUNT, find_shifts
+from fedauc.data.encoding import Encoder
+from fedauc.data.flag_check import FlagCheck, list_flag_columns
 from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_sample
 from fedauc.data.read_ahead import Result
 from fedauc.data.released_statistics import complete_statistics
@@ -37,6 +38,8 @@ class Scorer:
     ) -> None:
         self._may_fork = may_fork
         self.spec = model.feature_spec
+        self.encoder = Encoder(self.spec)
+        self._flag_columns = list_flag_columns(self.spec)
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
         self._weights: Any = model.get_weights().astype(np.float64)
@@ -57,12 +60,19 @@ class Scorer:
         self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
     ) -> Iterator[tuple[Batch, Result]]:
         """Yield in input order, then log a warning for each shift from the held-out table."""
-        sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
-        flag_check = FlagCheck(self.spec)
+        flag_check = FlagCheck(self._flag_columns)
 
         def process_batch(batch: Batch) -> Result:
-            return process_inputs(source.encode_batch(batch))
+            return process_inputs(self.encoder.encode_batch(batch))
 
+        if source.has_fewer_rows(MIN_ROW_COUNT):  # They show no shift, and repay no thread.
+            for batch in source.read_batches():
+                result = process_batch(batch)
+                flag_check.add_batch(batch)
+                yield batch, result
+            flag_check.report_ambiguous_cells()
+            return
+        sampler = RowSampler((0, PROFILE_ROW_COUNT), seed=0)
         core_count = pa.cpu_count() if self._is_built_in else 1  # A module may not be thread-safe.
         map_items, worker_limit = map_on_threads, MAX_THREAD_COUNT
         if self._may_fork and core_count > MAX_THREAD_COUNT:

@@ -35,8 +35,9 @@ def list_flag_columns(spec: FeatureSpec) -> list[str]:
 class FlagCheck:
     """Call `report_ambiguous_cells` after a table's last batch."""
 
-    def __init__(self, spec: FeatureSpec) -> None:
-        self._columns = list_flag_columns(spec)
+    def __init__(self, columns: list[str]) -> None:
+        """`columns` is the result of `list_flag_columns`."""
+        self._columns = columns
         self._columns_with_one: set[str] = set()
         self._errors: dict[str, DataError] = {}  # Each names its column's first -1.
 
