@@ -17,14 +17,15 @@ from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_n
 class Explainer:
     def __init__(self, scorer: Scorer, reason_count: int) -> None:
         features = scorer.spec.features
-        self._scorer = scorer
         self._reason_count = min(reason_count, len(features))
         self._column_names = pa.array(scorer.spec.column_names)
-        self._typical_inputs = _encode_typical_row(scorer.spec, scorer.encoder)
+        self._compute_effects = scorer.create_effects(
+            _encode_typical_row(scorer.spec, scorer.encoder)
+        )
 
     def compute_reasons(self, inputs: FloatArray) -> dict[str, pa.Array]:
         """Return `reason_<n>` and `reason_<n>_effect`, which are null unless the effect is > 0."""
-        effects = self._scorer.compute_effects(inputs, self._typical_inputs)
+        effects = self._compute_effects(inputs)
         columns = {}
         ranking = np.argsort(-effects, axis=1, kind="stable")[:, : self._reason_count]
         for rank, indexes in enumerate(ranking.T, start=1):

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from fedauc.algorithms.column_effects import compute_column_effects
+from fedauc.algorithms.column_effects import ColumnEffects
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
@@ -48,13 +48,12 @@ class Scorer:
         inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
         return compute_precise_scores(self._network, self._weights, inputs)
 
-    def compute_effects(self, inputs: FloatArray, typical_inputs: FloatArray) -> FloatArray:
-        """Return [len(inputs), feature_count]: see `compute_column_effects`."""
+    def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:
+        """Return a function from inputs to [len(inputs), feature_count]: see `ColumnEffects`."""
         offsets = accumulate((feature.width for feature in self.spec.features), initial=0)
         columns = list(starmap(slice, pairwise(offsets)))
-        return compute_column_effects(
-            self._network, self._weights, inputs, typical_inputs, columns
-        ).T
+        network = ColumnEffects(self._network, self._weights, typical_inputs, columns)
+        return lambda inputs: network.compute_effects(inputs).T
 
     def map_batches(
         self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
