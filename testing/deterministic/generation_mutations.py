@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from fedauc.replication import planning, quorum
+from fedauc.replication import archive_watch, planning, quorum
 from fedauc.replication.archiver import Archiver
 from fedauc.replication.generation import Generation
 from fedauc.replication.leader import Leader
@@ -101,5 +101,8 @@ GENERATION_MUTATIONS = {
     ),
     "ignores-archive-conflict": _create_mutation(
         Archiver, "_handle_write", lambda original, archiver, index, _: original(archiver, index, 0)
+    ),
+    "no-read-fence": _create_mutation(
+        archive_watch, "_find_later_index", lambda original, store, known_index: known_index
     ),
 }

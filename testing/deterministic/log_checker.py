@@ -132,14 +132,16 @@ class LogChecker:
                 raise ViolationError(f"entry {index} differs from its proposal")
 
     def wrap_read(self, node: ConsensusNode, callback: Callable[[], None]) -> Callable[[], None]:
-        # A leader that a forced generation has superseded learns of that only with its next entry.
         generation = node.state.generation
+
+        def is_visible(other: Generation) -> bool:
+            """Only its archive shows a leader that a forced generation has superseded it."""
+            has_same_archive = other.archive_url and other.archive_url == generation.archive_url
+            return other.history_id == generation.history_id or bool(has_same_archive)
+
         history = self.get_history(generation)
         required_index = len(history)
-        while (
-            required_index
-            and history[required_index - 1].generation.history_id != generation.history_id
-        ):
+        while required_index and not is_visible(history[required_index - 1].generation):
             required_index -= 1
 
         def check_read() -> None:

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
@@ -138,6 +139,16 @@ class Runbook:
             self.processes[directory].kill()
         for directory in directories:
             self.processes[directory].wait()
+
+    @contextmanager
+    def pause_replicas(self, *directories):
+        for directory in directories:
+            self.processes[directory].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for directory in directories:
+                self.processes[directory].send_signal(signal.SIGCONT)
 
     def destroy_replicas(self, *directories):
         self.kill_replicas(*directories)

@@ -1,12 +1,15 @@
 """With an archive, every reported entry survives any restore, and old machines report nothing."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from fedauc.replication.archive import ArchiveError, find_last_index, read_archive_end
+from fedauc.replication.archive_watch import SEARCH_INTERVAL_SECONDS
 from fedauc.replication.generation import GenerationError
 from testing.deterministic.archive import SimulatedArchive
 from testing.deterministic.operator import Operator
-from testing.deterministic.scheduler import Scheduler
+from testing.deterministic.scheduler import Scheduler, ViolationError
 from tests.replication.support import ScriptedCluster
 
 URL = "archive"
@@ -64,6 +67,126 @@ def test_restore_returns_every_entry_and_an_old_quorum_commits_nothing(
     assert get_highest_commit_index(cluster, range(3)) <= max(entries)
     assert cluster.list_roles(range(3)).count("sealed") >= 1
     assert "leader" not in cluster.list_roles(range(3))
+
+
+def request_read(process, confirmations):
+    process.execute_action(process.log.confirm_leadership, lambda: confirmations.append(True))
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("idle_seconds", [0, 60])
+def test_idle_old_quorum_confirms_no_read_after_a_restore_from_the_archive(
+    monkeypatch, replica_count, idle_seconds
+):
+    monkeypatch.setattr("fedauc.replication.archive_watch.SEARCH_INTERVAL_SECONDS", float("inf"))
+    cluster = ScriptedCluster(replica_count, archive_url=URL)
+    cluster.commit_entry(b"promotion")
+    old_leader, stale_reads = cluster.find_leader(), []
+    cluster.separate_machines(range(replica_count))
+    cluster.force_generation(cluster.start_machines(range(3)), URL)
+    cluster.scheduler.run_for(idle_seconds)
+    assert old_leader.node.leader
+    request_read(old_leader, stale_reads)
+    cluster.scheduler.run_for(10)
+    assert not stale_reads
+
+
+def test_check_that_began_before_a_read_does_not_confirm_it():
+    cluster = ScriptedCluster(1, archive_url=URL)
+    fence, reads = cluster.find_leader().node.leader.read_fence, [Mock(), Mock()]
+    fence.add_read(reads[0])
+    task = fence.take_task()
+    end_index = task.execute(cluster.archives[URL])
+    fence.add_read(reads[1])
+    task.handle_result(end_index)
+    assert fence.pop_confirmed_reads(end_index) == reads[:1]
+
+
+@pytest.mark.parametrize("running_count", [1, 3])
+def test_old_machines_find_the_restored_generation_in_the_archive(running_count):
+    cluster = ScriptedCluster(3, archive_url=URL)
+    cluster.stop_machines(range(running_count, 3))
+    cluster.separate_machines(range(3))
+    cluster.force_generation(cluster.start_machines(range(3)), URL)
+    cluster.commit_entry(b"data")
+    cluster.scheduler.run_for(2 * SEARCH_INTERVAL_SECONDS)
+    for index in range(running_count):
+        assert cluster.get_status(index).role == "sealed"
+        assert cluster.processes[index].log.generation == cluster.operator.pin
+
+
+def test_concurrent_reads_share_a_request_to_the_archive():
+    cluster, confirmations = ScriptedCluster(3, archive_url=URL), []
+    archive = cluster.archives[URL]
+    archive.read_object = Mock(wraps=archive.read_object)
+    for _ in range(100):
+        request_read(cluster.find_leader(), confirmations)
+    cluster.wait_until(lambda: len(confirmations) == 100)
+    assert archive.read_object.call_count <= 3
+
+
+def test_leader_whose_reads_wait_for_the_archive_is_replaced():
+    cluster, confirmations = ScriptedCluster(3, archive_url=URL), []
+    leader = cluster.find_leader()
+    term = leader.log.get_status().term
+    cluster.archives[URL].outage_end_time = cluster.scheduler.now + 8
+    request_read(leader, confirmations)
+    cluster.scheduler.run_for(1)
+    assert "reads wait for the archive: simulated" in leader.log.get_status().detail
+    cluster.scheduler.run_for(12)
+    assert not confirmations
+    assert cluster.find_leader().log.get_status().term > term
+    request_read(cluster.find_leader(), confirmations)
+    cluster.wait_until(lambda: confirmations)
+
+
+def test_idle_leader_reports_an_outage_of_the_archive_and_keeps_its_term():
+    cluster = ScriptedCluster(3, archive_url=URL)
+    log = cluster.find_leader().log
+    status = log.get_status()
+    cluster.archives[URL].outage_end_time = cluster.scheduler.now + 20
+    cluster.scheduler.run_for(2 * SEARCH_INTERVAL_SECONDS)
+    assert log.get_status().archive_error == "simulated archive failure"
+    cluster.scheduler.run_for(20)
+    assert log.get_status() == status
+
+
+def start_two_unsealed_copies(cluster):
+    """Return the index of an entry that the copies and the third voter lack, and those machines."""
+    *copied_indexes, stale_index = cluster.list_leader_first()
+    backups = list(map(cluster.copy_directory, copied_indexes))
+    cluster.isolate_replica(stale_index)
+    cluster.scheduler.run_for(0.01)
+    cluster.stop_replica(stale_index)
+    index = cluster.commit_entry(b"confirmed")
+    machine_indexes = [stale_index, *map(cluster.add_machine, copied_indexes, backups)]
+    cluster.separate_machines(machine_indexes)
+    cluster.start_all_replicas()
+    return index, machine_indexes
+
+
+def test_two_unsealed_copies_elect_a_stale_log_without_an_archive():
+    """Their files equal those after a power loss of all three, which must end in an election."""
+    cluster = ScriptedCluster(3, archive_url="")
+    start_two_unsealed_copies(cluster)
+    with pytest.raises(ViolationError, match="lacks committed entry"):
+        cluster.scheduler.run_for(10)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_two_unsealed_copies_report_nothing_and_lose_no_entry(seed):
+    cluster, stale_reads = ScriptedCluster(3, seed, URL), []
+    index, machine_indexes = start_two_unsealed_copies(cluster)
+    cluster.disable_invariant_checks()  # A stale log is elected, but commits nothing.
+    for _ in range(100):
+        cluster.scheduler.run_for(0.1)
+        for machine_index in machine_indexes:
+            request_read(cluster.processes[machine_index], stale_reads)
+    assert not stale_reads
+    assert get_highest_commit_index(cluster, machine_indexes) < index
+    cluster.recover_replicas(machine_indexes, URL)
+    cluster.scheduler.run_for(5)
+    assert cluster.find_leader().log.read_entry(index) == b"confirmed"
 
 
 def test_entry_that_no_survivor_has_heard_of_is_restored():

@@ -7,7 +7,7 @@ from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
 from testing.deterministic.scheduler import ViolationError
 from tests.replication.support import DROP, ScriptedCluster
 
-LOSS_PATTERN = "lacks committed|committed in terms|differs from|two leaders|before it was arch"
+LOSS_PATTERN = "lacks committed|committed in terms|differs from|two leaders|before it was|read saw"
 
 
 def propose_on_every_leader(cluster):
@@ -174,6 +174,17 @@ def restore_the_archive_beside_a_running_quorum(cluster):
     cluster.run_command(command)
 
 
+def read_from_an_idle_quorum_after_a_restore(cluster):
+    cluster.change_generation(range(3), "archive")
+    cluster.wait_for_convergence()
+    old_leader = cluster.find_leader()
+    cluster.separate_machines(range(3))
+    cluster.force_generation(cluster.start_machines(range(3)), "archive")
+    cluster.commit_entry(b"rollback")
+    old_leader.execute_action(old_leader.log.confirm_leadership, lambda: None)
+    cluster.scheduler.run_for(0.1)
+
+
 SCHEDULES = {
     "no-spare-vote": roll_back_beside_a_stale_voter,
     "no-leader-confirmation": recover_from_a_deposed_leader,
@@ -190,6 +201,7 @@ SCHEDULES = {
     "no-archived-record": restore_the_archive_beside_a_running_quorum,
     "reports-before-archive": restore_the_archive_beside_a_running_quorum,
     "ignores-archive-conflict": restore_the_archive_beside_a_running_quorum,
+    "no-read-fence": read_from_an_idle_quorum_after_a_restore,
 }
 
 

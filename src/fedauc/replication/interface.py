@@ -32,6 +32,7 @@ class LogStatus(msgspec.Struct, frozen=True):
     last_index: int
     detail: str = ""  # Why this replica cannot make progress, for operators.
     impairment: str = ""  # Why this replica should not lead. `detail` includes it.
+    archive_error: str = ""  # Why its last request to the generation's archive failed.
 
 
 class DirectoryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -84,7 +85,7 @@ class ReplicatedLog(Protocol):
         """Return a committed entry. A term or a generation starts with an empty one."""
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
-        """Call `callback` once a majority has confirmed this leader after this call.
+        """Call `callback` once a majority and any archive confirm this leader after this call.
 
         `commit_index` then covers every entry that was committed anywhere before this call.
         `callback` is dropped if this replica is not, or stops being, the leader.

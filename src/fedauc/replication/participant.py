@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedauc.replication import fetching
 from fedauc.replication.archive import ArchiveTask
+from fedauc.replication.archive_watch import SuccessorSearch
 from fedauc.replication.fetching import FetchRequest, FetchResponse, get_entry_key
 from fedauc.replication.filesystem import FileSystem
 from fedauc.replication.generation import Generation, GenerationError
@@ -62,6 +63,7 @@ class Participant:
         self._reported_commit = ReportedCommit()
         self._impairment = self._seal_reason = ""
         self._outbox: list[tuple[int, Message]] = []
+        self._ticked_commit_index = 0
         self._open_store(store)
 
     @property
@@ -74,9 +76,14 @@ class Participant:
         self._open_store(store)
 
     def get_status(self) -> LogStatus:
-        if self.node:
-            return self.node.get_status()
-        return create_non_voter_status(self.voter_state, self.store, self._get_error())
+        if self.node is None:
+            status = create_non_voter_status(self.voter_state, self.store, self._get_error())
+        else:
+            status = self.node.get_status()
+        error = self._search.error
+        if self.node and (leader := self.node.leader) and leader.archiver:
+            error = leader.archiver.error or leader.read_fence.error or error
+        return replace(status, archive_error=error) if error else status
 
     def propose_entry(self, data: bytes) -> int:
         if self.node is None:
@@ -192,6 +199,10 @@ class Participant:
     def handle_tick(self, elapsed_seconds: float) -> None:
         if handler := self.node or self._transfer:
             handler.handle_tick(elapsed_seconds)
+        has_committed = self.store.commit_index != self._ticked_commit_index
+        self._ticked_commit_index = self.store.commit_index
+        is_following = self.node is not None and self.node.follower is not None
+        self._search.handle_tick(elapsed_seconds, has_committed or is_following)
 
     def receive_message(self, peer_id: int, message: Message) -> None:
         if isinstance(message.body, GenerationNotice):
@@ -205,6 +216,8 @@ class Participant:
 
     def advance_state(self) -> tuple[list[tuple[int, Message]], list[Callable[[], None]]]:
         """Act on the inputs so far. Return the messages to send and the callbacks to call."""
+        if self._search.generation:
+            self.adopt_generation(self._search.generation)
         if self._transfer and self._transfer.response:
             self.adopt_generation(self._transfer.response.generation)
         if self._transfer and (record_index := self._transfer.advance_state()) is not None:
@@ -225,10 +238,12 @@ class Participant:
         return messages, callbacks
 
     def take_tasks(self) -> list[FetchTask | ArchiveTask]:
+        tasks: list[FetchTask | ArchiveTask | None] = [self._search.take_task()]
         if self.node and self.node.leader:
-            return [*self.node.leader.take_archive_tasks()]
-        task = self._transfer.take_task() if self._transfer else None
-        return [task] if task else []
+            tasks += self.node.leader.take_archive_tasks()
+        elif self._transfer:
+            tasks.append(self._transfer.take_task())
+        return list(filter(None, tasks))
 
     def _open_store(self, store: LogStore) -> None:
         self.store, metadata, state = store, store.metadata, self.voter_state
@@ -253,6 +268,7 @@ class Participant:
         if self.node:
             self._impairment = self.node.state.host_impairment
         self.node = self._transfer = None
+        self._search = SuccessorSearch(state.generation.archive_url)
         if state.role == "sealed":
             return
         if (

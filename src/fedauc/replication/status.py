@@ -53,6 +53,8 @@ def describe_unavailability(
             return f"commits wait for replicas {peer_ids} to respond or finish recovery"
         if leader.archiver and leader.archiver.error:
             return f"commits wait for the archive: {leader.archiver.error}"
+        if leader.read_fence.error:
+            return f"reads wait for the archive: {leader.read_fence.error}"
         if leader.next_generation:
             return f"committing the record of generation {leader.next_generation.number}"
     return ""

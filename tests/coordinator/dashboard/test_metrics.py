@@ -4,12 +4,18 @@ from msgspec.structs import replace
 from fedauc.coordinator.dashboard.metrics import ReplicaMetrics
 from fedauc.coordinator.dashboard.peer_status import LocalStatus
 from fedauc.protocol.operator_messages import WorkerHostStatus
+from fedauc.replication.generation import create_initial_generation
+from fedauc.replication.interface import LogStatus
 from tests.coordinator.dashboard.support import ControlledSource, create_summary
 
+GENERATION = create_initial_generation("cluster", {0: {}, 1: {}, 2: {}})
 
-def list_lines(newest=None, worker_hosts=()):
-    replica = replace(ControlledSource(0, []).get_status(), worker_hosts=worker_hosts)
-    metrics = ReplicaMetrics(LocalStatus(replica, None), newest, None, None, 0.0, 0, True)
+
+def list_lines(newest=None, generation=GENERATION, **fields):
+    replica = replace(ControlledSource(0, []).get_status(), **fields)
+    metrics = ReplicaMetrics(
+        LocalStatus(replica, None), newest, None, None, 0.0, 0, True, generation
+    )
     return metrics.encode_text().decode().splitlines()
 
 
@@ -17,6 +23,22 @@ def list_lines(newest=None, worker_hosts=()):
 def test_two_replica_screening_is_reported(helper, screener, expected):
     newest = replace(create_summary(1), leader=0, helper=helper, screener=screener)
     assert f"fedauc_two_replica_screening {expected}.0" in list_lines(newest)
+
+
+def test_generation_and_archive_are_reported():
+    assert {"fedauc_archive_enabled 0.0", "fedauc_archive_failing 0.0"} <= set(list_lines())
+    lines = list_lines(
+        generation=replace(GENERATION, number=4, archive_url="file:///archive"),
+        log=LogStatus("leader", 1, 0, 5, 6, archive_error="timeout"),
+        conflicting_generations={"digest": 3},
+    )
+    assert set(lines) >= {
+        "fedauc_generation 4.0",
+        "fedauc_generation_replicas 3.0",
+        "fedauc_conflicting_generations 1.0",
+        "fedauc_archive_enabled 1.0",
+        "fedauc_archive_failing 1.0",
+    }
 
 
 def test_each_worker_host_is_reported():

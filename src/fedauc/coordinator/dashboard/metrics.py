@@ -11,6 +11,7 @@ from fedauc.coordinator.dashboard.peer_status import LocalStatus
 from fedauc.coordinator.dashboard.view import count_excluded_members
 from fedauc.protocol.job_report import JobReport, MemberStatus
 from fedauc.protocol.operator_messages import JobState, VersionSummary
+from fedauc.replication.generation import Generation
 
 
 @dataclass
@@ -22,6 +23,7 @@ class ReplicaMetrics:
     certificate_expires_at: float
     disk_free_bytes: int
     is_ready: bool
+    generation: Generation
 
     def encode_text(self) -> bytes:
         return generate_latest(self)
@@ -58,6 +60,19 @@ class ReplicaMetrics:
             ("connected_members", "Members served by the leader.", replica.connected_member_count),
             ("certificate_expiry_timestamp_seconds", "Unix time.", self.certificate_expires_at),
             ("disk_free_bytes", "Free space on the log's file system.", self.disk_free_bytes),
+            ("generation", "The number of its newest generation.", self.generation.number),
+            ("generation_replicas", "Replicas of that generation.", len(self.generation.voters)),
+            (
+                "conflicting_generations",
+                "Known generations that neither supersede its own nor precede it.",
+                len(replica.conflicting_generations),
+            ),
+            ("archive_enabled", "1 if it has an archive.", bool(self.generation.archive_url)),
+            (
+                "archive_failing",
+                "1 if its last request to the archive failed.",
+                bool(replica.log.archive_error),
+            ),
         ]
         if job:
             gauges += [

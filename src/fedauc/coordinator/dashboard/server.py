@@ -163,6 +163,7 @@ class Dashboard:
             self._config.credentials.identity.expires_at,
             shutil.disk_usage(self._config.log_directory).free,
             is_ready,
+            self._config.get_generation(),
         )
         return web.Response(
             body=metrics.encode_text(), headers={"Content-Type": CONTENT_TYPE_LATEST}
