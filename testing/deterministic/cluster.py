@@ -130,6 +130,10 @@ class ReplicaProcess(Process):
     def is_active(self) -> bool:
         return self.log.node is not None and self.node.state.trust is Trust.ACTIVE
 
+    @property
+    def is_leader(self) -> bool:
+        return self.log.node is not None and self.node.leader is not None
+
     def execute_action(self, action: Action, *arguments: object) -> None:
         try:
             super().execute_action(action, *arguments)
@@ -272,7 +276,7 @@ class ReplicaProcess(Process):
         scheduler.call_later(FETCH_TIMEOUT_SECONDS, finish_task, task.handle_failure, "timeout")
 
     def _notify_application(self, callbacks: list[Callable[[], None]], term: int) -> None:
-        if self.log.node and self.node.leader and self.store.metadata.term == term:
+        if self.is_leader and self.store.metadata.term == term:
             for callback in callbacks:
                 callback()
         if self.application:
@@ -414,8 +418,7 @@ class Cluster:
         leaders = [
             process
             for process in self.processes.values()
-            if process.log.node
-            and process.node.leader
+            if process.is_leader
             and (generation is None or process.log.generation.digest == generation.digest)
         ]
         return max(

@@ -81,7 +81,7 @@ class CoordinatorHost:
         send_to_peer: Callable[[int, RoleMessage], None],
     ) -> None:
         """`checkpoints` are this replica's earlier ones. It starts from any of them, or none."""
-        self.process = process
+        self.process, self.generation = process, process.log.generation
         self.engine = engine
         self.host_channels: dict[int, Channel] = {}  # To the worker hosts, by worker index.
         self._checkpoints = checkpoints
@@ -95,7 +95,7 @@ class CoordinatorHost:
         self._tasks = Channel(process, self._run_task, _MAX_TASK_SECONDS)
         environment = Environment(
             replica_id=process.replica_id,
-            replica_ids=sorted(process.store.metadata.incarnations),
+            replica_ids=self.generation.replica_ids,
             engine=engine,
             worker_count=worker_count,
             send=self._send_to_workers,

@@ -11,8 +11,9 @@ _POLL_SECONDS = 0.1
 
 
 class GenerationFaults:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, may_lose_disks: bool = True) -> None:
         self.is_active = False
+        self._may_lose_disks = may_lose_disks
         self.target_indexes = list(range(cluster.replica_count))  # They get most of the faults.
         self.backups: defaultdict[int, list[Backup]] = defaultdict(list)
         self._cluster = cluster
@@ -171,7 +172,7 @@ class GenerationFaults:
         cluster, checker = self._cluster, self._cluster.checker
         is_only_voter = [machine_index] in map(list_machines, checker.generations.values())
         if (
-            not self.is_active
+            not (self.is_active and self._may_lose_disks)
             or is_only_voter
             or checker.lost_replica_id not in (None, machine_index)
         ):

@@ -20,22 +20,23 @@ from testing.deterministic.old_formats import downgrade_directory
 from testing.deterministic.operator import Command, Operator
 from testing.deterministic.scheduler import ViolationError
 
-_REPLICA_IDS = range(7)
+ARCHIVE_URL_LISTS = [""], [""], ["first"], ["", "first", "second"]  # A schedule draws one.
+REPLICA_IDS = range(7)
 _VOTER_COUNTS = (1, 2, 3, 3, 3, 4, 5)
 _COMMAND_SECONDS = 6.0
 
 
 class GenerationSchedule:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, faults: GenerationFaults, archive_urls: list[str]) -> None:
         self._cluster, self._scheduler = cluster, cluster.scheduler
         self._random = cluster.scheduler.random
-        self._workload = LogWorkload(cluster)
-        self._faults = GenerationFaults(cluster)
+        self._faults, self._archive_urls = faults, archive_urls
         self._pins = [cluster.initial_generation]  # Of the copies of the operator directory.
-        self._archive_urls = self._random.choice(([""], [""], ["first"], ["", "first", "second"]))
 
     def run_steps(self) -> None:
+        """Run the log alone, with random proposals and reads."""
         cluster, scheduler, random = self._cluster, self._scheduler, self._random
+        workload = LogWorkload(cluster)
         cluster.start_all_replicas()
         scheduler.run_for(0.3 + random.random())
         scheduler.run_until(lambda: cluster.checker.committed, "the first commit")
@@ -60,7 +61,7 @@ class GenerationSchedule:
         operator.pin = generation
         self._complete_command(self._change_voters(operator))
         self._wait_for_commit(operator.pin)
-        self._workload.stop_requests()
+        workload.stop_requests()
         scheduler.run_until(lambda: cluster.has_converged(operator.pin), "recovery")
         # A power loss can tear unsynced index slots.
         processes = [cluster.processes[index] for index in list_machines(operator.pin)]
@@ -187,7 +188,7 @@ class GenerationSchedule:
     def _draw_other_ids(self, machine_indexes: list[int], voter_count: int) -> list[int]:
         """Low IDs are likelier, so that new machines often have the IDs of old ones."""
         used_ids = {self._cluster.replica_ids[index] for index in machine_indexes}
-        free_ids = [replica_id for replica_id in _REPLICA_IDS if replica_id not in used_ids]
+        free_ids = [replica_id for replica_id in REPLICA_IDS if replica_id not in used_ids]
         if self._scheduler.draw_boolean(0.3):
             self._random.shuffle(free_ids)
         return free_ids[: max(voter_count - len(machine_indexes), 0)]

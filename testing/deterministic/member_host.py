@@ -96,8 +96,8 @@ class MemberHost:
         self.model_store = VirtualModelStore(scheduler, name, recorder)
         self._scheduler = scheduler
         self._recorder = recorder
-        self._replica_count = replica_count
-        self._find_worker = find_worker
+        self.replica_count = replica_count
+        self.find_worker = find_worker
         self._compute_update = compute_update
         self._privacy_checker = privacy_checker
         self._counts = counts
@@ -148,7 +148,7 @@ class MemberHost:
         self._worker_hosts: dict[int, WorkerHost | None] = {}
         self.session.promoted_digest = self.model_store.start_follower(self.process)
         self._is_computing = False
-        for replica_id in range(self._replica_count):
+        for replica_id in range(self.replica_count):
             self._connect_later(replica_id, None)
 
     def _dial_host(self, replica_id: int, host: WorkerHost | None) -> None:
@@ -170,7 +170,7 @@ class MemberHost:
         )
         if is_open or host not in (None, self._worker_hosts.get(replica_id)):
             return
-        if worker := self._find_worker(replica_id, host):
+        if worker := self.find_worker(replica_id, host):
             self.connections.append(Connection(self, replica_id, host, worker))
             self.routes.add_connection(replica_id, self.connections[-1], is_direct=host is None)
         else:

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from fedauc.rounds.role_messages import RoleMessage
-from testing.deterministic.cluster import Cluster
+from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.coordinator_host import CoordinatorHost
 from testing.deterministic.privacy_checker import PrivacyChecker
 
@@ -16,10 +16,12 @@ class RoleNetwork:
         self._cluster, self._hosts = cluster, hosts
         self._delivery_times: dict[tuple[int, int], float] = {}
 
-    def send(self, sender_id: int, receiver_id: int, message: RoleMessage) -> None:
-        self.checker.check_role_message(sender_id, receiver_id, message)
+    def send(self, sender_index: int, receiver_id: int, message: RoleMessage) -> None:
+        sender = self._hosts[sender_index]
+        generation = sender.generation
+        self.checker.check_role_message(sender.process.replica_id, receiver_id, message)
         scheduler, conditions = self._cluster.scheduler, self._cluster.conditions
-        link = sender_id, receiver_id
+        link = sender_index, list_machines(generation)[generation.replica_ids.index(receiver_id)]
         is_dropped = scheduler.now < conditions.drop_times.get(link, 0.0)
         if is_dropped or scheduler.draw_boolean(_RESET_SHARE * conditions.loss_probability):
             return
@@ -31,8 +33,9 @@ class RoleNetwork:
             conditions.hold_times.get(link, 0.0),
             self._delivery_times.get(link, 0.0),
         )
-        scheduler.call_at(time, self._deliver_message, sender_id, receiver_id, message)
+        scheduler.call_at(time, self._deliver_message, sender, link[1], message)
 
-    def _deliver_message(self, sender_id: int, receiver_id: int, message: RoleMessage) -> None:
-        if host := self._hosts.get(receiver_id):
+    def _deliver_message(self, sender: CoordinatorHost, index: int, message: RoleMessage) -> None:
+        host, sender_id = self._hosts.get(index), sender.process.replica_id
+        if host and host.generation.digest == sender.generation.digest:
             host.process.execute_action(host.handle_peer_message, sender_id, message)

@@ -5,7 +5,9 @@ from typing import Literal, NamedTuple
 
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
-from testing.deterministic.generation_schedule import GenerationSchedule
+from testing.deterministic.generation_faults import GenerationFaults
+from testing.deterministic.generation_jobs import GenerationJobSchedule
+from testing.deterministic.generation_schedule import ARCHIVE_URL_LISTS, GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
 from testing.deterministic.operator import Operator
@@ -15,7 +17,10 @@ from testing.deterministic.system_workload import SystemWorkload
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
 # "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
-WorkloadName = Literal["log", "files", "generation-files", "generations", "system", "training"]
+# "generation-jobs" is "system" with the commands and faults of "generations".
+WorkloadName = Literal[
+    "log", "files", "generation-files", "generations", "generation-jobs", "system", "training"
+]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
 FAULT_SECONDS = 8.0
@@ -31,7 +36,10 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     scheduler = Scheduler(seed)
     cluster = Cluster(scheduler, replica_count=5 if seed % 2 else 3)
     if workload_name == "generations":
-        GenerationSchedule(cluster).run_steps()
+        archive_urls = scheduler.random.choice(ARCHIVE_URL_LISTS)
+        GenerationSchedule(cluster, GenerationFaults(cluster), archive_urls).run_steps()
+    elif workload_name == "generation-jobs":
+        GenerationJobSchedule(cluster).run_steps()
     else:
         uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
         _run_fault_schedule(cluster, workload_name, uses_real_engine)

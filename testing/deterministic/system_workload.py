@@ -4,6 +4,7 @@ The independent history checker judges what the clients saw. In addition no job 
 replicas must reach the same state, and after the faults a new job must run to its end.
 """
 
+from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 
@@ -36,10 +37,10 @@ class SystemWorkload:
         self._random = random = scheduler.random
         self._consortium = Consortium(random, uses_real_engine)
         self._worker_count = random.randint(1, 3)
-        self._hosts: dict[int, CoordinatorHost] = {}
+        self._hosts: dict[int, CoordinatorHost] = {}  # By machine.
         self._network = RoleNetwork(cluster, self._hosts)
         self._worker_hosts = WorkerHosts(cluster, self._hosts)
-        self._checkpoints: list[list[bytes]] = [[] for _ in range(cluster.replica_count)]
+        self._checkpoints = defaultdict[int, list[bytes]](list)
         self._events: list[Event] = []
         self._payloads: list[bytes] = []
         self._recorder = Recorder(
@@ -137,16 +138,16 @@ class SystemWorkload:
     def _create_host(self, process: ReplicaProcess) -> CoordinatorHost:
         engine, checkpoints = (
             self._consortium.create_engine(),
-            self._checkpoints[process.replica_id],
+            self._checkpoints[process.machine_index],
         )
         host = CoordinatorHost(
             process,
             engine,
             self._worker_count,
             checkpoints,
-            partial(self._network.send, process.replica_id),
+            partial(self._network.send, process.machine_index),
         )
-        self._hosts[process.replica_id] = host
+        self._hosts[process.machine_index] = host
         return host
 
     def _find_worker(self, replica_id: int, worker_host: WorkerHost | None) -> WorkerProcess | None:
@@ -168,7 +169,7 @@ class SystemWorkload:
     def _poll_replicas(self) -> None:
         self._scheduler.call_later(_OPERATOR_POLL_SECONDS, self._poll_replicas)
         for host in self._hosts.values():
-            if host.process.node.leader:
+            if host.process.is_leader:
                 host.process.execute_action(self._request_read, host)
 
     def _request_read(self, host: CoordinatorHost) -> None:
@@ -208,7 +209,7 @@ class SystemWorkload:
 
     def _draw_host(self) -> CoordinatorHost | None:
         leader = self._cluster.find_leader()
-        return self._hosts[leader.replica_id] if leader else None
+        return self._hosts[leader.machine_index] if leader else None
 
     def _draw_role_host(self) -> CoordinatorHost | None:
         """Return the leader, or any replica, which may be the helper."""

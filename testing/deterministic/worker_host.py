@@ -118,7 +118,7 @@ class WorkerHosts:
     def _draw_session(self) -> HostSession | None:
         sessions = [item for item in itertools.chain(*self._sessions.values()) if item.is_running]
         if self._scheduler.draw_boolean(0.5):
-            sessions = [session for session in sessions if session.replica.process.node.leader]
+            sessions = [session for session in sessions if session.replica.process.is_leader]
         return self._random.choice(sessions) if sessions else None
 
     def _kill_host(self) -> None:

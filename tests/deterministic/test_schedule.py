@@ -24,7 +24,16 @@ def test_file_faults_in_a_later_generation_cause_no_violation(seed):
     assert run_schedule(seed, "generation-files").counts["committed entry"] > 0
 
 
-@pytest.mark.parametrize("workload_name", ["log", "generations", "system", "training"])
+@pytest.mark.parametrize("first_seed", range(0, 20, 5))
+def test_jobs_run_through_changes_of_generation(first_seed):
+    results = [run_schedule(seed, "generation-jobs") for seed in range(first_seed, first_seed + 5)]
+    assert all(result.counts["job finished"] for result in results)
+    assert any(result.counts["member joins a generation"] for result in results)
+
+
+@pytest.mark.parametrize(
+    "workload_name", ["log", "generations", "generation-jobs", "system", "training"]
+)
 def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) == run_schedule(1, workload_name)
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
