@@ -20,7 +20,7 @@ Replicas are not in the allowlist, because a replica must judge its peers before
 | **Keep every revocation's token, and require all of them** | Chosen. Order and repetition do not matter, so `job submit` and a restore can send all of the roster's revocations again. A certificate grows by about 20 bytes per token, so a name is limited to 1,000 |
 | A token per certificate | Rejected. Each renewal would need a log entry, and a renewal from an outdated roster would be refused |
 | **A token per key, which is its digest** | Chosen. A renewal copies its predecessor's list, so it cannot undo a revocation that the authority does not know |
-| Log each name's first key | Rejected. It adds an entry per member at the first start, and would lock out one of two valid keys that a name has from 0.4.0. The cost is the open issue below |
+| Log each name's first key | Rejected. It adds an entry per member at the first start, and would lock out one of two valid keys that a name has from 0.4.0. The cost is the declaration below |
 | Void an entry at its application if its author is revoked | Not needed. The leader checks the author against all entries of its log, committed or not, and appends without an `await` in between |
 | No copy outside the log | The first implementation. A restarted replica would have admitted revoked keys until it had a quorum, which was a fixed bug. `allowlist-1.json` is now a cache for that time |
 | Refuse all members until the log is applied | Rejected without a measurement: every member would repeat TLS handshakes throughout an outage. Only worker hosts are refused, because they get the helper's secrets without a request to the leader |
@@ -38,10 +38,26 @@ A renewal of an older certificate copies its issue time and serial. `pki/legacy_
 - `tests/upgrade/test_revocations.py` renews, replaces and revokes certificates of all four releases, and checks 0.4.0's four stored revocations.
 - `enroll --roster` of 3,000 members did not change: 15.2-16.6 CPU seconds before and 15.0-16.3 after, in three alternating runs on a loaded machine.
 
-## Open
+## Keys that one side has forgotten
 
-An authority whose roster lacks a revoked key takes that key's old signing request for a new key, if the log never had the key.
-`tests/known_issues/test_signing_requests.py` shows it. Release 0.4.0 did not recognize such a key either.
+Two cases remained. A restore from a copy admitted a replaced key, because the roster sent only its revocations again. And an authority
+whose roster lacked a revoked key took that key's old signing request for a new key, because the log never has a name's first key.
+
+The roster now sends its whole allowlist as changes: revocations, retired keys and each name's current key. The retired keys include
+every revoked key that it has certified, so the log also remembers a first key for a later, outdated roster. After a forced generation
+without an archive, the roster assumes that each later key has connected, because it learns of a connection only at its next contact.
+
+That does not cover another operator's revocation, which names no key. A signing request has no proof of its age, so the options were these.
+
+| Option | Result |
+|---|---|
+| Log each first key when it connects | Rejected without a measurement. Each change copies the list and sends it to every worker, so 10,000 members' first start would be quadratic. It also misses a key that never connected |
+| A request must list the name's revocations | Closes every case. Rejected, because every request after a revocation would need a second exchange, and 0.4.0's procedure would fail |
+| **Refuse a request if the name is revoked and the roster lacks its first key, unless `--new-key` declares it** | Chosen. A current roster never needs the option |
+
+One case stays, and is in docs/guarantees.md: a later key that never connected, and that no roster has reported. No file tells its request from a new one.
+`tests/pki/test_allowlist.py` checks on 200 random histories that the changes restore every refusal from any earlier list. Both expected failures are now
+in `tests/deployment/test_key_selection.py`, with their names.
 
 ## Former known issues
 

@@ -21,6 +21,7 @@ from fedauc.deployment.provisioning import (
     Applicant,
     ProvisioningError,
     create_deployment,
+    create_request,
     enroll_applicants,
     get_output_directory,
 )
@@ -120,6 +121,22 @@ def test_enroll_replaces_a_key_that_another_operator_has_revoked(cluster, deploy
         roster_path.write_bytes(outdated_roster)
     enroll_identity(deployment, key_source, role="operator")
     assert revoked.get_pem_files().key != revoked_key and not cluster.is_revoked(revoked)
+
+
+def test_outdated_roster_certifies_only_a_declared_request_of_a_revoked_name(deployment):
+    outdated_roster = (roster_path := deployment / "operator/roster.json").read_bytes()
+    old_request, new_request = (create_request(deployment / name) for name in ("old", "new"))
+    enroll_identity(deployment, "carol", role="operator", request=old_request)
+    with Cluster(deployment / "operator", TIMEOUT_SECONDS) as client:
+        client.revoke(client.list_serials("operator", "carol"))
+    shutil.rmtree(directory := deployment / "operators/carol")
+    roster_path.write_bytes(outdated_roster)
+    with pytest.raises(ProvisioningError, match="--new-key"):
+        enroll_identity(deployment, "carol", role="operator", request=old_request)
+    enroll_identity(deployment, "carol", role="operator", request=new_request, new_key=True)
+    shutil.copy(deployment / "new/key.pem", directory)
+    with Cluster(directory, TIMEOUT_SECONDS) as client:
+        assert client.list_jobs() == []
 
 
 def test_revoked_key_is_not_certified_under_a_new_name(deployment):

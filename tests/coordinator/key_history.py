@@ -19,7 +19,7 @@ from fedauc.deployment.applicants import Applicant, ProvisioningError, get_outpu
 from fedauc.deployment.config import ReplicaAddress
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
 from fedauc.deployment.roster import load_roster, mark_revoked
-from fedauc.pki.allowlist import Allowlist, create_revocation
+from fedauc.pki.allowlist import NO_KEY, Allowlist, create_revocation
 from fedauc.pki.authority import read_identity
 from fedauc.pki.certificates import read_certificate
 from fedauc.pki.identity import Identity
@@ -43,7 +43,7 @@ class KeyHistory:
         create_deployment(self.deployment, [ReplicaAddress("127.0.0.1", 1, 2, 3)])
         self.system = System(row_counts=[])
         self.step, self.certificates, self.requests, self.backups = 0, [], [], []
-        self.creation_steps = {}  # By the token of a key or a revocation.
+        self.creation_steps = {NO_KEY: 0}  # By the token of a key or a revocation.
         self.known_tokens = set()  # Of the keys and revocations that the roster has learned.
         self.earlier_tokens = {}  # By key token: `known_tokens` at its first certificate.
         self.authors, self.confirmed_tokens = {}, set()
@@ -91,7 +91,8 @@ class KeyHistory:
         def handle_response(data):
             responses.append(msgspec.msgpack.decode(data, type=api.Response))
             if responses[0].outcome == "ok" and isinstance(request, api.Revoke):
-                self.confirmed_tokens.update(item.token for item in request.revocations)
+                revocations = [item for item in request.revocations if item.is_revocation]
+                self.confirmed_tokens.update(item.token for item in revocations)
 
         responses = []
         connection = SimpleNamespace(identity=author, is_open=True, send=handle_response)
@@ -105,7 +106,8 @@ class KeyHistory:
         return [item for r in records if isinstance(r, KeyChanged) for item in r.changes]
 
     def learn_committed_tokens(self):
-        self.known_tokens.update(item.token for item in self.list_changes(is_committed=True))
+        for change in self.list_changes(is_committed=True):
+            self.known_tokens.update([change.token] if change.token else change.replaced_tokens)
 
     def is_admitted(self, identity):
         return not self.system.coordinator.admission.get_allowlist().describe_refusal(identity)
@@ -216,7 +218,7 @@ class KeyHistory:
         committed_tokens = {item.token for item in self.list_changes(is_committed=True)}
         assert self.confirmed_tokens <= committed_tokens, "a confirmed revocation is not committed"
         revocations = list(dict.fromkeys(item.token for item in changes if item.is_revocation))
-        keys = [item.token for item in changes if not item.is_revocation]
+        keys = [item.token for item in changes if item.token and not item.is_revocation]
         for index, token in enumerate(revocations):
             if (author := self.authors.get(token)) and author.name == NAME:
                 is_valid = all(steps[t] < steps[author.key_token] for t in revocations[:index])

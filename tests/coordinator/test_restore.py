@@ -10,6 +10,7 @@ from fedauc.api import Cluster, FedaucError, load_model
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.generation_pin import PIN_FILE
 from testing.s3_server import ENVIRONMENT
+from tests.coordinator.live_cluster import TIMEOUT_SECONDS
 from tests.coordinator.runbook import MANUAL_DIRECTORY, open_runbook
 from tests.support import wait_until
 
@@ -94,6 +95,28 @@ def test_old_machines_that_boot_as_a_quorum_after_a_restore_report_nothing(tmp_p
         assert runbook.list_digests(1) == digests
 
 
+def test_idle_old_quorum_answers_no_read_and_its_members_follow_the_restore(tmp_path):
+    with open_runbook(tmp_path) as runbook:
+        deployment = runbook.cluster.directory
+        runbook.run_command("enroll", deployment, "former", "--role", "operator")
+        runbook.reconfigure_cluster("--archive", tmp_path / "archive")
+        digests, old_directories = runbook.run_job(), list(runbook.directories)
+        with runbook.pause_replicas(*old_directories):
+            # At new addresses, so that only the archive can tell the old machines and the members.
+            directories = [
+                runbook.enroll_replica(index, f"restored-{index}", runbook.reserve_address())
+                for index in range(3)
+            ]
+            runbook.start_replicas(*directories)
+            runbook.reconfigure_cluster("--force")
+            runbook.run_command("revoke", deployment, "former", "--role", "operator")
+        client = Cluster(deployment / "operators/former", TIMEOUT_SECONDS)
+        with client, pytest.raises(FedaucError, match="is revoked"):
+            client.get_promoted_version()
+        runbook.run_job()
+        assert runbook.list_digests(1) == digests
+
+
 def test_one_survivor_recovers_the_cluster(tmp_path):
     with open_runbook(tmp_path) as runbook:
         run_block = partial(runbook.run_manual_block, "backup.md", "Recover without a majority")
@@ -123,11 +146,14 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
             tmp_path / "deployment",
         )
         runbook.run_command("enroll", deployment, "former", "--role", "operator")
+        runbook.run_command("enroll", deployment, "alice", "--role", "operator")
         runbook.reconfigure_cluster()
         kept_digests = runbook.run_job(promote=False)
         runbook.wait_for_replicas([0, 1, 2], 3)
         copy = runbook.copy_replica(runbook.directories[0])
         runbook.run_command("revoke", deployment, "former", "--role", "operator")
+        options = "--role", "operator", "--output", tmp_path / "alice"
+        runbook.run_command("enroll", deployment, "alice", *options)
         backup = shutil.copytree(deployment / "operator", tmp_path / "operator-backup")
         runbook.run_command("revoke", deployment, 2, "--role", "replica")
         discarded_digests = runbook.run_job(promote=False)
@@ -144,6 +170,9 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
         output = run_block("Restore from a copy", 2)
         assert "warning: No reachable log is of generation 2" in output
         assert runbook.cluster.is_revoked(Credentials(deployment / "operators/former"))
+        assert runbook.cluster.is_revoked(Credentials(deployment / "operators/alice"))
+        with Cluster(tmp_path / "alice", TIMEOUT_SECONDS) as client:
+            assert len(client.list_jobs()) == 1
         wait_until(lambda: not list_member_files(runbook, "model.safetensors"))
         discarded_paths = list_member_files(runbook, "discarded-*.safetensors")
         assert [load_model(path).version for path in discarded_paths] == [6] * 8

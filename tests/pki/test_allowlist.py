@@ -1,6 +1,9 @@
 """Orders of changes that random histories rarely reach."""
 
 from itertools import permutations
+from random import Random
+
+import pytest
 
 from fedauc.pki.allowlist import NO_KEY, Allowlist, KeyChange, create_key_change
 from fedauc.pki.identity import Identity
@@ -44,3 +47,23 @@ def test_change_affects_only_its_role_and_name_and_not_the_earlier_list():
     later = earlier.apply_changes([create_revocation(2)])
     assert later.is_revoked(create_key(9)) and not earlier.is_revoked(create_key(9))
     assert not later.is_revoked(Identity("operator", "bank", 9, 0))
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_listed_changes_restore_every_refusal_from_any_earlier_list(seed):
+    random, keys, allowlists = Random(seed), [], [Allowlist()]
+    for token in range(1, 10):
+        if random.random() < 0.3:
+            change = create_revocation(token)
+        else:  # An outdated authority lists only some tokens.
+            keys.append(create_key(token, *range(1, random.choice([token, token, 1, token // 2]))))
+            change = create_key_change(keys[-1])
+        is_logged = change.replaced_tokens or not keys or keys[-1].key_token != token
+        if is_logged and random.random() < 0.8:
+            allowlists.append(allowlists[-1].apply_changes([change]))
+    newest = allowlists[-1]
+    assert not any(map(newest.is_changed_by, newest.list_changes()))
+    for earlier in allowlists:
+        restored = earlier.apply_changes(filter(earlier.is_changed_by, newest.list_changes()))
+        for key in keys:
+            assert restored.describe_refusal(key) == newest.describe_refusal(key)

@@ -41,6 +41,10 @@ def enroll_identity(
     request: Annotated[
         Path | None, typer.Option(help="Certify the key of this signing request.")
     ] = None,
+    new_key: Annotated[
+        bool,
+        typer.Option("--new-key", help="Confirm that --request was created after a revocation."),
+    ] = False,
     output: Annotated[
         Path | None,
         typer.Option(help="Write a new directory with a new key here, for a replaced machine."),
@@ -71,6 +75,8 @@ def enroll_identity(
         raise FedaucError("give exactly one of NAME, --roster and --create-request")
     if name is None and (ceilings or request or output or role != "member"):
         raise FedaucError("--role, --request, --output and the row ceilings require NAME")
+    if new_key and not request:
+        raise FedaucError("--new-key requires --request")
     if ceilings and role != "member":
         raise FedaucError(f"row ceilings apply to members, not to --role {role}")
     if address is not None and role not in ("worker", "replica"):
@@ -100,7 +106,9 @@ def enroll_identity(
         elif address is not None:
             endpoint = parse_worker_host_address(address)
         public_key = verify_signing_request(request.read_bytes()) if request else None
-        applicant = Applicant(role, name, ceilings, public_key, output, endpoint, replica_address)
+        applicant = Applicant(
+            role, name, ceilings, public_key, output, endpoint, replica_address, new_key
+        )
         enroll_applicants([applicant])
         output_directory = get_output_directory(directory, applicant)
         print(f"{output_directory}: {role} {name}, valid for {days} days")

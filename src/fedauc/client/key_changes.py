@@ -1,4 +1,4 @@
-"""The authority's roster and the cluster's log exchange their revocations, so each restores both.
+"""The authority's roster and the cluster's log exchange their allowlists, so each restores both.
 
 The functions that take a directory use the authority's key, so `admin` may be expired or revoked.
 """
@@ -39,15 +39,17 @@ def create_revoke_request(serials: list[int]) -> api.Revoke:
             for item in serials
             if item < _MIN_LEGACY_SERIAL
         ]
+        if not all(item.is_revocation for item in revocations):
+            raise ValueError("a key change is not a revocation")
     except (msgspec.DecodeError, ValueError) as error:
         raise RequestError("invalid request: a serial is not from `list_serials`") from error
     return api.Revoke([int(item) for item in serials if item >= _MIN_LEGACY_SERIAL], revocations)
 
 
 def create_roster_request(operator_directory: Path) -> api.Revoke:
-    """Return the roster's revocations. The log lacks unconfirmed ones, and some after a restore."""
-    allowlist = load_roster(operator_directory).allowlist
-    return api.Revoke(sorted(allowlist.revoked_serials), allowlist.list_revocations())
+    """Return the roster's allowlist. The log lacks unconfirmed changes, and more if restored."""
+    roster = load_roster(operator_directory)
+    return api.Revoke(sorted(roster.allowlist.revoked_serials), roster.list_key_changes())
 
 
 async def send_revocations(connection: ClusterConnection, request: api.Revoke) -> None:
@@ -79,7 +81,7 @@ async def store_allowlist(operator_directory: Path, allowlist: Allowlist) -> Non
 
 
 def publish_revocations(operator_directory: Path) -> None:
-    """Return once the log has every revocation of the roster."""
+    """Return once the log has every revocation and replacement of a key that the roster has."""
     request = create_roster_request(operator_directory)
     _call_as_authority(operator_directory, lambda connection: send_revocations(connection, request))
 

@@ -27,6 +27,7 @@ class Applicant(msgspec.Struct, frozen=True):
     output_directory: Path | None = None  # A new directory with a new key, for a replaced machine.
     address: tuple[str, int] | None = None  # The host and port at which members dial a worker host.
     replica_address: ReplicaAddress | None = None  # None keeps a replica's most recent one.
+    is_new_key: bool = False  # Declares that `public_key` is newer than the name's revocations.
 
 
 def get_output_directory(directory: Path, applicant: Applicant) -> Path:

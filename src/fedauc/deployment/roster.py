@@ -14,7 +14,7 @@ import msgspec
 
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
-from fedauc.pki.allowlist import Allowlist, create_revocation
+from fedauc.pki.allowlist import NO_KEY, Allowlist, KeyChange, create_key_change, create_revocation
 from fedauc.pki.authority import compute_key_token
 from fedauc.pki.identity import Enrollment, Identity, Role
 from fedauc.pki.legacy_revocations import read_serials
@@ -66,6 +66,20 @@ class Roster(msgspec.Struct, kw_only=True):
             if (item.identity.role, item.identity.name) == (role, name)
         ]
 
+    def list_keys(self) -> list[KeyChange]:
+        """Return the keys to which the allowlist applies, in the order of their enrollment."""
+        identities = (item.identity for item in self.certificates)
+        return [create_key_change(item) for item in identities if item.role != "replica"]
+
+    def list_key_changes(self) -> list[KeyChange]:
+        """Return the allowlist's changes, and retire each revoked key: the log may not know it."""
+        retirements = [
+            KeyChange(key.role, key.name, NO_KEY, (key.token,))
+            for key in self.list_keys()
+            if self.allowlist.get_entry(key.role, key.name).is_revoked(key)
+        ]
+        return self.allowlist.apply_changes(retirements).list_changes()
+
     def list_superseded_pending_serials(self, role: Role, name: str) -> list[int]:
         """Return the serials of a pending revocation, if the name has been enrolled again since."""
         certificates = self.list_certificates(role, name)
@@ -111,6 +125,13 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
             roster.members.pop(name, None)
         roster.allowlist = roster.allowlist.apply_changes([create_revocation(role, name)])
     return [certificate.identity.serial for certificate in certificates]
+
+
+def mark_replaced(operator_directory: Path) -> None:
+    """Record that each later key has connected. Only the lost end of a log could show otherwise."""
+    with edit_roster(operator_directory) as roster:
+        later_keys = [key for key in roster.list_keys() if key.replaced_tokens]
+        roster.allowlist = roster.allowlist.apply_changes(later_keys)
 
 
 def clear_pending_revocations(operator_directory: Path, serials: list[int]) -> None:

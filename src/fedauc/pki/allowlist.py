@@ -7,8 +7,9 @@ therefore list a token only if its key was certified after that token existed, w
 - A revocation adds its token to the name's entry. A certificate must list all of these.
 - A key becomes its name's only key by compare-and-swap: it must list the current key's token.
 - A name's first key lists nothing and needs no entry. Nor does a key of a release before 0.5.0.
+- A retired key never returns, so an authority that has forgotten it does not certify it again.
 
-Applying a change again has no effect, so a revocation can be sent again at any later time.
+Applying a change again has no effect, so `list_changes` can be sent again at any later time.
 """
 
 import secrets
@@ -25,7 +26,7 @@ NO_KEY = 0  # The key token of a name before its first change, and after a revoc
 
 
 class KeyChange(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A revocation, or with `replaced_tokens` a new key."""
+    """A revocation, or with `replaced_tokens` a new key. The token `NO_KEY` only retires those."""
 
     role: Role
     name: str
@@ -40,7 +41,7 @@ class KeyChange(msgspec.Struct, frozen=True, omit_defaults=True):
 class KeyEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     key_token: int = NO_KEY
     revocation_tokens: frozenset[int] = frozenset()
-    # Earlier keys, and every token that an admitted key listed.
+    # Replaced and revoked keys, and every token that an admitted key listed.
     retired_tokens: frozenset[int] = frozenset()
 
     def list_tokens(self) -> set[int]:
@@ -66,6 +67,23 @@ class KeyEntry(msgspec.Struct, frozen=True, omit_defaults=True):
             return self
         retired_tokens = self.retired_tokens.union(key.replaced_tokens) - {NO_KEY}
         return KeyEntry(key.token, self.revocation_tokens, retired_tokens)
+
+    def apply_change(self, change: KeyChange) -> "KeyEntry":
+        if change.is_revocation:
+            return self.add_revocation(change.token)
+        if change.token != NO_KEY:
+            return self.swap_key(change)
+        retired_tokens = self.retired_tokens.union(change.replaced_tokens) - {NO_KEY}
+        return replace(self, retired_tokens=retired_tokens)
+
+    def list_changes(self, role: Role, name: str) -> list[KeyChange]:
+        changes = [KeyChange(role, name, token) for token in sorted(self.revocation_tokens)]
+        if retired_keys := self.retired_tokens - self.revocation_tokens:
+            changes.append(KeyChange(role, name, NO_KEY, tuple(sorted(retired_keys))))
+        if self.key_token != NO_KEY:
+            replaced_tokens = NO_KEY, *sorted(self.retired_tokens)
+            changes.append(KeyChange(role, name, self.key_token, replaced_tokens))
+        return changes
 
 
 class Allowlist(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -105,6 +123,19 @@ class Allowlist(msgspec.Struct, frozen=True, omit_defaults=True):
             for token in sorted(entry.revocation_tokens)
         ]
 
+    def list_changes(self) -> list[KeyChange]:
+        """Return changes that make another list refuse each key that this one knows as refused."""
+        return [
+            change
+            for role, entries in self.entries.items()
+            for name, entry in entries.items()
+            for change in entry.list_changes(role, name)
+        ]
+
+    def is_changed_by(self, change: KeyChange) -> bool:
+        entry = self.get_entry(change.role, change.name)
+        return entry.apply_change(change) != entry
+
     def has_revocation(self, revocation: KeyChange) -> bool:
         entry = self.get_entry(revocation.role, revocation.name)
         return revocation.token in entry.revocation_tokens
@@ -113,11 +144,7 @@ class Allowlist(msgspec.Struct, frozen=True, omit_defaults=True):
         result = self._copy_entries()
         for change in changes:
             entry = result.get_entry(change.role, change.name)
-            result.entries.setdefault(change.role, {})[change.name] = (
-                entry.add_revocation(change.token)
-                if change.is_revocation
-                else entry.swap_key(change)
-            )
+            result.entries.setdefault(change.role, {})[change.name] = entry.apply_change(change)
         return result
 
     def add_serials(self, serials: Iterable[int]) -> Self:

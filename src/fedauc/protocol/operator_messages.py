@@ -204,7 +204,7 @@ class Revoke(Request, frozen=True):
     """Returns the `Allowlist` once it has `serials` and `revocations`."""
 
     serials: list[int] = []
-    revocations: list[KeyChange] = []
+    revocations: list[KeyChange] = []  # The authority also sends its replaced and current keys.
 
 
 class GetKeys(Request, frozen=True):
