@@ -68,7 +68,7 @@ class TableEncoder:
 
 def train_pooled(data_directory: Path, thread_count: int) -> Scorer:
     """Use the reference rows as a job does: most for training, and a quarter for validation."""
-    step, validation = _read_reference_rows(data_directory)
+    step, validation = read_reference_rows(data_directory)
     tables = [*map(pq.read_table, loading.list_member_files(data_directory).values()), step]
     training = pa.concat_tables(tables, promote_options="permissive")
     return _train_trees(training, validation, thread_count)
@@ -78,10 +78,10 @@ def train_largest_member(data_directory: Path, thread_count: int) -> Scorer:
     """Train on the member with the most rows. The validation rows only select the settings."""
     paths = loading.list_member_files(data_directory).values()
     training = pq.read_table(max(paths, key=lambda path: pq.read_metadata(path).num_rows))
-    return _train_trees(training, _read_reference_rows(data_directory)[1], thread_count)
+    return _train_trees(training, read_reference_rows(data_directory)[1], thread_count)
 
 
-def _read_reference_rows(data_directory: Path) -> tuple[pa.Table, pa.Table]:
+def read_reference_rows(data_directory: Path) -> tuple[pa.Table, pa.Table]:
     path = loading.find_holdout(data_directory)
     holdout = loading.read_holdout(path, "label", FeatureSettings())
     is_reference = ~compute_report_mask(holdout, None, False)
