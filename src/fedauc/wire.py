@@ -56,12 +56,14 @@ def find_unknown_fields(
 ) -> Iterator[tuple[str, object]]:
     """Yield the dotted name and the value of each field that was dropped in decoding `fields`."""
     if isinstance(decoded, msgspec.Struct) and isinstance(fields, dict):
+        names = dict(zip(decoded.__struct_encode_fields__, decoded.__struct_fields__, strict=True))
         for key, value in fields.items():
-            if key not in decoded.__struct_fields__:
+            if key not in names:
                 if key != decoded.__struct_config__.tag_field:
                     yield prefix + key, value
             elif isinstance(value, dict | list):
-                yield from find_unknown_fields(value, getattr(decoded, key), f"{prefix}{key}.")
+                child = getattr(decoded, names[key])
+                yield from find_unknown_fields(value, child, f"{prefix}{key}.")
     elif isinstance(decoded, dict | tuple | list):
         if isinstance(decoded, dict):
             fields, decoded = fields.values(), decoded.values()
