@@ -3,14 +3,17 @@
 import asyncio
 from contextlib import closing
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import astuple
 
 from fedauc.api import FedaucError, JobSpec, compare_models, evaluate_model
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.rounds.records import VersionCommitted, decode_record
 from testing.card_tables import ID_COLUMN
-from testing.split_tables import renumber_rows, scale_columns, write_table
+from testing.split_tables import FIRST_DAY, renumber_rows, scale_columns, set_column, write_table
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 
 
@@ -74,3 +77,38 @@ def test_members_do_not_train_on_their_copies_of_report_rows(tmp_path):
         reference_count = sum(item.row_counts[index] for item in report.members) - sum(histogram)
         trained_count = sum(update.row_counts[index] for update in version.updates)
         assert 0.95 * reference_count < trained_count <= reference_count
+
+
+def test_table_that_is_sampled_anew_from_the_members_starts_warm_only_with_reserved_rows(tmp_path):
+    with run_cluster(tmp_path, replica_count=1) as cluster:
+        client, tables = cluster.client, []
+        for index, path in enumerate(sorted(tmp_path.glob("data/members/*.parquet")), 1):
+            table = renumber_rows(pq.read_table(path), index * 10**7)
+            times = FIRST_DAY + np.arange(len(table)) % 16 * 86_400
+            tables.append(set_column(table, "event_time", times))
+            write_table(path, tables[-1])
+        rows, generator = pa.concat_tables(tables), np.random.default_rng(0)
+
+        def run_job(**settings):
+            sample = rows.filter(generator.random(len(rows)) < 0.6)
+            settings |= {"rounds": 1, "quorum_fraction": 1, "warm_start_version": "latest"}
+            path = write_table(tmp_path / "daily.parquet", sample)
+            spec = JobSpec(holdout=path, id_column=ID_COLUMN, **settings)
+            job = client.wait_for_job(client.submit_job(spec).job_id)
+            client.promote_version(job.last_version)
+            return client.get_job_report(), sample
+
+        assert run_job()[0].job.promotion.has_member_rows
+        (finding,) = (item for item in run_job()[0].table_findings if item.kind == "cold_start")
+        assert finding.text.endswith("set has_member_rows = true")
+        assert run_job(has_member_rows=True)[0].job.parent_version is None
+        report, sample = run_job(has_member_rows=True)
+        assert report.job.parent_version == 3 and not report.job.promotion.has_member_rows
+        models = client.get_model(3), client.get_model(4)
+
+    untrained = evaluate_model(models[1], rows)
+    assert sum(sum(item.row_counts) for item in report.members) == untrained.excluded_row_count
+    assert untrained.excluded_row_count == pytest.approx(0.75 * len(rows), rel=0.01)
+    # Both intervals resample the four reserved days.
+    expected, difference = compare_models(*models, sample), report.job.promotion.auc_difference
+    assert astuple(difference) == pytest.approx(astuple(expected.auc_difference), abs=1e-5)

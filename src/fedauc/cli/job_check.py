@@ -18,6 +18,8 @@ def _describe_check(result: JobCheck) -> Iterator[str]:
     yield f"warm start: {f'version {result.parent_version}' if result.parent_version else 'none'}"
     for rule in spec.split.list_selecting_rules() if spec.split else ():
         yield f"reference rows: {rule.reference_fraction:.0%}, selected by {rule.describe_key()}"
+    if spec.member_rule:
+        yield "members train only on the rows that this rule selects"
     for name in ("positive", "negative", "skip"):
         if values := getattr(spec.labels, name):
             yield f"{name} labels: {', '.join(map(repr, values))}"

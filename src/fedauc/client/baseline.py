@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fedauc.algorithms.comparison import ClassScores
+from fedauc.algorithms.comparison import ClassScores, ClusterIds
 from fedauc.algorithms.factory import list_used_columns
 from fedauc.algorithms.model import FloatArray, compute_precise_scores
 from fedauc.algorithms.thresholds import has_alert_threshold
@@ -19,6 +19,7 @@ from fedauc.client.holdout_checks import (
 from fedauc.client.model_file import ModelFileError, TrainedModel
 from fedauc.data.errors import DataError
 from fedauc.data.holdout_split import SplitHoldout
+from fedauc.data.row_hashes import Mask, compute_group_ids
 from fedauc.data.rows import Holdout
 from fedauc.data.spec import FeatureSpec, normalize_column_name
 from fedauc.errors import FedaucError, escape_text
@@ -42,10 +43,12 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     """`holdout` must have been read with `model` as the promoted one."""
     findings: list[DataFinding] = []
     error = holdout.baseline_error
+    is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
+    group_ids = _list_report_groups(holdout, is_report)
     try:
         findings += list_column_findings(model, holdout, spec.features.ignore)
-        scores = _score_report_rows(spec, model, holdout)
-        findings += list_score_findings(model, holdout, scores)
+        scores = _score_report_rows(spec, model, holdout, is_report)
+        findings += list_score_findings(model, holdout, scores, group_ids)
     except DataError as data_error:
         error = data_error.anonymous_summary  # The log must not hold a cell of the table.
     except FedaucError as scoring_error:
@@ -53,6 +56,8 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
     if error:
         return ScoredBaseline(Baseline(model.version, error=escape_text(error)), {}, findings)
     data = np.concatenate(scores).tobytes()
+    if group_ids is not None:
+        data += np.unique(group_ids, return_inverse=True)[1].astype(np.uint32).tobytes()
     chunks = [
         data[start : start + MAX_CHUNK_BYTES] for start in range(0, len(data), MAX_CHUNK_BYTES)
     ]
@@ -63,11 +68,21 @@ def score_baseline(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) ->
         digests,
         has_alert_threshold=has_alert_threshold(thresholds),
         caveat=holdout.baseline_caveat,
+        has_groups=group_ids is not None,
     )
     return ScoredBaseline(baseline, dict(zip(digests, chunks, strict=True)), findings)
 
 
-def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout) -> ClassScores:
+def _list_report_groups(holdout: SplitHoldout, is_report: Mask) -> ClusterIds | None:
+    assert holdout.spec.split is not None
+    if (ids := compute_group_ids(holdout.row_hashes, holdout.spec.split.rules[0])) is None:
+        return None
+    return np.concatenate([ids[is_report & mask] for mask in (holdout.labels, ~holdout.labels)])
+
+
+def _score_report_rows(
+    spec: JobSpec, model: TrainedModel, holdout: SplitHoldout, is_report: Mask
+) -> ClassScores:
     """A row on which `model` may have trained gets NaN."""
     if normalize_column_name(model.label) != normalize_column_name(spec.label):
         raise ModelFileError(f"it predicts the label {model.label!r}, not {spec.label!r}")
@@ -76,7 +91,6 @@ def _score_report_rows(spec: JobSpec, model: TrainedModel, holdout: SplitHoldout
     if module not in (None, spec.model.module):
         raise ModelFileError(f"it runs the Python code {module!r}, which this job does not name")
     network, weights = model.create_network([module] if module else []), model.get_weights()
-    is_report = compute_report_mask(holdout, spec.reference_fraction, bool(spec.reference))
     indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
     encode_rows = _create_row_encoder(model, holdout)
     blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))

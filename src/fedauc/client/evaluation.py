@@ -27,7 +27,7 @@ from fedauc.client.scorer import Scorer
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
-from fedauc.data.row_hashes import Hashes, Mask, hash_rows
+from fedauc.data.row_hashes import Hashes, Mask, compute_group_ids, hash_rows
 from fedauc.data.spec import LabelValues, normalize_column_name
 from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
@@ -137,12 +137,8 @@ class _ScoredRows(NamedTuple):
 
     @property
     def group_ids(self) -> Hashes | None:
-        """Each row's day or `split_column` value. A row without one is its own group."""
-        for rule, hashes in self.hashes.items():
-            if (rule.split_column or rule.time_column) and hashes.any():
-                ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
-                return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
-        return None
+        results = (compute_group_ids(hashes, rule) for rule, hashes in self.hashes.items())
+        return next((ids for ids in results if ids is not None), None)
 
     def select_scores(self, is_kept: Mask) -> ClassScores:
         return self.scores[is_kept & self.labels], self.scores[is_kept & ~self.labels]

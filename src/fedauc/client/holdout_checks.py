@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.comparison import ClassScores, estimate_auc
+from fedauc.algorithms.comparison import ClassScores, ClusterIds, Estimate, estimate_auc
 from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.thresholds import (
     ALERT_RATE,
@@ -101,18 +101,19 @@ def _profile_columns(
 
 
 def list_score_findings(
-    model: TrainedModel, holdout: Holdout, scores: ClassScores
+    model: TrainedModel, holdout: Holdout, scores: ClassScores, group_ids: ClusterIds | None
 ) -> list[DataFinding]:
     """`scores` are those that `model` gives the job's report rows, or NaN if it trained on one."""
     assert model.metrics is not None
     positive, negative = (item[~np.isnan(item)] for item in scores)
-    arguments = (positive, negative), model.metrics, model.version
+    if group_ids is not None:
+        group_ids = group_ids[~np.isnan(np.concatenate(scores))]
     shares = _measure_distinct_shares(model, holdout)
     counts = [round(share * len(item)) for share, item in zip(shares, scores, strict=True)]
     results = [
-        *_check_auc(*arguments),
+        *_check_auc(estimate_auc(positive, negative, group_ids), model.metrics, model.version),
         *_check_size(counts, model.metrics, model.version),
-        *_check_alert_rates(*arguments),
+        *_check_alert_rates((positive, negative), model.metrics, model.version),
     ]
     return [DataFinding(kind=kind, text=text, is_fault=True) for kind, text in results]
 
@@ -144,8 +145,7 @@ def refuse_inverted_labels(source: str, findings: list[DataFinding]) -> None:
             )
 
 
-def _check_auc(scores: ClassScores, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
-    auc = estimate_auc(*scores)
+def _check_auc(auc: Estimate, recorded: Metrics, version: int) -> Iterator[tuple[str, str]]:
     text = f"version {version} has AUC {auc.value:.3f} on it, but recorded {recorded.auc:.3f}"
     if auc.high < recorded.auc - MAX_AUC_LOSS_SHARE * abs(recorded.auc - 0.5):
         if auc.high < 0.5 < recorded.auc:

@@ -1,6 +1,7 @@
 """A report row is one that neither the job's rule selects nor an ancestor has trained on."""
 
 import dataclasses
+from contextlib import suppress
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,7 +9,9 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.encoding import Encoder
+from fedauc.data.errors import DataError
 from fedauc.data.hashed_table import HashedTable
+from fedauc.data.member_rule import create_member_rule
 from fedauc.data.report_filter import create_report_filter, hash_inputs
 from fedauc.data.row_hashes import (
     Hashes,
@@ -29,6 +32,7 @@ MAX_MOVED_SHARE = 0.05  # Of the report's fraud rows. Fewer matches may be recur
 # If more fraud rows than this equal exactly one other row, rows of two tables match by chance too.
 MAX_PAIRED_SHARE = 0.01
 MAX_TRAINED_HASH_COUNT = 1 << 16
+MIN_COMPARED_COUNT = 200  # Fewer fraud rows cannot show a loss of 0.01 AUC.
 # Limits of a filter with legitimate rows. A row takes about 1.3 bytes, and each member gets a copy.
 MAX_FILTER_ROW_COUNT = 1 << 19
 MAX_SENT_ROW_COUNT = 40_000_000
@@ -57,8 +61,12 @@ def split_table(
         try:
             rule = inherit_rule(table, settings, spec, parent)
             is_moved = _find_moved_rows(table, rule, parent)
+            is_exposed = _find_exposed_rows(table, settings, parent)
+            if count := (is_exposed & ~table.mark_selected_rows(rule)).sum():
+                raise RowIdentityError(_describe_exposure(count, settings))
         except RowIdentityError as error:
             rule, parent, warm_start_error = None, None, str(error)
+            is_moved = np.zeros_like(table.labels)
     rule = rule or create_rule(table, settings, spec, promoted)
     is_selected = table.mark_selected_rows(rule)
     is_trained = is_selected | is_moved
@@ -75,7 +83,7 @@ def split_table(
         is_used = reference_hashes != UNUSED_ROW_HASH
         trained_hashes.append(_list_trained_hashes(reference, is_used, spec))
 
-    spec = replace(spec, split=_describe_split(table, rule, trained_hashes, parent))
+    spec = replace(spec, split=(split := _describe_split(table, rule, trained_hashes, parent)))
     holdout = SplitHoldout(
         spec,
         table.batches,
@@ -86,6 +94,10 @@ def split_table(
         baseline_caveat=caveat,
         is_compared=is_compared,
     )
+    if settings.has_member_rows:
+        split = replace(split, last_day=None)  # Members also train on the selected later days.
+        member_spec = replace(spec, split=split, member_rule=create_member_rule(rule))
+        return dataclasses.replace(holdout, spec=member_spec)
     return _set_report_filter(holdout, is_report, [table.labels])
 
 
@@ -95,13 +107,20 @@ def extend_report_filter(holdout: SplitHoldout, member_count: int) -> SplitHoldo
     fraction = holdout.spec.split.rules[0].reference_fraction
     is_report = mark_report_rows(holdout.row_hashes, holdout.labels, fraction)
     row_count = int(is_report.sum())
-    if row_count > MAX_FILTER_ROW_COUNT or row_count * member_count > MAX_SENT_ROW_COUNT:
+    is_too_large = row_count > MAX_FILTER_ROW_COUNT or row_count * member_count > MAX_SENT_ROW_COUNT
+    if is_too_large or holdout.spec.member_rule:
         return holdout
     return _set_report_filter(holdout, is_report, [holdout.labels, ~holdout.labels])
 
 
 def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mask]) -> SplitHoldout:
-    spec, encoder, parts = holdout.spec, Encoder(holdout.spec), []
+    parts = [(_hash_filter_keys(holdout, mask), is_report[mask]) for mask in classes]
+    spec = replace(holdout.spec, report_filter=create_report_filter(holdout.spec, parts))
+    return dataclasses.replace(holdout, spec=spec)
+
+
+def _hash_filter_keys(holdout: Holdout, mask: Mask) -> Hashes:
+    spec, encoder = holdout.spec, Encoder(holdout.spec)
 
     def hash_batch(batch: Batch) -> Hashes:
         if spec.id_column:
@@ -109,11 +128,39 @@ def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mas
         return hash_inputs(encoder.encode_batch(batch), spec)
 
     with create_array_executor() as executor:
-        for mask in classes:
-            hashes = executor.map(hash_batch, holdout.take_rows(np.flatnonzero(mask)))
-            parts.append((np.concatenate(list(hashes)), is_report[mask]))
-    report_filter = create_report_filter(spec, parts)
-    return dataclasses.replace(holdout, spec=replace(spec, report_filter=report_filter))
+        batches = holdout.take_rows(np.flatnonzero(mask))
+        return np.concatenate(list(executor.map(hash_batch, batches)))
+
+
+def _find_exposed_rows(table: HashedTable, settings: SplitSettings, model: FeatureSpec) -> Mask:
+    """Return the fraud rows on which members may have trained `model`, whatever its rule selects.
+
+    If members hold the table's rows, those are all that the filter of its job did not match.
+    """
+    is_exposed, split = np.zeros_like(table.labels), model.split or Split()
+    is_shared = (
+        split.has_member_rows if settings.has_member_rows is None else settings.has_member_rows
+    )
+    if not is_shared or model.member_rule or not split.table_digest:
+        return is_exposed
+    if split.table_digest == table.compute_digest(split.rules[0]):
+        return is_exposed
+    is_exposed[table.labels] = True
+    columns = [model.id_column] if model.id_column else model.column_names
+    if model.report_filter and not exclude_columns(columns, table.column_names):
+        with suppress(DataError):  # The table's values do not suit `model`.
+            holdout = Holdout(model, table.batches, table.labels, np.empty(0, np.uint64))
+            hashes = _hash_filter_keys(holdout, table.labels)
+            is_exposed[table.labels] = ~model.report_filter.match_hashes(hashes)
+    return is_exposed
+
+
+def _describe_exposure(row_count: int, settings: SplitSettings) -> str:
+    remedy = "" if settings.has_member_rows else "; set has_member_rows = true"
+    return (
+        f"may have trained on {row_count:,} of the report's fraud rows at members, whose files "
+        f"share rows with the table{remedy}"
+    )
 
 
 def _find_moved_rows(table: HashedTable, rule: SplitRule, parent: FeatureSpec) -> Mask:
@@ -143,6 +190,11 @@ def _find_promoted_rows(
         if not min(table.compute_class_shares(is_report & ~is_found)):
             raise RowIdentityError("may have trained on all report rows of a class")
         is_trained = is_report & is_found
+        is_exposed = _find_exposed_rows(table, settings, promoted) & is_report & ~is_found
+        if is_exposed.any():
+            if (table.labels & is_report & ~is_found & ~is_exposed).sum() < MIN_COMPARED_COUNT:
+                raise RowIdentityError(_describe_exposure(is_exposed.sum(), settings))
+            is_trained |= is_exposed
         if not split.table_digest:
             raise RowIdentityError(
                 "is from before fedauc 0.5, so it trained on any held-out rows in members' files; "

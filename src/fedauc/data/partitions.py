@@ -27,13 +27,16 @@ from fedauc.data.distinct_ids import (
 )
 from fedauc.data.encoding import Encoder
 from fedauc.data.labels import LabelReader, list_label_spellings
+from fedauc.data.member_rule import ReservedRowFilter
 from fedauc.data.merging import merge_small_batches
 from fedauc.data.ranges import check_ranges
 from fedauc.data.report_filter import remove_report_rows
+from fedauc.data.row_hashes import exclude_columns
 from fedauc.data.rows import MemberRows
 from fedauc.data.sampling import RowSampler, sort_distinct_rows
 from fedauc.data.selection import Selection
 from fedauc.data.spec import FeatureSpec, LabelValues, NumericFeature, Ranges, normalize_column_name
+from fedauc.data.split import SplitRule
 from fedauc.data.tables import CsvTable, open_table
 
 RowCounts = tuple[int, int]  # Positive, negative.
@@ -56,6 +59,7 @@ class ColumnRequest(msgspec.Struct, frozen=True):
     id_column: str | None = None
     ranges: Ranges = {}
     csv: CsvSettings = UNDECLARED
+    member_rule: SplitRule | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -96,6 +100,7 @@ class Partition:
                 item.id_column,
                 item.ranges,
                 item.csv,
+                item.member_rule,
             )
             for item in (old, request)
         ]
@@ -179,35 +184,43 @@ def create_request(
     return ColumnRequest(
         *(label, spec.labels, tuple(spec.column_names), tuple(numeric)),
         *(tuple(withheld_columns), spec.id_column, spec.ranges),
+        member_rule=spec.member_rule,
     )
 
 
 def read_partition(
     path: Path, checksum: str, request: ColumnRequest, plan: SamplePlan, seed: int
 ) -> Partition:
-    label, id_columns = request.label, [request.id_column] if request.id_column else []
-    table = open_table(path, [label, *(request.columns or ()), *id_columns], request.csv)
+    label, rule = request.label, request.member_rule
+    key_names = filter(None, [request.id_column, rule.key_column if rule else None])
+    key_columns = exclude_columns(key_names, request.columns or ())
+    table = open_table(path, [label, *(request.columns or ()), *key_columns], request.csv)
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
         columns = tuple(key for key in keys if key not in ("", normalize_column_name(label)))
     selection = Selection(
-        [label, *columns, *id_columns],
+        [label, *columns, *key_columns],
         number_columns=columns if request.number_columns is None else request.number_columns,
         optional_columns=set(columns),
         withheld_columns=request.withheld_columns,
-        eager_column=None if id_columns or request.ranges else label,
+        eager_column=None if request.id_column or request.ranges or rule else label,
     )
     max_sizes = plan._replace(is_counted=False).compute_sizes((1 << 62, 1 << 62))
     sampler = RowSampler(max_sizes, seed, request.id_column)
     spellings: set[str] = set()
     reader = LabelReader(label, request.label_values)
+    row_filter = rule and ReservedRowFilter(rule, keys)
     for batch in table.read_batches(selection):
         spellings |= list_label_spellings(batch, label)
         batch, labels = reader.select_rows(batch)
         check_ranges(batch, request.ranges)
+        if row_filter:
+            batch, labels = row_filter.select_rows(batch, labels)
         sampler.add_batch(batch, labels)
     reader.check_spellings()
-    sketch = sampler.sketch_builder.build_sketch() if id_columns else None
+    if row_filter:
+        row_filter.require_keys(str(path))
+    sketch = sampler.sketch_builder.build_sketch() if request.id_column else None
     counts = (len(sketch.fraud_keys), sketch.legitimate_count) if sketch else sampler.row_counts
     positive_size, negative_size = map(min, plan.compute_sizes(counts), max_sizes)
     if result := sampler.take_sample((positive_size, negative_size)):

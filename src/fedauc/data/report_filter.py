@@ -4,11 +4,14 @@ A row is recognized by its ID if the job has an `id_column`, and else by its enc
 report's legitimate rows are covered too if the larger filter is affordable.
 """
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedauc.data.hash_filter import HashFilter, create_hash_filter
+from fedauc.data.column_statistics import MIN_STANDARD_ERRORS
+from fedauc.data.hash_filter import FALSE_MATCH_RATE, HashFilter, create_hash_filter
 from fedauc.data.row_hashes import MAX_COPY_COUNT, mix_bits
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
@@ -62,6 +65,15 @@ def remove_report_rows(
     return rows._replace(
         positive=samples[0], negative=samples[1], row_counts=(counts[0], counts[1])
     )
+
+
+def estimate_shared_count(match_count: int, sample_size: int, spec: FeatureSpec) -> int:
+    """Return how many of a sample's matches are report rows, or 0 if chance may explain them."""
+    rate = math.sqrt(2) * FALSE_MATCH_RATE  # The prefix length is rounded.
+    expected = sample_size * (rate if spec.id_column else rate + MAX_CHANCE_MATCH_SHARE)
+    # The square root of a Poisson count has a variance of about 1/4.
+    is_significant = 2 * (math.sqrt(match_count) - math.sqrt(expected)) >= MIN_STANDARD_ERRORS
+    return round(match_count - expected) if is_significant else 0
 
 
 def hash_inputs(inputs: NDArray[np.float32], spec: FeatureSpec) -> NDArray[np.uint64]:

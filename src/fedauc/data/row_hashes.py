@@ -63,6 +63,14 @@ def decode_days(hashes: Hashes) -> NDArray[np.int32]:
     return _reverse_bits(hashes >> np.uint64(32)).astype(np.int32)
 
 
+def compute_group_ids(hashes: Hashes, rule: SplitRule) -> Hashes | None:
+    """Return each row's day or `split_column` value. A row without one is its own group."""
+    if not ((rule.split_column or rule.time_column) and hashes.any()):
+        return None
+    ids = hashes >> np.uint64(32) << np.uint64(32) if rule.time_column else hashes
+    return np.where(ids == UNUSED_ROW_HASH, np.arange(len(ids), dtype=np.uint64), ids)
+
+
 def mark_frequent_rows(hashes: Hashes) -> Mask:
     ordered = np.sort(hashes)
     frequent = ordered[MAX_COPY_COUNT:][ordered[MAX_COPY_COUNT:] == ordered[:-MAX_COPY_COUNT]]

@@ -21,7 +21,7 @@ from fedauc.data.column_statistics import TableStatistics
 from fedauc.data.errors import DataError
 from fedauc.data.hash_filter import HashFilter
 from fedauc.data.spellings import FALSE_SPELLINGS, TRUE_SPELLINGS, compute_key, expand_java_code
-from fedauc.data.split import Split
+from fedauc.data.split import Split, SplitRule
 from fedauc.data.value_matching import KeyRules, Value, ValueMatcher
 
 MAX_INPUT_WIDTH = 2048
@@ -206,6 +206,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     split: Split | None = None
     id_column: str | None = None  # The transaction ID. It is never a feature.
     report_filter: HashFilter | None = None  # Only for a job's members: see `report_filter.py`.
+    member_rule: SplitRule | None = None  # Replaces `report_filter`: see `member_rule.py`.
     ranges: Ranges = {}  # A member leaves out a file with a value outside its column's range.
 
     def __post_init__(self) -> None:

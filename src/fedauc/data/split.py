@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 DEFAULT_REFERENCE_FRACTION = 0.5
+MEMBER_ROWS_FRACTION = 0.75  # The default with `has_member_rows`. Members lose all other rows.
 UNUSED_ROW_HASH = 0  # Of a row that is in neither the reference nor the report.
 
 

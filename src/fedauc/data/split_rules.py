@@ -36,6 +36,7 @@ class SplitSettings:
     time_column: str | None = None
     has_immutable_rows: bool = False
     has_reference_table: bool = False
+    has_member_rows: bool | None = None
 
     def list_columns(self) -> list[str]:
         return list(filter(None, [self.split_column, self.id_column, self.time_column]))
@@ -79,6 +80,8 @@ def inherit_rule(
     """Return the rule of a warm start. Raise `RowIdentityError` if the job must start cold."""
     split = get_stored_split(parent, table.column_names)
     require_identity(table, settings, split)
+    if settings.has_member_rows and not parent.member_rule:
+        raise RowIdentityError("has no has_member_rows")
     if not (rules := split.list_selecting_rules()):
         return create_rule(table, settings, spec, None)
     rule = replace(rules[0], reference_fraction=settings.reference_fraction)

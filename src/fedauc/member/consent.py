@@ -55,7 +55,7 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 f"no consent to id_column {spec.id_column!r}; this member pinned "
                 f"{self.id_column!r}, and its owner can add another with `fedauc allow --column`"
             )
-        columns = self.list_refused_columns(spec.column_names)
+        columns = self.list_refused_columns(spec.column_names + _list_key_columns(spec))
         if required := _exclude_names(columns, spec.optional_columns):
             raise ConsentError(
                 f"no consent to {len(required)} of the job's columns "
@@ -79,7 +79,7 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         unused_columns = [
             name for name, reason in spec.ignored_columns.items() if reason in TEMPORARY_REASONS
         ]
-        columns = spec.column_names + unused_columns
+        columns = spec.column_names + _list_key_columns(spec) + unused_columns
         return self.fill_pins(Consent(label=label, columns=columns, id_column=spec.id_column))
 
     def fill_pins(self, pins: "Consent") -> "Consent":
@@ -90,6 +90,12 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def allows_finding(self, kind: str, column: str) -> bool:
         names = [kind, f"{kind}:{column}"]
         return _exclude_names(names, self.allowed_findings) != names
+
+
+def _list_key_columns(spec: FeatureSpec) -> list[str]:
+    """The row counts depend on the values of a `split_column` by which members reserve rows."""
+    column = spec.member_rule and spec.member_rule.split_column
+    return _exclude_names([column], [*spec.column_names, spec.id_column or ""]) if column else []
 
 
 def check_job_settings(settings: TrainingSettings, config: MemberConfig) -> None:

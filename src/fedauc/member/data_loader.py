@@ -22,6 +22,7 @@ from fedauc.data.partitions import (
     encode_sample,
     select_sample,
 )
+from fedauc.data.report_filter import estimate_shared_count
 from fedauc.data.rows import MemberRows, remove_copies
 from fedauc.data.sources import (
     SourceFiles,
@@ -41,6 +42,7 @@ from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_statu
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
+    SHARED_ROWS,
     DataFinding,
     DataReport,
 )
@@ -185,6 +187,7 @@ class DataLoader:
         if errors and not result.job.row_count:
             raise errors[0]
         findings = result.findings + self._list_source_findings(history, files, errors, request)
+        findings += _list_sharing_findings(rows, counts[0], row_limits[0], spec)
         findings.sort(key=lambda item: (not item.message.is_fault, item.message.is_steady))
         job = replace(result.job, skipped_file_count=len(files.skipped_paths))
         filtered = counts[0] - rows.row_counts[0], counts[1] - rows.row_counts[1]
@@ -318,6 +321,20 @@ class DataLoader:
     def _load_consent(self) -> Consent:
         unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
         return load_consent(self._config.directory).fill_pins(unsaved)
+
+
+def _list_sharing_findings(
+    rows: MemberRows, fraud_count: int, fraud_limit: int, spec: FeatureSpec
+) -> list[LocalFinding]:
+    """`fraud_count` includes the rows that the report filter removed from `rows`."""
+    sample_size = min(fraud_count, fraud_limit)
+    if not (count := estimate_shared_count(sample_size - len(rows.positive), sample_size, spec)):
+        return []
+    text = "the files hold report rows of the held-out table, which do not train"
+    count = count * fraud_count // sample_size
+    return [
+        LocalFinding(DataFinding(kind=SHARED_ROWS, text=text, is_steady=True, fraud_count=count))
+    ]
 
 
 def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:

@@ -9,6 +9,7 @@ from fedauc.protocol.message import Message, Number
 
 MAX_FINDING_COUNT = 32
 MAX_FINDING_LENGTH = 500
+LABEL_RATE, SHARED_ROWS = "label_rate", "shared_rows"  # The kinds that have a `fraud_count`.
 
 
 class DataFinding(msgspec.Struct, frozen=True, kw_only=True):

@@ -16,6 +16,7 @@ MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {
     "sum_noise": lambda plan, spec: plan.settings.sum_noise,
     "id_column": lambda plan, spec: spec.id_column,
     "report_filter": lambda plan, spec: spec.report_filter,
+    "member_rule": lambda plan, spec: spec.member_rule,
     "column_ranges": lambda plan, spec: spec.ranges,
 }
 

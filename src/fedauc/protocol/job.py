@@ -13,6 +13,7 @@ import numpy as np
 
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.spec import FeatureSettings
+from fedauc.data.split import MEMBER_ROWS_FRACTION
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.training.settings import TrainingSettings
 from fedauc.wire import find_unknown_fields
@@ -43,6 +44,8 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     has_immutable_rows: bool = False  # Declares that a held-out row's values never change.
     split_column: Name | None = None  # Rows with the same value are in the same held-out part.
     time_column: Name | None = None  # Rows of one day are in the same part. Default: inferred.
+    # Declares whether members' files hold rows of `holdout`. With None, the members find out.
+    has_member_rows: bool | None = None
     warm_start_version: (
         Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | Literal["latest"] | None
     ) = None
@@ -57,6 +60,10 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     straggler_timeout_seconds: Seconds = 0.25
     slow_member_timeout_seconds: Seconds = 6.0
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0, le=30 * 86_400)] = 6 * 3600.0
+
+    def __post_init__(self) -> None:
+        if self.has_member_rows and self.reference_fraction is None:
+            msgspec.structs.force_setattr(self, "reference_fraction", MEMBER_ROWS_FRACTION)
 
     def get_training_settings(self) -> TrainingSettings:
         names = TrainingSettings.__struct_fields__

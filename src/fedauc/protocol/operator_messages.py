@@ -223,6 +223,7 @@ class Baseline(msgspec.Struct, frozen=True):
     error: str = ""  # Why that version cannot score the table.
     has_alert_threshold: bool = False
     caveat: str = ""  # Why its AUC on these rows is only an upper bound, after "version N".
+    has_groups: bool = False  # The chunks continue with a uint32 per row: its day or card.
 
 
 class AnnounceJob(Request, frozen=True):

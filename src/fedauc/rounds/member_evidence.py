@@ -61,6 +61,12 @@ def list_majority_findings(
     return findings
 
 
+def count_affected_rows(report: DataReport, kind: str, ceilings: tuple[int, int] | None) -> int:
+    """Return the fraud rows that the member's findings of `kind` concern, within its ceiling."""
+    count = max((item.fraud_count for item in report.findings if item.kind == kind), default=0)
+    return min(count, ceilings[0]) if ceilings else count
+
+
 def estimate_member_auc(
     pool_entries: bytes, paired_entries: bytes | None = None
 ) -> tuple[float, int] | None:

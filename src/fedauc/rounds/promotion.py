@@ -29,13 +29,14 @@ from fedauc.algorithms.thresholds import (
 )
 from fedauc.data.spec import CategoricalFeature, FeatureSpec
 from fedauc.masking.plan import MIN_GROUP_ROWS
-from fedauc.protocol.data_report import DataFinding, DataReport
+from fedauc.protocol.data_report import SHARED_ROWS, DataFinding, DataReport
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
     LARGE_HOLDER_SHARE,
     FindingKey,
     compute_fraud_shares,
+    count_affected_rows,
     estimate_member_auc,
     get_finding_key,
     list_majority_findings,
@@ -66,6 +67,7 @@ MAX_ABSENT_ROUND_COUNT = 8  # A holder without an update in this many last round
 MAX_LOST_LABEL_SHARE = 0.1  # Of a holder's share, which also varies from day to day.
 # A job's first rounds can have more input noise and dropout, which lower the members' AUC.
 NOISY_ROUND_COUNT = 2
+MAX_SHARED_SHARE = 0.05  # Of the report's fraud rows, in members' files. Fewer barely move the AUC.
 MAX_LISTED_OBJECTIONS = 3
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
 OPTIONAL_COLUMN = "optional_column"
@@ -116,14 +118,17 @@ def _compare_models(
         return Promotion(False, reason, baseline.version)
 
     data = b"".join(chunks[digest] for digest in baseline.chunk_digests)
-    baseline_scores = np.frombuffer(data, np.float32)
+    baseline_scores, group_ids = np.frombuffer(data, np.float32), None
+    if baseline.has_groups:
+        baseline_scores, groups = np.split(baseline_scores, 2)
+        group_ids = groups.view(np.uint32)[~np.isnan(baseline_scores)].astype(np.uint64)
     scores = collect_report_scores(shard_scores)
     if not (is_compared := ~np.isnan(baseline_scores)).all():  # The baseline trained on the others.
         masks = np.split(is_compared, [len(scores[0])])
         scores = scores[0][masks[0]], scores[1][masks[1]]
         baseline_scores, auc = baseline_scores[is_compared], estimate_auc(*scores).value
     positive, negative = np.split(baseline_scores, [len(scores[0])])
-    difference = compare_auc((positive, negative), scores)
+    difference = compare_auc((positive, negative), scores, group_ids)
     baseline_auc = auc - difference.value
     has_same_scores = np.abs(np.concatenate(scores) - baseline_scores).max() <= SCORE_TOLERANCE
     if has_same_scores and is_interface_unchanged:
@@ -250,6 +255,11 @@ def review_promotion(
         # Rule 5.
         *(_describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
     ]
+    ceilings = {member.name: member.row_ceilings for member in state.roster}
+    shared_count = sum(
+        count_affected_rows(report, SHARED_ROWS, ceilings.get(name))
+        for name, report in reports.items()
+    )
     if (unlisted_count := len(objections) - MAX_LISTED_OBJECTIONS) > 0:
         objections[MAX_LISTED_OBJECTIONS:] = [f"{unlisted_count} more objections"]
     promotion = msgspec.structs.replace(
@@ -259,6 +269,7 @@ def review_promotion(
         reason="; ".join([*objections, promotion.reason]),
         column_faults=[*member_faults, *optional_keys],
         absent_members=list(absent_shares),
+        has_member_rows=shared_count > MAX_SHARED_SHARE * sum(record.metrics.positive_histogram),
         unneeded_columns=promotion.unneeded_columns
         and [column for column in promotion.unneeded_columns if column not in accepted_columns],
     )
