@@ -1,0 +1,175 @@
+"""The columns that rules test.
+
+Invariant: a column maps an encoded row to one of 256 bins by comparisons and table lookups alone,
+so every party and the ONNX graph compute the same bin.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
+
+BIN_COUNT, MISSING_BIN = 256, 255
+NETWORK_SCORE = -1  # The `input_index` of the column that reads the network's score.
+NO_INPUT = -1
+BLOCK_ROW_COUNT = 4096  # A block of rows stays in the cache while all columns read it.
+
+Bins = NDArray[np.uint8]  # [row_count, column_count]
+
+
+class FeatureInputs(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The indexes of one feature's inputs. Its indicators are categories or numeric levels."""
+
+    value_input: int = NO_INPUT
+    missing_input: int = NO_INPUT
+    indicator_start: int = 0
+    indicator_count: int = 0
+    lookup_input: int = NO_INPUT
+    lookup_size: int = 0
+    lookup_offset: int = 0  # The index of its first weight in the network's lookup table.
+
+
+class NumericColumn(msgspec.Struct, frozen=True, tag="numeric", forbid_unknown_fields=True):
+    """The bin is the count of `edges` below the value, or `MISSING_BIN`."""
+
+    input_index: int
+    missing_input: int
+    edges: bytes  # Ascending float32.
+
+    def __post_init__(self) -> None:
+        edges = self.get_edges()
+        if len(edges) >= MISSING_BIN or not np.isfinite(edges).all() or (np.diff(edges) <= 0).any():
+            raise ValueError(f"edges must be fewer than {MISSING_BIN} finite, ascending numbers")
+        if self.input_index < NETWORK_SCORE or self.missing_input < NO_INPUT:
+            raise ValueError("input_index and missing_input must be at least -1")
+
+    @property
+    def is_ordered(self) -> bool:
+        return True
+
+    @property
+    def min_input_width(self) -> int:
+        return 1 + max(self.input_index, self.missing_input)
+
+    def get_edges(self) -> FloatArray:
+        return np.frombuffer(self.edges, np.float32)
+
+    def get_last_bin(self) -> int:
+        """Return the highest bin other than `MISSING_BIN`."""
+        return len(self.get_edges())
+
+    def compute_bins(self, rows: FloatArray, network_scores: FloatArray) -> NDArray[np.integer]:
+        values = network_scores if self.input_index == NETWORK_SCORE else rows[:, self.input_index]
+        bins = self.get_edges().searchsorted(values)
+        if self.missing_input != NO_INPUT:
+            bins[rows[:, self.missing_input] != 0] = MISSING_BIN
+        return bins
+
+
+class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown_fields=True):
+    """The bin is `bins[code]`. See `compute_codes`."""
+
+    indicator_start: int
+    indicator_count: int
+    lookup_input: int
+    lookup_size: int
+    bins: bytes  # uint8 by code.
+    is_ordered: bool  # If True, conditions are intervals of bins.
+
+    def __post_init__(self) -> None:
+        has_lookup = self.lookup_input != NO_INPUT
+        indexes = self.indicator_start, self.indicator_count, self.lookup_input + 1
+        if min(*indexes, self.lookup_size) < 0 or has_lookup != bool(self.lookup_size):
+            raise ValueError("a category column's input indexes and sizes are invalid")
+        if len(self.bins) != count_codes(self):
+            raise ValueError(f"bins has {len(self.bins)} entries; expected {count_codes(self)}")
+
+    @property
+    def min_input_width(self) -> int:
+        return max(self.indicator_start + self.indicator_count, self.lookup_input + 1)
+
+    def get_bins(self) -> NDArray[np.uint8]:
+        return np.frombuffer(self.bins, np.uint8)
+
+    def get_last_bin(self) -> int:
+        return int(self.get_bins().max())
+
+    def compute_bins(self, rows: FloatArray, network_scores: FloatArray) -> NDArray[np.integer]:
+        return self.get_bins().take(compute_codes(self, rows))
+
+
+Column = NumericColumn | CategoryColumn
+
+
+def count_codes(inputs: FeatureInputs | CategoryColumn) -> int:
+    return inputs.indicator_count + max(inputs.lookup_size, 1)
+
+
+def compute_positions(inputs: FeatureInputs | CategoryColumn, rows: FloatArray) -> NDArray[np.intp]:
+    """Return each row's lookup position, which is 0 without a lookup input."""
+    if not inputs.lookup_size:
+        return np.zeros(len(rows), np.intp)
+    values = rows[:, inputs.lookup_input].clip(0, (inputs.lookup_size - 1) * LOOKUP_INPUT_UNIT)
+    return np.asarray(values / LOOKUP_INPUT_UNIT).astype(np.intp)
+
+
+def compute_codes(inputs: FeatureInputs | CategoryColumn, rows: FloatArray) -> NDArray[np.intp]:
+    """Return the index of each row's set indicator, or else `indicator_count` plus its position."""
+    codes = compute_positions(inputs, rows) + inputs.indicator_count
+    if inputs.indicator_count:
+        indicators = rows[:, inputs.indicator_start :][:, : inputs.indicator_count]
+        indexes = indicators.argmax(axis=1)
+        np.copyto(codes, indexes, where=indicators[np.arange(len(rows)), indexes] > 0.5)
+    return codes
+
+
+def compute_bins(columns: Sequence[Column], rows: FloatArray, network_scores: FloatArray) -> Bins:
+    bins = np.empty((len(rows), len(columns)), np.uint8)
+    for start in range(0, len(rows), BLOCK_ROW_COUNT):
+        block = slice(start, start + BLOCK_ROW_COUNT)
+        for index, column in enumerate(columns):
+            bins[block, index] = column.compute_bins(rows[block], network_scores[block])
+    return bins
+
+
+def list_feature_inputs(spec: FeatureSpec) -> tuple[FeatureInputs, ...]:
+    """Omit the optional columns, whose absence would identify a member and so its label mix."""
+    features, lookup_offset = [], 0
+    ends = accumulate(feature.width for feature in spec.features)
+    for feature, end in zip(spec.features, ends, strict=True):
+        start = end - feature.width
+        if isinstance(feature, NumericFeature):
+            missing_input = end - 1 if feature.has_missing_indicator else NO_INPUT
+            inputs = FeatureInputs(start, missing_input, start + 1, len(feature.levels))
+        else:
+            inputs = FeatureInputs(
+                value_input=start if feature.quantity else NO_INPUT,
+                indicator_start=start + bool(feature.quantity),
+                indicator_count=len(feature.categories),
+                lookup_input=end - 1 if feature.lookup_size else NO_INPUT,
+                lookup_size=feature.lookup_size,
+                lookup_offset=lookup_offset,
+            )
+        lookup_offset += inputs.lookup_size
+        if feature.column not in spec.optional_columns:
+            features.append(inputs)
+    return tuple(features)
+
+
+def list_plain_inputs(
+    input_width: int, lookup_inputs: Sequence[tuple[int, int]] = ()
+) -> tuple[FeatureInputs, ...]:
+    """Describe rows without a spec: each input is a feature."""
+    sizes = dict(lookup_inputs)
+    offsets = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
+    return tuple(
+        FeatureInputs(lookup_input=index, lookup_size=sizes[index], lookup_offset=offsets[index])
+        if index in sizes
+        else FeatureInputs(index)
+        for index in range(input_width)
+    )

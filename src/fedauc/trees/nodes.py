@@ -1,0 +1,132 @@
+"""Conjunctions of conditions on bins.
+
+Invariant: a node has at most `MAX_DEPTH` conditions, each on another column.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.trees.columns import BIN_COUNT, Bins
+
+MAX_DEPTH = 8
+MASK_BYTES = BIN_COUNT // 8
+NO_COLUMN = -1
+
+
+class MatchTable(NamedTuple):
+    """Bit `n` of `words[block, index, bin]` says whether node `256 * block + n` admits that bin."""
+
+    columns: NDArray[np.uint32]  # By `index`: the columns that any node tests.
+    words: NDArray[np.uint64]  # [block_count, len(columns), BIN_COUNT, 4]
+
+
+@dataclass(frozen=True, eq=False)
+class Nodes:
+    """Node `n` has the conditions from `starts[n]` to `starts[n + 1]`, the oldest first."""
+
+    starts: NDArray[np.int32]
+    columns: NDArray[np.int16]
+    masks: NDArray[np.uint8]  # [condition_count, MASK_BYTES]: one bit per bin, little-endian.
+
+    def __len__(self) -> int:
+        return len(self.starts) - 1
+
+    @classmethod
+    def from_depths(
+        cls, depths: NDArray[np.integer], columns: NDArray[np.integer], masks: NDArray[np.uint8]
+    ) -> Self:
+        starts = np.append(0, depths.cumsum(dtype=np.int64)).astype(np.int32)
+        return cls(starts, columns.astype(np.int16), masks.reshape(-1, MASK_BYTES).copy())
+
+    @classmethod
+    def from_padded(cls, columns: NDArray[np.int16], masks: NDArray[np.uint8]) -> Self:
+        """`columns` is [node_count, MAX_DEPTH], and has `NO_COLUMN` for an unused condition."""
+        is_used = columns != NO_COLUMN
+        return cls.from_depths(is_used.sum(axis=1), columns[is_used], masks[is_used])
+
+    def get_depths(self) -> NDArray[np.int32]:
+        return np.diff(self.starts)
+
+    def pad_conditions(self) -> tuple[NDArray[np.int16], NDArray[np.uint8]]:
+        """Return the arguments of `from_padded`. An unused condition admits every bin."""
+        is_used = np.arange(MAX_DEPTH) < self.get_depths()[:, None]
+        columns = np.full(is_used.shape, NO_COLUMN, np.int16)
+        masks = np.full((*is_used.shape, MASK_BYTES), 255, np.uint8)
+        columns[is_used], masks[is_used] = self.columns, self.masks
+        return columns, masks
+
+    def select_nodes(self, indexes: NDArray[np.integer] | NDArray[np.bool_]) -> Self:
+        columns, masks = self.pad_conditions()
+        return self.from_padded(columns[indexes], masks[indexes])
+
+    def unpack_masks(self) -> NDArray[np.bool_]:
+        return unpack_masks(self.masks)
+
+    def check_columns(self, column_count: int) -> None:
+        """The compiled loops check no index."""
+        if self._min_column_count > column_count:
+            raise ValueError(f"a node tests column {self.columns.max()} of {column_count} columns")
+
+    @cached_property
+    def _min_column_count(self) -> int:
+        return 1 + int(self.columns.max(initial=NO_COLUMN))
+
+    def match_rows(self, bins: Bins) -> NDArray[np.bool_]:
+        """Return [row_count, node_count]. It needs no compiled code, and suits few rows."""
+        values = bins[:, self.columns]
+        misses = ~self.masks[np.arange(len(self.columns)), values >> 3] >> (values & 7) & 1
+        miss_counts = np.zeros((len(bins), len(self.columns) + 1), np.uint8)
+        np.cumsum(misses, axis=1, dtype=np.uint8, out=miss_counts[:, 1:])
+        return np.asarray(np.diff(miss_counts[:, self.starts], axis=1) == 0)
+
+    @cached_property
+    def match_table(self) -> MatchTable:
+        from fedauc.trees import kernels
+
+        columns, indexes = np.unique(self.columns, return_inverse=True)
+        shape = -(-len(self) // kernels.BLOCK_NODE_COUNT), len(columns), BIN_COUNT, 4
+        words = np.full(shape, 2**64 - 1, np.uint64)
+        kernels.clear_excluded_bins(words, self.starts, indexes, self.masks)
+        return MatchTable(columns.astype(np.uint32), words)
+
+    def encode_arrays(self) -> tuple[bytes, bytes, bytes]:
+        """A mask is stored as the bins at which it changes, which compresses intervals well."""
+        changes = np.diff(self.unpack_masks(), axis=1, prepend=False)
+        depths = self.get_depths().astype(np.uint8)
+        return depths.tobytes(), self.columns.tobytes(), pack_masks(changes).tobytes()
+
+
+def decode_nodes(arrays: tuple[bytes, bytes, bytes]) -> Nodes:
+    """Invert `Nodes.encode_arrays`, or raise `ValueError`."""
+    depths, columns = np.frombuffer(arrays[0], np.uint8), np.frombuffer(arrays[1], np.int16)
+    if depths.sum() != len(columns) or len(arrays[2]) != MASK_BYTES * len(columns):
+        raise ValueError("the nodes' depths, columns and masks have inconsistent lengths")
+    if (depths > MAX_DEPTH).any() or (columns < 0).any():
+        raise ValueError(f"a node has a negative column index, or over {MAX_DEPTH} conditions")
+    changes = unpack_masks(np.frombuffer(arrays[2], np.uint8).reshape(-1, MASK_BYTES))
+    return Nodes.from_depths(depths, columns, pack_masks(np.logical_xor.accumulate(changes, 1)))
+
+
+def join_nodes(parts: Sequence[Nodes]) -> Nodes:
+    parts = [NO_NODES, *parts]
+    return Nodes.from_depths(
+        np.concatenate([part.get_depths() for part in parts]),
+        np.concatenate([part.columns for part in parts]),
+        np.concatenate([part.masks for part in parts]),
+    )
+
+
+def pack_masks(masks: NDArray[np.bool_]) -> NDArray[np.uint8]:
+    return np.packbits(masks, axis=-1, bitorder="little")
+
+
+def unpack_masks(masks: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    return np.unpackbits(masks, axis=-1, bitorder="little").view(np.bool_)
+
+
+NO_NODES = Nodes.from_depths(np.empty(0, np.int32), np.empty(0, np.int16), np.empty(0, np.uint8))

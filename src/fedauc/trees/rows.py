@@ -1,0 +1,35 @@
+"""Rows that keep their bins and scores during the boosting stage.
+
+Invariant: `scores` equals the scores of the join of all applied increments.
+"""
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.trees.columns import compute_bins
+from fedauc.trees.ensemble import Ensemble
+
+
+class ScoredRows:
+    def __init__(
+        self, rows: FloatArray, network_scores: FloatArray, is_training: bool = False
+    ) -> None:
+        """`is_training` says that the rows contribute to the rounds' sums."""
+        self.rows, self.network_scores, self.is_training = rows, network_scores, is_training
+        self.bins = np.empty((len(rows), 0), np.uint8)
+        self.exact_scores = np.zeros(len(rows))
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    @property
+    def scores(self) -> FloatArray:
+        return self.exact_scores.astype(np.float32)
+
+    def apply_increment(self, increment: Ensemble) -> None:
+        if increment.columns:
+            bins = compute_bins(increment.columns, self.rows, self.network_scores)
+            self.bins = np.hstack([self.bins, bins])
+        if increment.network_weight:
+            self.exact_scores += increment.network_weight * self.network_scores.astype(np.float64)
+        increment.add_rule_values(self.bins, self.exact_scores)

@@ -1,0 +1,86 @@
+"""The leader's state between two boosting rounds.
+
+Invariant: with the committed request, it determines the stage's continuation on any replica.
+"""
+
+from collections.abc import Sequence
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.trees.encoding import decode_value, encode_value
+from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
+
+FORMAT_VERSION = 1
+
+
+class Candidates(msgspec.Struct, frozen=True):
+    """Nodes that may become probes or rules. Every array's first index is the node."""
+
+    columns: np.ndarray  # See `Nodes.from_padded`.
+    masks: np.ndarray
+    column_gains: np.ndarray  # float16 [node_count, column_count]: the last measured split gains.
+    priorities: np.ndarray
+    shares: np.ndarray  # Estimates of the nodes' shares of all coefficients.
+    proposed_values: np.ndarray
+
+    def __len__(self) -> int:
+        return len(self.columns)
+
+    @classmethod
+    def create_roots(cls, node_count: int, column_count: int) -> Self:
+        return cls(
+            np.full((node_count, MAX_DEPTH), NO_COLUMN, np.int16),
+            np.full((node_count, MAX_DEPTH, MASK_BYTES), 255, np.uint8),
+            np.zeros((node_count, column_count), np.float16),
+            np.zeros(node_count, np.float32),
+            np.ones(node_count, np.float32),
+            np.zeros(node_count, np.float16),
+        )
+
+    def select_nodes(self, indexes: NDArray[np.integer] | NDArray[np.bool_]) -> Self:
+        """Return a copy."""
+        return type(self)(*(array[indexes] for array in msgspec.structs.astuple(self)))
+
+    def create_nodes(self) -> Nodes:
+        return Nodes.from_padded(self.columns, self.masks)
+
+
+def join_candidates(parts: Sequence[Candidates]) -> Candidates:
+    arrays = zip(*map(msgspec.structs.astuple, parts), strict=True)
+    return Candidates(*(np.concatenate(array) for array in arrays))
+
+
+class GrowerState(msgspec.Struct, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    seed: int
+    round_index: int = 0
+    last_bins: np.ndarray  # This array and the next three are by column.
+    has_missing: np.ndarray
+    is_ordered: np.ndarray
+    column_totals: np.ndarray  # The gains of all splits so far.
+    leaves: Candidates  # The children of the last round's splits. They have no values yet.
+    queue: Candidates
+    gains: list[float] = []  # By round: see `grower.py`.
+
+    def create_generator(self, purpose: int) -> np.random.Generator:
+        return np.random.default_rng([self.seed, self.round_index, purpose])
+
+    def list_probes(self, queue_indexes: NDArray[np.integer]) -> Candidates:
+        root = Candidates.create_roots(1, len(self.last_bins))
+        return join_candidates([root, self.queue.select_nodes(queue_indexes)])
+
+
+def encode_state(state: GrowerState) -> bytes:
+    return encode_value(state)
+
+
+def decode_state(data: bytes) -> GrowerState:
+    state = decode_value(data, GrowerState)
+    if state.format_version != FORMAT_VERSION:
+        raise ValueError(
+            f"the grower state's format is {state.format_version}; expected {FORMAT_VERSION}"
+        )
+    return state

@@ -1,0 +1,43 @@
+"""A member's answer to a round's request.
+
+Invariant: one row changes the sum behind a mean vector by at most `request.max_row_norms`.
+"""
+
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.trees.request import RoundRequest
+from fedauc.trees.rows import ScoredRows
+
+
+def compute_mean_vector(
+    request: RoundRequest,
+    rows: ScoredRows,
+    class_index: int,
+    generator: np.random.Generator,
+    row_weights: FloatArray | None = None,
+) -> FloatArray:
+    """Return an unbiased estimate of the mean of the rows' terms, or zeros without rows.
+
+    If given, `row_weights` receives the clipped `phi` of each sampled row.
+    """
+    from fedauc.trees import kernels
+
+    if request.column_count > rows.bins.shape[1]:
+        raise ValueError(
+            f"the request reads {request.column_count} columns, but the applied increments "
+            f"have {rows.bins.shape[1]}"
+        )
+    sums = np.zeros(request.length)
+    kernels.add_row_terms(
+        sums,
+        np.empty(0, np.float32) if row_weights is None else row_weights,
+        rows.bins,
+        rows.exact_scores,
+        request.tables[class_index],
+        request.floors[class_index],
+        generator.random(),
+        request.norm_limit,
+        *request.kernel_arguments,
+    )
+    return np.multiply(sums, 1 / max(len(rows), 1), dtype=np.float32)
