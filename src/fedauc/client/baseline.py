@@ -9,14 +9,15 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from fedauc.algorithms.comparison import ClassScores, ClusterIds
-from fedauc.algorithms.factory import list_used_columns
-from fedauc.algorithms.model import FloatArray, compute_precise_scores
+from fedauc.algorithms.model import FloatArray
 from fedauc.algorithms.thresholds import has_alert_threshold
 from fedauc.client.holdout_checks import (
     list_column_findings,
     list_score_findings,
 )
 from fedauc.client.model_file import ModelFileError, TrainedModel
+from fedauc.client.scorer import Scorer
+from fedauc.client.used_columns import list_used_columns
 from fedauc.data.errors import DataError
 from fedauc.data.holdout_split import SplitHoldout
 from fedauc.data.row_hashes import Mask, compute_group_ids
@@ -90,12 +91,12 @@ def _score_report_rows(
     # Only a module that the operator names in this job is imported on the operator's machine.
     if module not in (None, spec.model.module):
         raise ModelFileError(f"it runs the Python code {module!r}, which this job does not name")
-    network, weights = model.create_network([module] if module else []), model.get_weights()
+    scorer = Scorer(model, [module] if module else [])
     indexes, labels = np.flatnonzero(is_report), holdout.labels[is_report]
     encode_rows = _create_row_encoder(model, holdout)
     blocks = np.split(indexes, range(BLOCK_ROW_COUNT, len(indexes), BLOCK_ROW_COUNT))
     with threadpool_limits(1, "blas"):  # Idle BLAS threads would spin while rows are encoded.
-        parts = [compute_precise_scores(network, weights, encode_rows(block)) for block in blocks]
+        parts = [scorer.compute_scores(encode_rows(block)) for block in blocks]
     scores = np.concatenate(parts, dtype=np.float32)
     if not np.isfinite(scores).all():
         raise ModelFileError("it gives a row a score that is not finite")
@@ -107,7 +108,8 @@ def _score_report_rows(
 def _create_row_encoder(model: TrainedModel, holdout: Holdout) -> Callable[[Indexes], FloatArray]:
     """The inputs of the columns that the model does not use stay 0."""
     spec = model.feature_spec
-    names = list_used_columns(model.model_settings, spec, model.weights) or spec.column_names
+    names = list_used_columns(model.model_settings, spec, model.weights, model.decode_rules())
+    names = names or spec.column_names
     is_used = [feature.column in names for feature in spec.features]
     used_spec = FeatureSpec(tuple(compress(spec.features, is_used)))
     is_used_input = np.repeat(is_used, [feature.width for feature in spec.features])

@@ -27,6 +27,7 @@ from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.files import replace_file
 from fedauc.protocol.stored_model import create_member_spec
+from fedauc.trees.ensemble import Ensemble, decode_ensemble
 
 # Each version only adds fields with defaults or value types, so the same structs decode them all.
 FORMAT_VERSION = 5
@@ -95,6 +96,17 @@ class TrainedModel(msgspec.Struct, frozen=True, kw_only=True):
             )
         return network
 
+    def decode_rules(self) -> Ensemble | None:
+        """Return None if the network alone gives the score."""
+        if not self.ensemble:
+            return None
+        try:
+            ensemble = decode_ensemble(self.ensemble)
+            ensemble.check_inputs(self.feature_spec.input_width)
+        except ValueError as error:
+            raise ModelFileError(f"the model's rules are invalid: {error}") from error
+        return ensemble
+
     def split_weights(self, network: Model) -> dict[str, FloatArray]:
         """Return the network's named parameters."""
         shapes = network.parameter_shapes
@@ -148,17 +160,24 @@ def load_model(path: str | Path) -> TrainedModel:
         with safetensors.safe_open(path, framework="numpy") as file:
             metadata = _decode_metadata(path, file.metadata() or {})
             tensors = [file.get_tensor(name) for name in metadata.tensor_names]
-            rules = file.get_tensor(_ENSEMBLE_TENSOR_NAME) if metadata.has_ensemble else b""
+            ensemble = b""
+            if metadata.has_ensemble:
+                ensemble = file.get_tensor(_ENSEMBLE_TENSOR_NAME).tobytes()
     except (safetensors.SafetensorError, msgspec.DecodeError, OSError, TypeError) as error:
         raise ModelFileError(f"{path}: cannot read the safetensors model: {error}") from error
     if not all(tensor.dtype == np.float32 and np.isfinite(tensor).all() for tensor in tensors):
         raise ModelFileError(f"{path}: every weight must be a finite float32")
-    return msgspec.structs.replace(
+    model = msgspec.structs.replace(
         metadata.model,
         model_settings=_restore_signature(metadata, tensors),
         weights=b"".join(tensor.tobytes() for tensor in tensors),
-        ensemble=bytes(rules),
+        ensemble=ensemble,
     )
+    try:
+        model.decode_rules()
+    except ModelFileError as error:
+        raise ModelFileError(f"{path}: {error}") from error
+    return model
 
 
 def _restore_signature(metadata: _Metadata, tensors: list[FloatArray]) -> ModelSettings:

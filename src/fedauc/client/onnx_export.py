@@ -14,6 +14,7 @@ from fedauc.client.onnx_flags import add_flag_check
 from fedauc.client.onnx_graph import IR_VERSION, GraphBuilder
 from fedauc.client.onnx_inputs import add_encoded_inputs
 from fedauc.client.onnx_network import add_network
+from fedauc.client.onnx_rules import add_ensemble
 
 
 def export_onnx(
@@ -33,6 +34,8 @@ def export_onnx(
     builder = GraphBuilder()
     inputs = add_encoded_inputs(builder, model.feature_spec, standard_operators)
     scores = add_network(builder, model, inputs, allowed_modules)
+    if ensemble := model.decode_rules():
+        scores = add_ensemble(builder, ensemble, inputs, scores)
     scores = add_flag_check(builder, model.feature_spec, scores)
     values = {"score": (scores, TensorProto.FLOAT)}
     properties: dict[str, object] = {}

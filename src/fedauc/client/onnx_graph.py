@@ -1,6 +1,7 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import count
 from typing import Any
 
@@ -82,7 +83,9 @@ class GraphBuilder:
             "then_branch": lambda: [add_value()],
             "else_branch": lambda: [self.add_node("Identity", default)],
         }
-        graphs = {key: self._create_subgraph(add, 0, element_type) for key, add in branches.items()}
+        graphs = {
+            key: self._create_subgraph(add, [], element_type) for key, add in branches.items()
+        }
         return self.add_node("If", condition, **graphs)
 
     def scan_columns(
@@ -93,7 +96,8 @@ class GraphBuilder:
         is_reversed: bool = False,
     ) -> list[str]:
         """`add_step` maps the states and int64 columns to new states and the results' columns."""
-        body = self._create_subgraph(add_step, len(states) + len(matrices), TensorProto.INT64)
+        input_types = [TensorProto.INT64] * (len(states) + len(matrices))
+        body = self._create_subgraph(add_step, input_types, TensorProto.INT64)
         result_count = len(body.output) - len(states)
         return self.add_outputs(
             "Scan",
@@ -107,20 +111,31 @@ class GraphBuilder:
             scan_output_directions=[int(is_reversed)] * result_count,
         )[len(states) :]
 
+    def map_rows(self, add_value: Callable[[str], list[str]], matrix: str) -> str:
+        """Return the vector of one float64 value per row of the float32 `matrix`."""
+        body = self._create_subgraph(add_value, [TensorProto.FLOAT], TensorProto.DOUBLE)
+        # A `Scan` needs at least one row.
+        row_count = self.add_node("Shape", matrix, end=1)
+        padding = self.apply_operator("Sub", 1, self.add_node("Sign", row_count))
+        padding = self.add_node("Mul", padding, self.add_integers([0, 0, 1, 0]))
+        matrix = self.add_node("Pad", matrix, padding)
+        values = self.add_node("Scan", matrix, body=body, num_scan_inputs=1)
+        return self.add_node("Slice", values, self.add_integers([0]), row_count)
+
     def add_cast(self, value: str, element_type: int = TensorProto.FLOAT) -> str:
         return self.add_node("Cast", value, to=element_type)
 
     def _create_subgraph(
-        self, add_nodes: Callable[..., list[str]], input_count: int, element_type: int
+        self, add_nodes: Callable[..., list[str]], input_types: Sequence[int], output_type: int
     ) -> onnx.GraphProto:
         outer_nodes, self.nodes = self.nodes, []
-        name, *inputs = self._create_names("subgraph", 1 + input_count)
-        inputs_and_outputs = [
-            [helper.make_tensor_value_info(value, element_type, None) for value in values]
-            for values in (inputs, add_nodes(*inputs))
-        ]
+        name, *inputs = self._create_names("subgraph", 1 + len(input_types))
+        declare_value = partial(helper.make_tensor_value_info, shape=None)
+        outputs = [declare_value(value, output_type) for value in add_nodes(*inputs)]
         nodes, self.nodes = self.nodes, outer_nodes
-        return helper.make_graph(nodes, name, inputs_and_outputs[0], inputs_and_outputs[1])
+        return helper.make_graph(
+            nodes, name, list(map(declare_value, inputs, input_types)), outputs
+        )
 
     def _create_names(self, prefix: str, name_count: int) -> list[str]:
         return [f"fedauc/{prefix}_{next(self._name_indexes)}" for _ in range(name_count)]

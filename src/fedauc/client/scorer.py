@@ -1,4 +1,4 @@
-"""Runs a model's network on the batches of a table.
+"""Runs a model's network and rules on the batches of a table.
 
 Every network runs in float64. So does the ONNX graph of a built-in one, so the two agree to float32
 rounding whatever order their matrix products sum in.
@@ -43,17 +43,31 @@ class Scorer:
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
         self._weights: Any = model.get_weights().astype(np.float64)
+        self._ensemble = model.decode_rules()
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
-        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
-        return compute_precise_scores(self._network, self._weights, inputs)
+        scores = self._compute_network_scores(inputs)
+        return self._ensemble.compute_scores(inputs, scores) if self._ensemble else scores
 
     def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:
-        """Return a function from inputs to [len(inputs), feature_count]: see `ColumnEffects`."""
+        """Return a function from inputs to how far each feature's typical value lowers a score."""
         offsets = accumulate((feature.width for feature in self.spec.features), initial=0)
         columns = list(starmap(slice, pairwise(offsets)))
         network = ColumnEffects(self._network, self._weights, typical_inputs, columns)
-        return lambda inputs: network.compute_effects(inputs).T
+        if not (ensemble := self._ensemble):
+            return lambda inputs: network.compute_effects(inputs).T
+        from fedauc.client.rule_effects import RuleEffects
+
+        rules = RuleEffects(ensemble, self.spec, typical_inputs)
+
+        def compute_effects(inputs: FloatArray) -> FloatArray:
+            effects = network.compute_effects(inputs).T
+            rule_effects = rules.compute_effects(
+                inputs, self._compute_network_scores(inputs), effects
+            )
+            return (ensemble.network_weight * effects + rule_effects).astype(np.float32)
+
+        return compute_effects
 
     def map_batches(
         self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
@@ -88,3 +102,7 @@ class Scorer:
                 "%s: column %r: %s the model's held-out table",
                 *(source.path, column, shift.description),
             )
+
+    def _compute_network_scores(self, inputs: FloatArray) -> FloatArray:
+        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
+        return compute_precise_scores(self._network, self._weights, inputs)

@@ -64,19 +64,18 @@ class _Interpolator:
             bounds[:knot_count], outputs[:knot_count] = feature.knots, feature.outputs
         self._maxima = np.fmax.reduce(self._bounds, axis=1, keepdims=True)
         self._knots = self._bounds.astype(np.float64)
-        self._slopes = np.diff(self._outputs, append=0) / np.diff(self._knots, append=np.nan)
+        slopes = np.diff(self._outputs, append=0) / np.diff(self._knots, append=np.nan)
+        self._slopes = np.nan_to_num(slopes)  # The last knot starts a flat segment.
         self._offsets = np.arange(shape[0])[:, None] * shape[1]
 
     def interpolate_numbers(
         self, numbers: NDArray[np.float32], block: slice
     ) -> NDArray[np.float64]:
         """`numbers` has one row for each of the features in `block`."""
-        bounds = self._bounds[block, : max(self._knot_counts[block]) - 1].T[..., None]
+        bounds = self._bounds[block, : max(self._knot_counts[block])].T[..., None]
         clipped = np.minimum(np.maximum(numbers, bounds[0]), self._maxima[block])
         is_above = np.greater_equal(clipped, bounds[1:], order="C")
-        segments = is_above.view(np.uint8).sum(axis=0, dtype=np.uint8)
-        last_segments = np.array(self._knot_counts[block])[:, None] - 2
-        indexes = np.minimum(segments, last_segments.astype(np.uint8)).astype(np.intp)
+        indexes = is_above.view(np.uint8).sum(axis=0, dtype=np.uint8).astype(np.intp)
         indexes += self._offsets[block]
         values: NDArray[np.float64] = clipped - self._knots.take(indexes)
         values *= self._slopes.take(indexes)
