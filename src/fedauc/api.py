@@ -12,7 +12,14 @@ from fedauc.errors import FedaucError
 from fedauc.member.consent import extend_consent
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport, MemberOutcome
-from fedauc.protocol.operator_messages import Job, JobStatus, Progress, Promotion, VersionSummary
+from fedauc.protocol.operator_messages import (
+    Job,
+    JobStatus,
+    ModelSummary,
+    Progress,
+    Promotion,
+    VersionSummary,
+)
 
 if TYPE_CHECKING:
     from fedauc.client.onnx_export import export_onnx
@@ -30,6 +37,7 @@ __all__ = [
     "JobSpec",
     "JobStatus",
     "MemberOutcome",
+    "ModelSummary",
     "Predictor",
     "Progress",
     "Promotion",

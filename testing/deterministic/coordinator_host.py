@@ -14,7 +14,7 @@ from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.role_messages import RoleMessage
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ClusterState
 from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
 from fedauc.training.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
@@ -91,7 +91,7 @@ class CoordinatorHost:
         checkpoint = None
         if checkpoints and scheduler.draw_boolean(0.7):
             encoded = scheduler.random.choice(checkpoints)
-            checkpoint = msgspec.msgpack.decode(encoded, type=ReplicatedState)
+            checkpoint = msgspec.msgpack.decode(encoded, type=ClusterState)
         self._tasks = Channel(process, self._run_task, _MAX_TASK_SECONDS)
         environment = Environment(
             replica_id=process.replica_id,
@@ -102,7 +102,7 @@ class CoordinatorHost:
             send_to_peer=send_to_peer,
             peer_timeout_seconds=ELECTION_TIMEOUT_SECONDS,
             is_peer_responsive=process.log.is_peer_responsive,
-            start_task=self._start_task,
+            create_task_queue=lambda: self._start_task,
             draw_secret=scheduler.random.randbytes,
             sign_key=lambda key: bytes([process.replica_id]),
             get_monotonic_time=process.get_time,
@@ -165,7 +165,7 @@ class CoordinatorHost:
 
     def _save_checkpoint(self, record: VersionCommitted, digest: bytes) -> None:
         state = self.coordinator.state
-        if state.version_index == state.applied_index and record.version % 4 == 0:
+        if state.find_version_model() and record.version % 4 == 0:
             self._checkpoints.append(msgspec.msgpack.encode(state))
 
     def _advance_coordinator(self) -> None:

@@ -18,11 +18,11 @@ from fedauc.rounds import training_driver
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.masked_sum import MaskedSum
+from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.promotion_delivery import PromotionDelivery
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import _Epoch
-from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.subscriptions import Subscriptions
 from fedauc.training import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
@@ -109,9 +109,9 @@ def _confirm_reads_at_host(original: Any, relay: Any) -> object:
     return messages
 
 
-def _forward_first_partial_sum(original: Any, relay: Any, message: object) -> None:
+def _forward_first_partial_sum(original: Any, relay: Any, message: Any) -> None:
     original(relay, message)
-    relay._leader_round.sums._worker_count = 1
+    relay._leader_rounds[message.model_name].sums._worker_count = 1
 
 
 def _tag_scores_with_previous_version(original: Any, *arguments: object) -> object:
@@ -130,7 +130,7 @@ def _write_model_once(original: Any, follower: Any) -> object:
     return None if previous == follower.promoted else original(follower)
 
 
-def _apply_promotion_retry(original: Any, state: ReplicatedState, record: Any) -> None:
+def _apply_promotion_retry(original: Any, state: ModelState, record: Any) -> None:
     original(state, msgspec.structs.replace(record, format_version=2))
 
 
@@ -153,10 +153,10 @@ MUTATIONS = {
         "system", PromotionFollower, "update_store", _write_model_once
     ),
     "repeated-promotion": Mutation(
-        "system", ReplicatedState, "_add_manual_promotion", _apply_promotion_retry
+        "system", ModelState, "_add_manual_promotion", _apply_promotion_retry
     ),
     "job-overrides-operator": Mutation(
-        "system", ReplicatedState, "_is_overridden", lambda *arguments: False
+        "system", ModelState, "_is_overridden", lambda *arguments: False
     ),
     "promotion-without-comparison": Mutation(
         "system", training_driver, "decide_promotion", _promote_every_job

@@ -19,7 +19,6 @@ from fedauc.protocol.member_messages import HelperUpload, ReplicaMessage, Reply,
 from fedauc.replication.messages import AppendRequest, Heartbeat, Message, Vote
 from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
 from fedauc.rounds.role_messages import RoleMessage
-from fedauc.rounds.submission import create_job_record
 from fedauc.simulation.recording import Recorder
 from testing.deterministic.cluster import TICK_SECONDS, Cluster, ReplicaProcess
 from testing.deterministic.consortium import Consortium
@@ -29,6 +28,7 @@ from testing.deterministic.member_host import MemberHost
 from testing.deterministic.privacy_checker import PrivacyChecker
 from testing.deterministic.round_traffic import BYTES_PER_MEGABIT
 from testing.deterministic.scheduler import Scheduler
+from testing.job_records import create_start_record
 
 MESSAGE_BYTES = {"Reply": 29_000, "StartRound": 300_000, "MaskSum": 110_000}
 UPLOAD_BYTES = 107_000
@@ -207,7 +207,7 @@ def run_overload_job(
     def has_job_ended() -> bool:
         if raises_on_election and max(cluster.checker.leader_logs) > initial_term:
             raise ElectionError(f"a new leader after {scheduler.now - start_time:.1f} s")
-        return all(item.version == round_count for item in states)
+        return all(item.get_model().version == round_count for item in states)
 
     scheduler.run_until(has_job_ended, "the job", 3e3)
     job_seconds = scheduler.now - start_time
@@ -236,5 +236,5 @@ def _submit_job(host: CoordinatorHost, consortium: Consortium, round_count: int)
     spec = JobSpec(rounds=round_count, model=request.spec.model)
     request = msgspec.structs.replace(request, spec=spec)
     engine = consortium.create_engine()
-    job = create_job_record(request, state, coordinator.archive, engine, scheduler.now)
+    job = create_start_record(request, coordinator, engine, scheduler.now)
     host.process.execute_action(coordinator.propose_record, job)

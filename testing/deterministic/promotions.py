@@ -2,8 +2,8 @@
 
 from fedauc.protocol.operator_messages import ManualPromotion
 from fedauc.rounds.coordinator import Coordinator
+from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import VersionPromoted
-from fedauc.rounds.state import ReplicatedState
 from fedauc.simulation.checker.events import ModelFileInspected, PromotionObserved
 from fedauc.simulation.recording import Recorder, summarize_model
 from testing.deterministic.member_host import MemberHost
@@ -24,9 +24,11 @@ class PromotionWorkload:
 
     def run_operator_step(self, coordinator: Coordinator) -> None:
         """Read the promoted version, and sometimes promote any version or repeat a request."""
-        state, scheduler, requests = coordinator.state, self._scheduler, self._requests
+        state, scheduler, requests = coordinator.get_model().state, self._scheduler, self._requests
         self._recorder.emit(
-            PromotionObserved(scheduler.now, state.applied_index, state.promoted_version)
+            PromotionObserved(
+                scheduler.now, coordinator.state.applied_index, state.promoted_version
+            )
         )
         if not (self.is_active and state.version and scheduler.draw_boolean(self._probability)):
             return
@@ -55,7 +57,7 @@ class PromotionWorkload:
     def damage_model_file(self) -> None:
         self._scheduler.random.choice(self._members).model_store.inject_fault()
 
-    def inspect_model_files(self, state: ReplicatedState) -> None:
+    def inspect_model_files(self, state: ModelState, log_index: int) -> None:
         """`state` must hold the last promotion."""
 
         def summarize_file(member: MemberHost) -> tuple[int, int]:
@@ -67,5 +69,5 @@ class PromotionWorkload:
                 break
             self._scheduler.run_for(CHECK_INTERVAL_SECONDS)
         for member in self._members:
-            source = self._scheduler.now, member.name, state.applied_index
+            source = self._scheduler.now, member.name, log_index
             self._recorder.emit(ModelFileInspected(*source, *summarize_file(member)))

@@ -12,7 +12,6 @@ from fedauc.protocol.member_messages import WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
-from fedauc.rounds.submission import create_job_record
 from fedauc.simulation.checker.events import Event, PayloadLocation
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import Recorder
@@ -26,6 +25,7 @@ from testing.deterministic.role_network import RoleNetwork
 from testing.deterministic.scheduler import ViolationError
 from testing.deterministic.tracing_engine import check_aggregate
 from testing.deterministic.worker_host import WorkerHosts
+from testing.job_records import create_start_record
 
 _OPERATOR_POLL_SECONDS = 0.1
 
@@ -88,7 +88,7 @@ class SystemWorkload:
         return isinstance(decode_record(entry), VersionCommitted)
 
     def finish_work(self) -> None:
-        job_count = max(len(host.coordinator.state.jobs) for host in self._hosts.values())
+        job_count = max(host.coordinator.state.next_job_id - 1 for host in self._hosts.values())
         entries = [decode_record(entry.data) for entry in self._cluster.checker.committed]
         job_count = max([job_count, *(getattr(record, "job_id", 0) for record in entries)])
         self._last_job_id = job_count + 1
@@ -100,7 +100,8 @@ class SystemWorkload:
         self._scheduler.run_until(
             lambda: all(state.applied_index >= len(entries) for state in states), "applying the log"
         )
-        self._promotions.inspect_model_files(states[0])
+        self._promotions.inspect_model_files(states[0].get_model(), states[0].applied_index)
+        models = [state.get_model() for state in states]
         entries = [entry.data for entry in self._cluster.checker.committed]
         uses_real_engine = self._consortium.uses_real_engine
         read_payload = self._read_payload if uses_real_engine else None
@@ -116,15 +117,15 @@ class SystemWorkload:
                 if not uses_real_engine:
                     check_aggregate(record)
         if any(
-            (state.digest, state.jobs) != (states[0].digest, states[0].jobs) for state in states
+            (state.digest, state.jobs) != (models[0].digest, models[0].jobs) for state in models
         ):
             raise ViolationError("the replicas' states differ")
-        for job in states[0].jobs:
+        for job in models[0].jobs:
             if job.state == "failed":
                 raise ViolationError(f"job {job.job_id} failed: {job.reason}")
             self._cluster.counts[f"job {job.state}"] += 1
-        self._cluster.counts["manual promotion"] += len(states[0].manual_promotions)
-        self._cluster.counts["version"] += states[0].version
+        self._cluster.counts["manual promotion"] += len(models[0].manual_promotions)
+        self._cluster.counts["version"] += models[0].version
 
     def _have_members_seen_the_end(self) -> bool:
         assert self._last_job_id is not None
@@ -181,7 +182,7 @@ class SystemWorkload:
     def _run_operator_step(self, host: CoordinatorHost) -> None:
         """Take the operator's next step. A slow commit makes it repeat a step, as a retry would."""
         coordinator, consortium = host.coordinator, self._consortium
-        state, archive = coordinator.state, coordinator.archive
+        state, archive = coordinator.get_model().state, coordinator.get_model().archive
         if not coordinator.is_serving():
             return
         try:
@@ -191,7 +192,7 @@ class SystemWorkload:
         except EntryUnavailableError:
             return
         self._promotions.run_operator_step(coordinator)
-        job_id = len(state.jobs) + 1
+        job_id = coordinator.state.next_job_id
         if not state.roster:
             coordinator.propose_record(MembersEnrolled(consortium.enrollments))
             for chunk in consortium.chunks:
@@ -205,7 +206,7 @@ class SystemWorkload:
                 return
             engine, now = consortium.create_engine(), self._scheduler.now
             with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
-                coordinator.propose_record(create_job_record(request, state, archive, engine, now))
+                coordinator.propose_record(create_start_record(request, coordinator, engine, now))
 
     def _draw_host(self) -> CoordinatorHost | None:
         leader = self._cluster.find_leader()
@@ -255,7 +256,7 @@ class SystemWorkload:
 
     def _cancel_job(self) -> None:
         def cancel_running_job(host: CoordinatorHost) -> None:
-            job = host.coordinator.state.get_running_job()
+            job = host.coordinator.get_model().state.get_running_job()
             if job and host.coordinator.is_serving():
                 host.coordinator.abort_job(job.job_id, "cancelled", "cancelled by an operator")
                 host.handle_change()

@@ -17,6 +17,7 @@ def test_replicas_are_shown_if_the_newest_job_cannot_be_read(monkeypatch, option
     cluster = cluster_type().__enter__()
     replica = ReplicaStatus(0, LogStatus("leader", 4711, 0, 9, 9), 5, True, 3, [])
     cluster.get_replica_statuses.return_value = [replica]
+    cluster.list_models.return_value = []
     cluster.get_generation.return_value = create_initial_generation("test", {0: {}})
     cluster.get_job_status.side_effect = UnavailableError("entry 7 has no intact copy")
     app = Typer()

@@ -6,13 +6,13 @@ import msgspec
 from fedauc.coordinator.checkpoint import load_checkpoint, save_checkpoint
 from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.rounds.records import compute_digest
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ClusterState
 
 
 def test_only_an_intact_checkpoint_is_used(tmp_path):
     path, state = (
         tmp_path / "checkpoint",
-        ReplicatedState(
+        ClusterState(
             applied_index=7, allowlist=Allowlist().apply_changes([KeyChange("member", "bank", 3)])
         ),
     )
@@ -33,7 +33,7 @@ def test_failed_write_keeps_the_previous_checkpoint_and_is_only_logged(
     tmp_path, caplog, monkeypatch
 ):
     path = tmp_path / "checkpoint"
-    save_checkpoint(path, ReplicatedState(applied_index=7))
+    save_checkpoint(path, ClusterState(applied_index=7))
     write_bytes = Path.write_bytes
 
     def write_until_disk_is_full(target, data):
@@ -41,7 +41,7 @@ def test_failed_write_keeps_the_previous_checkpoint_and_is_only_logged(
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(Path, "write_bytes", write_until_disk_is_full)
-    save_checkpoint(path, ReplicatedState(applied_index=8))
+    save_checkpoint(path, ClusterState(applied_index=8))
     assert load_checkpoint(path).applied_index == 7
     assert f"cannot write {path}" in caplog.text
 

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from sklearn.metrics import roc_auc_score
 
-from fedauc.api import Cluster, FedaucError, JobError, load_model, predict_table
+from fedauc.api import Cluster, JobError, load_model, predict_table
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import FeatureSettings
 from testing.live_directory import copy_live_directory
@@ -29,10 +29,11 @@ def test_repeated_request_id_starts_no_second_job(cluster):
     assert cluster.submit_job("first", rounds=5).job_id == 1
 
 
-def test_second_job_is_refused_until_the_first_is_cancelled(cluster):
+def test_running_and_queued_jobs_can_be_cancelled(cluster):
     job = cluster.submit_job(rounds=100_000)
-    with pytest.raises(FedaucError, match=f"job {job.job_id} is running"):
-        cluster.submit_job()
+    queued = cluster.submit_job()
+    assert f"queued behind job {job.job_id}" in cluster.run_command("job", "status").stdout
+    assert cluster.client.cancel_job(queued.job_id).state == "cancelled"
     assert cluster.run_command("job", "cancel", job.job_id).returncode == 0
     assert cluster.run_command("job", "status", job.job_id).returncode == 4
     with pytest.raises(JobError, match="cancelled"):

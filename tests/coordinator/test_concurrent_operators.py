@@ -11,7 +11,7 @@ import msgspec
 from fedauc.cli import promote
 from fedauc.pki.identity import Identity
 from fedauc.protocol import operator_messages as api
-from fedauc.rounds.submission import create_job_record
+from testing.job_records import create_start_record
 from tests.coordinator.test_delayed_requests import RecordingClient
 
 
@@ -21,7 +21,7 @@ def test_promote_names_the_version_that_it_replaced(monkeypatch, capsys):
     def call_leader(request):
         return asyncio.run(client.call_leader(request, object))
 
-    def promote_after_other_operator(version):
+    def promote_after_other_operator(version, model_name):
         call_leader(api.PromoteVersion(2, "other"))
         return call_leader(api.PromoteVersion(version, "own"))
 
@@ -55,7 +55,7 @@ def test_repeated_chunk_is_answered_if_a_job_starts_in_the_same_commit():
             "second", job.spec, job.feature_spec, job.plan.probe_rows, job.chunk_digests
         )
         system.coordinator.propose_record(
-            create_job_record(request, client.state, system.coordinator.archive, system.engine, 0.0)
+            create_start_record(request, system.coordinator, system.engine, 0.0)
         )
         system.log.has_majority = True
         client.advance_state()

@@ -106,7 +106,7 @@ def test_members_that_fall_silent_everywhere_cause_no_handover():
 def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
     system = System([(900, 200)] + [(50, 200)] * 9)
     quorum = ExpectedQuorum(system.coordinator)
-    assert not quorum.is_quorum(pack_bits(ROSTER.values()))
+    assert not quorum.count_quorums(pack_bits(ROSTER.values()))
     system.start_job()
     absent_sets = st.sets(st.sampled_from(list(ROSTER)), max_size=5)
 
@@ -116,7 +116,7 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
         first, second = (len(names) <= 3 and "a" not in names for names in absences)
         members = [ROSTER.keys() - names for names in absences]
         expected = [second and not first, first and not second]
-        assert run_intervals(create_replicas(quorum.is_quorum), members) == expected
+        assert run_intervals(create_replicas(quorum.count_quorums), members) == expected
 
     check_absences()
     system.send_updates()
@@ -126,7 +126,7 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
 def test_member_that_has_declined_does_not_complete_the_leaders_quorum():
     system = System([(50, 200)] * 10)
     system.start_job()
-    is_quorum, members = ExpectedQuorum(system.coordinator).is_quorum, ["abcdefg", ROSTER]
+    is_quorum, members = ExpectedQuorum(system.coordinator).count_quorums, ["abcdefg", ROSTER]
     assert run_intervals(create_replicas(is_quorum), members) == [False, False]
     system.members[0].session.decline_job(1, "column 'label' is missing")
     system.run_until_idle()

@@ -27,9 +27,10 @@ def test_trim_releases_free_pages_between_live_blocks():
 
 
 @pytest.mark.parametrize("is_final", [False, True])
-def test_only_a_final_version_submits_a_trim_to_the_trainer_thread(is_final):
+def test_only_a_final_version_submits_a_trim_to_a_thread(is_final):
     replica, record = Mock(_checkpoint_index=0), Mock()
     replica.coordinator.state.applied_index, record.snapshot.is_final = 1, is_final
+    replica.coordinator.state.find_version_model.return_value = None
     Replica._handle_version(replica, record, b"")
-    functions = [call.args[0] for call in replica._executor.submit.call_args_list]
+    functions = [call.args[1] for call in replica._loop.run_in_executor.call_args_list]
     assert functions == [trim_heap] * is_final

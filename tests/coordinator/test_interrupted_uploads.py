@@ -63,12 +63,12 @@ def test_revocation_takes_effect_while_earlier_entries_wait_for_replication(auth
                     log.reads.pop()()
                 client.advance_state()
         assert admission.get_allowlist().list_revocations() == [revocation]
-        assert client.state.allowlist.list_revocations() == []
+        assert client.system.coordinator.state.allowlist.list_revocations() == []
         log.has_majority = True
         client.advance_state()
         await client.deliver_copies([])
-        assert client.state.allowlist.list_revocations() == [revocation]
-        assert not client.state.allowlist.revoked_serials
+        assert client.system.coordinator.state.allowlist.list_revocations() == [revocation]
+        assert not client.system.coordinator.state.allowlist.revoked_serials
         assert [item.attempt_id for item in client.state.manual_promotions] == ["earlier"]
 
     asyncio.run(run_requests())

@@ -23,7 +23,7 @@ def get_margin_text():
     system.send_updates()
 
     async def get_text(settings, row_count, fields):
-        reports = JobReports(system.coordinator.archive, system.coordinator.state)
+        reports = JobReports(system.coordinator)
         reader, spec = await reports.read_new_entries(1), JobSpec(**settings)
         fields |= {"settings": msgspec.to_builtins(spec), "model_settings": spec.model}
         reader.description = replace(reader.description, **fields)

@@ -18,7 +18,7 @@ def test_job_without_a_version_names_only_the_overdue_members_and_no_margin():
     system.send_updates(range(5))
     for _ in range(2):
         system.run_until_idle(60)
-    reports = JobReports(system.coordinator.archive, system.coordinator.state)
+    reports = JobReports(system.coordinator)
     api = OperatorApi(system.coordinator, reports, system.log, system.engine, [], *[None] * 3)
     status = asyncio.run(api._get_job_status(system.get_status().job))
     assert (status.job.state, status.missing_members) == ("failed", ["bank_5"])
@@ -48,7 +48,7 @@ def test_report_is_created_in_a_thread_that_outlives_a_cancelled_call(monkeypatc
         return list_outcomes(*arguments)
 
     async def request_reports():
-        reports = JobReports(system.coordinator.archive, system.coordinator.state)
+        reports = JobReports(system.coordinator)
         await reports.read_new_entries(1)
         cancelled_call = asyncio.create_task(reports.get_report(1))
         await asyncio.sleep(0)

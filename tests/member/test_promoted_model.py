@@ -20,7 +20,7 @@ def models():
     system.start_job(rounds=2)
     system.send_updates()
     system.send_updates()
-    return [system.coordinator.archive.read_model(version) for version in (1, 2)]
+    return [system.coordinator.get_model().archive.read_model(version) for version in (1, 2)]
 
 
 def create_message(log_index, model):

@@ -31,13 +31,14 @@ from fedauc.rounds.records import (
     decode_record,
 )
 from fedauc.rounds.roles import ReplicaRoles
-from fedauc.rounds.submission import create_job_record
+from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.increments import join_broadcast
 from fedauc.training.local import create_local_trainer
 from fedauc.training.masked_payload import Masker
+from testing.job_records import create_start_record
 
 FEATURE_SPEC = FeatureSpec(tuple(NumericFeature(name, (-9.0, 9.0), (-9.0, 9.0)) for name in "ab"))
 
@@ -45,6 +46,10 @@ FEATURE_SPEC = FeatureSpec(tuple(NumericFeature(name, (-9.0, 9.0), (-9.0, 9.0)) 
 def generate_rows(seed, row_count, mean):
     shape = row_count, FEATURE_SPEC.input_width
     return np.random.default_rng(seed).normal(mean, 1, shape).astype(np.float32)
+
+
+def create_roster(names):
+    return SetRoster(names, {"default": {name: index for index, name in enumerate(names)}}, set())
 
 
 class MemoryLog:
@@ -245,7 +250,7 @@ class System:
             send=send,
             send_to_peer=partial(self.call_soon, deliver_message),
             peer_timeout_seconds=0.4,
-            start_task=run_task,
+            create_task_queue=lambda: run_task,
             draw_secret=self.draw_secret,
             sign_key=lambda key: bytes([replica_id]),
             get_monotonic_time=lambda: self.now,
@@ -299,9 +304,7 @@ class System:
             digests,
         )
         coordinator = self.coordinator
-        coordinator.propose_record(
-            create_job_record(request, coordinator.state, coordinator.archive, self.engine, 0.0)
-        )
+        coordinator.propose_record(create_start_record(request, coordinator, self.engine, 0.0))
         self.run_until_idle()
 
     def send_updates(self, member_indexes=None):
@@ -330,4 +333,4 @@ class System:
         ]
 
     def get_status(self):
-        return self.coordinator.get_job_status(self.coordinator.state.jobs[-1])
+        return self.coordinator.get_job_status(self.coordinator.get_model().state.jobs[-1])

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fedauc.protocol.data_report import DataFinding
-from fedauc.rounds.submission import create_job_record
+from testing.job_records import create_start_record
 from tests.rounds import test_promotion
 from tests.rounds.harness import System
 from tests.rounds.test_promotion import ROW_COUNTS, run_job_with_findings
@@ -17,7 +17,7 @@ def test_accepted_difference_at_members_does_not_waive_a_change_of_the_table(mon
     fault = DataFinding(kind="scale", column="a", text="changed", direction=1, is_fault=True)
 
     def create_faulty_record(request, *arguments):
-        return create_job_record(replace(request, table_findings=[fault]), *arguments)
+        return create_start_record(replace(request, table_findings=[fault]), *arguments)
 
-    monkeypatch.setattr(test_promotion, "create_job_record", create_faulty_record)
+    monkeypatch.setattr(test_promotion, "create_start_record", create_faulty_record)
     assert not run_job_with_findings(system, []).is_promoted

@@ -4,8 +4,7 @@ import pytest
 
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import AnnounceJob
-from fedauc.rounds.worker_messages import SetRoster
-from tests.rounds.harness import FEATURE_SPEC, Peer, System
+from tests.rounds.harness import FEATURE_SPEC, Peer, System, create_roster
 from tests.rounds.test_helper_uploads import USUAL_ROUTES, list_routes
 from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, run_checked_round
 
@@ -23,7 +22,7 @@ def system():
 def test_first_round_uses_the_announced_key_and_both_routes(system):
     announced_key = system.members[0].helper_key
     for ingest in system.peers[1].ingests:  # The helper applies the enrollment only now.
-        ingest.handle_coordinator_message(SetRoster([item.name for item in system.members], set()))
+        ingest.handle_coordinator_message(create_roster([item.name for item in system.members]))
     system.start_job(screening=UNSCREENED)
     run_checked_round(system)
     assert system.members[0].helper_key is announced_key

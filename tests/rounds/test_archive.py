@@ -3,9 +3,8 @@ import copy
 import msgspec
 import pytest
 
-from fedauc.rounds.archive import NotFoundError
 from fedauc.rounds.records import RecordError, compute_digest, decode_record, encode_record
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ClusterState, NotFoundError
 from tests.rounds.harness import System
 
 
@@ -25,7 +24,7 @@ def system():
 
 
 def test_every_version_is_found_in_any_order_and_chains_across_jobs(system):
-    archive = system.coordinator.archive
+    archive = system.coordinator.get_model().archive
     for version in [8, 2, 7, 3, 4, 5, 6, 6]:
         record, _ = archive.read_version(version)
         assert record.version == version
@@ -36,7 +35,7 @@ def test_every_version_is_found_in_any_order_and_chains_across_jobs(system):
 
 def test_warm_start_begins_with_the_weights_of_the_named_version(system):
     system.start_job(warm_start_version=3)
-    archive = system.coordinator.archive
+    archive = system.coordinator.get_model().archive
     assert archive.read_job(archive.get_job(3)).snapshot.weights == archive.read_model(3).weights
 
 
@@ -45,14 +44,15 @@ def test_restart_reaches_the_same_state_from_any_checkpoint(system, is_diverged)
     expected = system.coordinator.state
     checkpoint = copy.deepcopy(expected)
     if is_diverged:
-        checkpoint.digest, checkpoint.version = compute_digest(b"another history"), 99
+        model = checkpoint.get_model()
+        model.digest, model.version = compute_digest(b"another history"), 99
     system.restart(checkpoint)
     expected.applied_index += 1
     assert system.coordinator.state == expected
 
 
 def test_state_refuses_a_gap_in_the_versions(system):
-    state = ReplicatedState()
+    state = ClusterState()
     skipped_entry = encode_record(system.list_records()[0])
     with pytest.raises(RecordError, match="not the child"):
         for entry in system.log.entries:

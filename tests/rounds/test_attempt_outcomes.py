@@ -14,7 +14,9 @@ def test_member_that_stops_after_a_closed_attempt_is_reported_as_stopped():
     system.run_until_idle(2)
     system.coordinator.abort_job(1, "cancelled", "cancelled")
     system.run_until_idle()
-    outcomes = MemberOutcomes(system.coordinator.archive.read_job(system.get_status().job), 0)
+    outcomes = MemberOutcomes(
+        system.coordinator.get_model().archive.read_job(system.get_status().job), 0
+    )
     outcomes.add_repetition(system.list_records(RoundRepeated)[0])
     outcomes.add_abort(system.list_records(JobAborted)[0])
     assert {outcome.status for outcome in outcomes.list_outcomes(False)} == {"stopped"}

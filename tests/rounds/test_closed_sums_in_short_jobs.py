@@ -14,7 +14,7 @@ def count_steps(round_count, gradient_factor):
     system.start_job(rounds=round_count)
     system.peers[2].is_reachable = False
     run_for(system, 1)
-    while system.coordinator.state.get_running_job():
+    while system.coordinator.get_model().state.get_running_job():
         for member in system.members:
             update = member.compute_update()
             update.gradients *= 1 if member.index % 20 else gradient_factor
@@ -34,7 +34,7 @@ def test_job_whose_sums_all_stay_closed_fails_after_a_bounded_count(round_count,
     system = System()
     system.start_job(rounds=round_count)
     for round_index in range(round_count + MAX_REPEATED_ROUND_COUNT):
-        assert system.coordinator.state.get_running_job()
+        assert system.coordinator.get_model().state.get_running_job()
         if round_index == 5:
             system.restart()
             for member in system.members:

@@ -6,16 +6,15 @@ from msgspec.structs import replace
 from fedauc.pki.identity import Identity
 from fedauc.protocol.member_messages import HelperUpload, Reply, Subscribe, Update
 from fedauc.rounds.member_link import MemberLink
-from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.masked_payload import Masker
-from tests.rounds.harness import System
+from tests.rounds.harness import System, create_roster
 
 
 def test_deposed_leader_does_not_answer_an_accepted_update_with_malformed():
     system, old_messages = System(), []
     member, old_ingest = system.members[1], system.ingests[0]
     for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(SetRoster([item.name for item in system.members], set()))
+        ingest.handle_coordinator_message(create_roster([item.name for item in system.members]))
     member.connect_helper()
     system.start_job(rounds=3)
     model = member.session.model

@@ -31,8 +31,10 @@ def test_job_finishes_with_a_member_that_sends_extreme_values(objective, member_
     generator = np.random.default_rng(0)
     system = System([(50, 200)] * member_count)
     system.start_job(rounds=ROUND_COUNT, objective=objective)
-    state, sender = system.coordinator.state, system.members[0]
-    weights = system.coordinator.archive.read_snapshot(state.snapshot_index).weights
+    state, sender = system.coordinator.get_model().state, system.members[0]
+    weights = (
+        system.coordinator.get_model().archive.read_snapshot(state.job_state.snapshot_index).weights
+    )
     for _ in range(ROUND_COUNT):
         sender.session.submit_update(
             sender.session.model, draw_payload(generator, len(weights) // 4)

@@ -10,10 +10,9 @@ from fedauc.masking.streams import HISTOGRAM_BYTES, KEY_BYTES, MaskStream
 from fedauc.pki.identity import Identity
 from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
 from fedauc.rounds.role_messages import ScreenGroups
-from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.masked_payload import Masker
 from fedauc.training.payload import HEADER
-from tests.rounds.harness import System
+from tests.rounds.harness import System, create_roster
 from tests.rounds.test_masking import ROW_COUNTS, UNSCREENED, restart_member, run_checked_round
 
 USUAL_ROUTES = [0, 1] * 4
@@ -23,7 +22,7 @@ USUAL_ROUTES = [0, 1] * 4
 def system():
     """A job after its first round, in which every round needs every member."""
     system = System(ROW_COUNTS)
-    roster = SetRoster([*(member.name for member in system.members), "late_bank"], set())
+    roster = create_roster([*(member.name for member in system.members), "late_bank"])
     for ingest in system.peers[1].ingests:
         ingest.handle_coordinator_message(roster)
     for member in system.members:

@@ -50,7 +50,7 @@ def finish_job(system, member_indexes):
 
 
 def get_outcomes(system):
-    reports = JobReports(system.coordinator.archive, system.coordinator.state)
+    reports = JobReports(system.coordinator)
     return asyncio.run(reports.get_report(None)).members
 
 
@@ -280,4 +280,4 @@ def test_revocation_discards_false_row_counts(is_revoked_during_job):
     system.run_until_idle()
     finish_job(system, range(3, 10))
     assert system.get_status().job.state == "finished"
-    assert sorted(system.coordinator.state.usual_row_counts) == list(range(3, 10))
+    assert sorted(system.coordinator.get_model().state.usual_row_counts) == list(range(3, 10))

@@ -2,15 +2,14 @@ import pytest
 
 from fedauc.masking.leader import MAX_FAILED_CHECKS
 from fedauc.protocol.member_messages import HelperUpload, Update, compute_payload_digest
-from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.masked_payload import Masker
-from tests.rounds.harness import System
+from tests.rounds.harness import System, create_roster
 
 
 def test_malformed_payload_is_not_accepted_in_the_next_epoch():
     system = System([(50, 200), (5, 200), *[(50, 200)] * 4])
     member, other_indexes = system.members[1], [0, 2, 3, 4, 5]
-    roster = SetRoster([item.name for item in system.members], set())
+    roster = create_roster([item.name for item in system.members])
     for ingest in system.peers[1].ingests:
         ingest.handle_coordinator_message(roster)
     member.connect_helper()

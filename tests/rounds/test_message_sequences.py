@@ -10,10 +10,9 @@ from fedauc.pki.identity import Identity
 from fedauc.protocol import member_messages as messages
 from fedauc.protocol.data_report import DataReport
 from fedauc.rounds.ingest import MemberLink, ProtocolError
-from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.masked_payload import Masker
 from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
-from tests.rounds.harness import System
+from tests.rounds.harness import System, create_roster
 from tests.rounds.test_job_outcomes import get_outcomes
 
 ROUND_COUNT = 4
@@ -60,7 +59,7 @@ def test_job_finishes_whatever_one_member_tells_the_leader_and_the_helper(seed):
     random, system = Random(seed), System([(20, 200)] * 6)
     hostile_member, honest_member = system.members[:2]
     for ingest in system.peers[1].ingests:
-        ingest.handle_coordinator_message(SetRoster([hostile_member.name], set()))
+        ingest.handle_coordinator_message(create_roster([hostile_member.name]))
     system.start_job(rounds=ROUND_COUNT)
     length = honest_member.compute_update().gradients.shape[1]
     while system.count_steps() < ROUND_COUNT:

@@ -38,7 +38,7 @@ def test_new_leader_runs_only_a_listed_module(system, monkeypatch, allowed_modul
     monkeypatch.setattr(test_modules, "create_network", factory := Mock(wraps=Network))
     system.engine = asyncio.run(create_engine())
     system.restart()
-    job = system.coordinator.state.jobs[-1]
+    job = system.coordinator.get_model().state.jobs[-1]
     expected = (True, "running") if MODULE in allowed_modules else (False, "failed")
     assert (factory.called, job.state) == expected
     assert ("allowed_modules" in repr(job)) == (job.state == "failed")
@@ -48,7 +48,7 @@ def test_version_and_plan_keep_their_function_in_another_revision(system, monkey
     def create_member_network():
         return create_model(plan.settings.model, plan.input_width)
 
-    archive = system.coordinator.archive
+    archive = system.coordinator.get_model().archive
     plan = system.engine.create_member_plan(system.list_records(JobStarted)[0].plan, 0)
     save_model(TrainedModel(**asdict(archive.read_model(1))), tmp_path / "flat")
     model, rows = load_model(tmp_path / "flat"), np.eye(plan.input_width, dtype=np.float32)

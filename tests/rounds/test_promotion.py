@@ -19,9 +19,9 @@ from fedauc.rounds.promotion import (
     review_promotion,
 )
 from fedauc.rounds.records import CertificatesRevoked, ChunkStored, compute_digest
-from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
+from testing.job_records import create_start_record
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_job_outcomes import finish_job, get_outcomes, report_data, set_row_counts
 from tests.rounds.test_promotion_order import promote_version
@@ -32,7 +32,7 @@ RANDOM_SCORES = np.zeros(len(LABELS))  # Their AUC is 0.5.
 
 
 def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings):
-    coordinator, state = system.coordinator, system.coordinator.state
+    coordinator, state = system.coordinator, system.coordinator.get_model().state
     features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
     chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
     for chunk in chunks:
@@ -50,7 +50,7 @@ def start_job(system, baseline_scores=RANDOM_SCORES, table_digest="", **settings
         if state.promoted_version
         else None,
     )
-    record = create_job_record(request, state, coordinator.archive, system.engine, system.now)
+    record = create_start_record(request, coordinator, system.engine, system.now)
     coordinator.propose_record(record)
     system.run_until_idle()
 
@@ -76,7 +76,7 @@ def system():
 def test_better_version_is_promoted_unless_the_job_is_a_trial(system):
     assert not run_job(system, promote=False).is_promoted
     assert not run_job(system, baseline_scores=LABELS).is_promoted
-    assert system.coordinator.state.promoted_version == 4
+    assert system.coordinator.get_model().state.promoted_version == 4
     assert run_job(system).is_promoted
 
 
@@ -97,7 +97,7 @@ def test_warm_start_on_a_harder_table_must_not_lower_the_members_auc(
 ):
     """A damaged table lowers that AUC during the job, and a new fraud pattern before it."""
     assert run_job(system, warm_start_version=4).auc_difference.low > 0
-    state, archive = system.coordinator.state, system.coordinator.archive
+    state, archive = system.coordinator.get_model().state, system.coordinator.get_model().archive
     member_aucs = {
         archive.read_version(version)[0].snapshot.pool_entries: (auc, 1000)
         for version, auc in ((4, 0.93), (5, first_member_auc), (7, 0.90), (8, 0.90))
@@ -139,7 +139,9 @@ def test_limit_applies_to_the_members_mean_auc_of_the_last_rounds(
     )
     metrics, coordinator = msgspec.structs.replace(records[-1].metrics, auc=0.7), system.coordinator
     record = msgspec.structs.replace(records[-1], metrics=metrics)
-    reviewed = review_promotion(record, coordinator.state, coordinator.archive, [])
+    reviewed = review_promotion(
+        record, coordinator.get_model().state, coordinator.get_model().archive, []
+    )
     assert reviewed.promotion.is_promoted == is_promoted
 
 
@@ -153,7 +155,9 @@ def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
     )
     metrics = msgspec.structs.replace(records[-1].metrics, **metrics)
     record = msgspec.structs.replace(records[-1], metrics=metrics)
-    return review_promotion(record, coordinator.state, coordinator.archive, []).promotion
+    return review_promotion(
+        record, coordinator.get_model().state, coordinator.get_model().archive, []
+    ).promotion
 
 
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
@@ -167,7 +171,7 @@ def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system,
 def test_member_whose_share_falls_because_another_returns_is_not_called_absent():
     system = System([(3000, 200)] + [(60, 200)] * 5)
     assert run_job(system, range(6)).is_promoted
-    jobs = system.coordinator.state.jobs
+    jobs = system.coordinator.get_model().state.jobs
     holders = {f"bank_{index}": 0.2 for index in range(1, 6)}  # As after a job without bank_0.
     jobs[-1] = msgspec.structs.replace(jobs[-1], large_holders=holders)
     reason = run_job(system, range(6)).reason
@@ -191,7 +195,7 @@ def test_operator_keeps_the_promoted_version_by_promoting_it_during_the_job(syst
     start_job(system)
     promote_version(system, 4, "keep")
     assert "an operator promoted version 4" in finish_with_promotion(system).reason
-    assert system.coordinator.state.promoted_version == 4
+    assert system.coordinator.get_model().state.promoted_version == 4
 
 
 def test_only_a_large_holders_absence_or_empty_file_prevents_the_promotion(system):

@@ -10,10 +10,10 @@ from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, Promotion, SubmitJob
 from fedauc.rounds import promotion as promotion_module
 from fedauc.rounds.records import ChunkStored, compute_digest
-from fedauc.rounds.submission import create_job_record
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.optional_columns import list_needed_columns
+from testing.job_records import create_start_record
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_promotion import ROW_COUNTS, finish_with_promotion
 from tests.rounds.test_promotion_order import promote_version
@@ -23,7 +23,7 @@ FEATURES = np.concatenate([generate_rows(7, 1000, 1), generate_rows(8, 30_000, 0
 
 
 def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optional_columns=()):
-    coordinator, state = system.coordinator, system.coordinator.state
+    coordinator, state = system.coordinator, system.coordinator.get_model().state
     chunks = [*encode_holdout_chunks(features, LABELS), np.float32(baseline_scores).tobytes()]
     for chunk in chunks:
         coordinator.propose_record(ChunkStored(chunk))
@@ -39,7 +39,7 @@ def start_job(system, baseline_scores=FEATURES[:, 0], features=FEATURES, optiona
         if state.promoted_version
         else None,
     )
-    record = create_job_record(request, state, coordinator.archive, system.engine, system.now)
+    record = create_start_record(request, coordinator, system.engine, system.now)
     coordinator.propose_record(record)
 
 
@@ -68,7 +68,7 @@ def test_model_whose_alerts_need_an_optional_column_needs_one_manual_promotion(s
     promotion = run_job(system, optional_columns=("b",))
     assert not promotion.is_promoted
     assert "without the optional 'b'" in promotion.reason
-    promote_version(system, system.coordinator.state.version, "accept")
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
     assert run_job(system, optional_columns=("b",)).is_promoted
 
 
@@ -86,10 +86,10 @@ def test_first_model_whose_alerts_need_an_optional_column_is_not_promoted():
 def test_acceptance_of_an_optional_column_outlasts_a_job_that_does_not_need_it(system, is_accepted):
     if is_accepted:
         run_job(system, optional_columns=("b",))
-        promote_version(system, system.coordinator.state.version, "accept")
+        promote_version(system, system.coordinator.get_model().state.version, "accept")
     features = FEATURES * np.float32([1, 0.05])
     assert not run_job(system, features=features, optional_columns=("b",)).column_faults
-    promote_version(system, system.coordinator.state.version, "lower AUC")
+    promote_version(system, system.coordinator.get_model().state.version, "lower AUC")
     assert run_job(system, optional_columns=("b",)).is_promoted == is_accepted
 
 
@@ -97,20 +97,20 @@ def test_optional_column_of_a_model_that_0_3_promoted_needs_one_promotion(system
     with monkeypatch.context() as patch:
         patch.setattr(promotion_module, "list_needed_columns", lambda *_: [])
         assert run_job(system, optional_columns=("b",)).is_promoted
-    jobs = system.coordinator.state.jobs
+    jobs = system.coordinator.get_model().state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
     assert not run_job(system, optional_columns=("b",)).is_promoted
-    promote_version(system, system.coordinator.state.version, "accept")
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
     assert run_job(system, optional_columns=("b",)).is_promoted
 
 
 def test_optional_column_that_no_model_since_0_3_needed_is_checked():
     system, features = System(ROW_COUNTS), FEATURES * np.float32([1, 0.05])
     run_job(system, features=features, optional_columns=("b",))
-    jobs = system.coordinator.state.jobs
+    jobs = system.coordinator.get_model().state.jobs
     jobs[-1] = msgspec.structs.replace(jobs[-1], promotion=Promotion(True, "as 0.3.0 recorded it"))
     run_job(system, features=features, optional_columns=("b",))
-    promote_version(system, system.coordinator.state.version, "lower AUC")
+    promote_version(system, system.coordinator.get_model().state.version, "lower AUC")
     assert not run_job(system, optional_columns=("b",)).is_promoted
 
 
@@ -127,6 +127,6 @@ def test_needed_optional_column_does_not_accept_the_others():
     system, columns = System(ROW_COUNTS), ("a", "b")
     first = run_job(system, features=FEATURES * np.float32([1, 0.05]), optional_columns=columns)
     assert [key[1] for key in first.column_faults] == ["a"]
-    promote_version(system, system.coordinator.state.version, "accept")
+    promote_version(system, system.coordinator.get_model().state.version, "accept")
     second = run_job(system, optional_columns=columns)
     assert not second.is_promoted and "without the optional 'b'," in second.reason

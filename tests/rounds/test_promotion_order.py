@@ -56,7 +56,7 @@ def test_older_promotion_is_not_served_while_the_newest_waits_for_a_repair(syste
 
     messages = collect_promotions(system.members[0])
     with monkeypatch.context() as patch:
-        patch.setattr(system.coordinator.archive, "read_model", fail_read)
+        patch.setattr(system.coordinator.get_model().archive, "read_model", fail_read)
         promote_version(system, 1, "rollback")
         system.members[0].connect()
     system.run_until_idle()
@@ -67,7 +67,7 @@ def test_older_promotion_is_not_served_while_the_newest_waits_for_a_repair(syste
 def test_retry_does_not_undo_a_later_promotion(system):
     for version, attempt_id in (1, "first"), (2, "second"), (1, "first"):
         promote_version(system, version, attempt_id)
-    assert system.coordinator.state.promoted_version == 2
+    assert system.coordinator.get_model().state.promoted_version == 2
 
 
 def test_uncommitted_manual_promotion_overrides_that_of_the_last_version():
@@ -79,6 +79,6 @@ def test_uncommitted_manual_promotion_overrides_that_of_the_last_version():
     system.send_updates()
     system.log.has_majority = True
     system.run_until_idle()
-    state = system.coordinator.state
+    state = system.coordinator.get_model().state
     assert (state.version, state.promoted_version) == (2, 1)
     assert not state.jobs[-1].promotion.is_promoted

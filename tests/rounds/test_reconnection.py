@@ -15,7 +15,7 @@ def open_second_round(is_new_epoch: bool = False) -> System:
     system.members[0].disconnect()
     system.run_until_idle()
     if is_new_epoch:
-        system.coordinator._stop_rounds()
+        system.coordinator.get_model().stop_rounds()
         system.run_until_idle()
     system.send_updates(range(1, 6))
     return system

@@ -39,7 +39,7 @@ def test_ended_epochs_leave_no_cycle(list_garbage):
     for _ in range(3):
         system.send_updates([0, 1])
         for peer in system.peers.values():
-            peer.roles.handle_worker_failure()
+            peer.roles.stop_helper()
         system.run_until_idle(0.2)
         system.send_updates()
     assert len({update.helper_key for update in system.members[0].updates}) == 4

@@ -10,7 +10,7 @@ def test_job_with_a_closed_sum_does_not_exceed_its_round_count(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(SumPlan, "close_unprotected_classes", lambda _, levels: 0 * levels)
         system.send_updates()
-    while system.coordinator.state.get_running_job():
+    while system.coordinator.get_model().state.get_running_job():
         system.send_updates()
     job = system.get_status().job
     assert job.last_version - job.start_version == job.round_count

@@ -18,11 +18,16 @@ def update_consent(
         list[str] | None,
         typer.Option(help="Use partitions despite this finding, as in `scale:amount`. Repeatable."),
     ] = None,
+    model: Annotated[
+        str | None, typer.Option(help="The named model. Default: the first in member.toml.")
+    ] = None,
 ) -> None:
     """Show or extend what a member consents to. A running member needs no restart."""
     from fedauc.member.consent import extend_consent
 
-    consent = extend_consent(directory, label=label, columns=column or (), findings=finding or ())
+    consent = extend_consent(
+        directory, label=label, columns=column or (), findings=finding or (), model_name=model
+    )
     unpinned = "any; the next job pins it"
     columns = unpinned if consent.columns is None else ", ".join(consent.columns)
     labels = [unpinned if consent.label is None else consent.label, *consent.other_labels]

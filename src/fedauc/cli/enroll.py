@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.options import open_cluster
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import Role
 
@@ -49,6 +50,13 @@ def enroll_identity(
         Path | None,
         typer.Option(help="Write a new directory with a new key here, for a replaced machine."),
     ] = None,
+    model: Annotated[
+        str | None,
+        typer.Option(help="Enroll the member for this named model too. The ceilings apply to it."),
+    ] = None,
+    leave_model: Annotated[
+        str | None, typer.Option(help="Remove the member from this named model.")
+    ] = None,
     days: Annotated[int, typer.Option(min=1, max=3650, help="The certificate's lifetime.")] = 365,
     create_request: Annotated[
         bool,
@@ -59,6 +67,8 @@ def enroll_identity(
     ] = False,
 ) -> None:
     """Issue a certificate, or renew it if the name is already enrolled. Works offline."""
+    from msgspec.structs import replace
+
     from fedauc.deployment import provisioning
     from fedauc.deployment.applicants import Applicant, get_output_directory
     from fedauc.deployment.arguments import (
@@ -79,11 +89,17 @@ def enroll_identity(
         raise FedaucError("--new-key requires --request")
     if ceilings and role != "member":
         raise FedaucError(f"row ceilings apply to members, not to --role {role}")
+    changes_models = (model, leave_model) != (None, None)
+    if changes_models and (role != "member" or create_request):
+        raise FedaucError("--model and --leave-model apply to the enrollment of members")
     if address is not None and role not in ("worker", "replica"):
         raise FedaucError("--address requires --role worker or --role replica")
 
     def enroll_applicants(applicants: list[Applicant]) -> None:
         allowlist = None
+        applicants = [
+            replace(item, model_name=model, former_model_name=leave_model) for item in applicants
+        ]
         if provisioning.has_earlier_enrollment(directory, applicants):
             from fedauc.client import key_changes
 
@@ -98,6 +114,8 @@ def enroll_identity(
                 f"{get_output_directory(directory, item)}: the key of {item.role} "
                 f"{item.name} was revoked, so it has a new key; install key.pem too"
             )
+        if changes_models:
+            _publish_models(directory, model, has_leader=allowlist is not None)
 
     if name is not None:
         endpoint = replica_address = None
@@ -120,3 +138,13 @@ def enroll_identity(
         print(f"{directory / 'members'}: {len(applicants)} members, valid for {days} days")
     else:
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
+
+
+def _publish_models(directory: Path, model_name: str | None, has_leader: bool) -> None:
+    if has_leader:
+        with open_cluster(directory / "operator") as cluster:
+            cluster.publish_roster()
+    else:
+        print("the cluster learns the member's models at the next `fedauc job submit`")
+    if model_name is not None:
+        print(f"a bank that already runs a member joins with [models.{model_name}] in member.toml")

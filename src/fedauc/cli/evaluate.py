@@ -8,8 +8,9 @@ import typer
 
 from fedauc.cli.csv_option import CsvOptions, parse_csv_options
 from fedauc.cli.model_options import AllowedModules
-from fedauc.cli.options import JsonOutput, open_cluster, print_json, print_table
+from fedauc.cli.options import JsonOutput, ModelName, open_cluster, print_json, print_table
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from fedauc.client.evaluation import Comparison, Evaluation
@@ -37,6 +38,7 @@ def show_evaluation(
     table: TableArgument,
     label: LabelColumn = None,
     operator: OptionalOperator = None,
+    model_name: ModelName = DEFAULT_MODEL,
     allow_module: AllowedModules = None,
     csv: CsvOptions = None,
     all_rows: AllRows = False,
@@ -47,7 +49,7 @@ def show_evaluation(
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
-        _resolve_model(model, operator),
+        _resolve_model(model, operator, model_name),
         table,
         allow_module or (),
         label=label,
@@ -86,6 +88,7 @@ def show_comparison(
     table: TableArgument,
     label: LabelColumn = None,
     operator: OptionalOperator = None,
+    model_name: ModelName = DEFAULT_MODEL,
     allow_module: AllowedModules = None,
     csv: CsvOptions = None,
     all_rows: AllRows = False,
@@ -95,7 +98,10 @@ def show_comparison(
     from fedauc.client.evaluation import compare_models
 
     logging.basicConfig(format="warning: %(message)s")
-    models = _resolve_model(first, operator), _resolve_model(second, operator)
+    models = (
+        _resolve_model(first, operator, model_name),
+        _resolve_model(second, operator, model_name),
+    )
     comparison = compare_models(
         *models,
         table,
@@ -123,7 +129,7 @@ def _print_difference(comparison: "Comparison") -> None:
     print(f"The {better} model is better." if better else "The table shows no clear difference.")
 
 
-def _resolve_model(name: str, operator: Path | None) -> "TrainedModel":
+def _resolve_model(name: str, operator: Path | None, model_name: str) -> "TrainedModel":
     from fedauc.client.model_file import load_model
 
     if not name.isdecimal():
@@ -131,7 +137,7 @@ def _resolve_model(name: str, operator: Path | None) -> "TrainedModel":
     if operator is None:
         raise FedaucError(f"version {name} requires --operator; for a file, write ./{name}")
     with open_cluster(operator) as cluster:
-        return cluster.get_model(int(name))
+        return cluster.get_model(int(name), model_name)
 
 
 def _print_limits(selection_error: str) -> None:

@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRate
-from fedauc.cli.options import open_cluster
+from fedauc.cli.options import ModelName, open_cluster
 from fedauc.errors import FedaucError
+from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from fedauc.protocol.operator_messages import Job
@@ -28,6 +29,7 @@ def export_model(
         Path | None, typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory.")
     ] = None,
     version: Annotated[int | None, typer.Option(help="Default: the promoted version.")] = None,
+    model_name: ModelName = DEFAULT_MODEL,
     model_format: Annotated[
         ModelFormat | None,
         typer.Option(
@@ -56,18 +58,22 @@ def export_model(
         )
     if standard_operators and not is_onnx:
         raise FedaucError("--standard-operators applies only to an ONNX model")
-    if model_file is not None and version is None:
+    if model_file is not None and (version, model_name) == (None, DEFAULT_MODEL):
         model = load_model(model_file)
         if output.exists() and output.samefile(model_file):
             raise FedaucError(f"{output}: the output would replace the model file")
     elif model_file is None and operator is not None:
         with open_cluster(operator) as cluster:
-            model = cluster.get_model(version)
-            job = cluster.list_jobs()[-1]
+            model = cluster.get_model(version, model_name)
+            job = max(
+                cluster.list_jobs(model_name), key=lambda job: (job.has_started, job.start_index)
+            )
         if version is None and (note := _explain_older_version(job, model.version)):
             typer.echo(f"note: {note}", err=True)
     else:
-        raise FedaucError("name either a model file, or --operator with an optional --version")
+        raise FedaucError(
+            "name either a model file, or --operator with an optional --version and --model"
+        )
     if is_onnx:
         from fedauc.client.onnx_export import export_onnx
 

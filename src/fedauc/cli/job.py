@@ -2,19 +2,18 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json, print_table
+from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json
 
 if TYPE_CHECKING:
     from fedauc.client.cluster import Cluster
     from fedauc.protocol.operator_messages import JobStatus
 
-EXIT_CODES = {"running": 0, "finished": 0, "failed": 3, "cancelled": 4}
+EXIT_CODES = {"queued": 0, "running": 0, "finished": 0, "failed": 3, "cancelled": 4}
 
 app = typer.Typer(help="Submit and follow training jobs.", no_args_is_help=True)
 
@@ -60,7 +59,7 @@ def submit_job(
     ] = None,
     is_json_output: JsonOutput = False,
 ) -> None:
-    """Start a job. Exits with 3 if it fails and 4 if it is cancelled."""
+    """Start a job, or queue it if its model is busy. Exits with 3 if it fails, 4 if cancelled."""
     with open_cluster(operator) as cluster:
         job_id = cluster.submit_job(job_file, request_id).job_id
         with _report_confirmation(f"the submission of job {job_id}"):
@@ -97,35 +96,28 @@ def show_job_report(
 
 
 @app.command("list")
-def list_jobs(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
-    """List all jobs."""
+def list_jobs(
+    operator: OperatorDirectory,
+    model: Annotated[str | None, typer.Option(help="List only this model's jobs.")] = None,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """List the jobs, with the held-out AUC and the recall at 0.1% of each one's last version."""
     with open_cluster(operator) as cluster:
-        jobs = cluster.list_jobs()
+        jobs = cluster.list_jobs(model)
         cluster.store_revocations()
     if is_json_output:
         print_json(jobs)
         return
-    rows: list[list[object]] = [
-        [
-            job.job_id,
-            job.name,
-            f"{datetime.fromtimestamp(job.submitted_at, UTC):%Y-%m-%d %H:%M}",
-            job.state,
-            f"{job.start_version + 1}-{job.last_version}"
-            if job.last_version > job.start_version
-            else "",
-            job.promotion.outcome if job.promotion else job.reason,
-        ]
-        for job in jobs
-    ]
-    print_table(["job", "name", "submitted (UTC)", "state", "versions", "outcome"], rows)
+    from fedauc.cli.job_list import print_job_list
+
+    print_job_list(jobs)
 
 
 @app.command("cancel")
 def cancel_job(
     job_id: int, operator: OperatorDirectory, is_json_output: JsonOutput = False
 ) -> None:
-    """End a running job. Its committed versions remain."""
+    """End a queued or running job. Its committed versions remain."""
     with open_cluster(operator) as cluster:
         job_id = cluster.cancel_job(job_id).job_id
         with _report_confirmation(f"the request to cancel job {job_id}"):

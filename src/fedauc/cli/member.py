@@ -18,6 +18,9 @@ def run_member(
     label: Annotated[
         str | None, typer.Option(help="With --check: the label column, if not the newest job's.")
     ] = None,
+    model: Annotated[
+        str | None, typer.Option(help="With --check: check only this model of member.toml.")
+    ] = None,
 ) -> None:
     """Run a member: stay connected, and take part in each job with the day's files."""
     import uvloop
@@ -27,19 +30,26 @@ def run_member(
     from fedauc.files import hold_directory_lock
     from fedauc.member.check import check_member
     from fedauc.member.member import Member
-    from fedauc.process import disable_core_dumps, run_service
+    from fedauc.process import disable_core_dumps, run_concurrently, run_service
 
     disable_core_dumps()  # `--check` reads the rows too, but is no service.
     if label is not None and not check:
         raise typer.BadParameter(
             "requires --check; a job names its own label", param_hint="--label"
         )
+    if model is not None and not check:
+        raise typer.BadParameter("requires --check; see member.toml", param_hint="--model")
     config = load_member_config(directory)
     if data is not None:
         config.data = str(Path(data).absolute())
+    configs = list(map(config.select_model, [model] if model else config.list_model_names()))
     if check:
-        uvloop.run(check_member(config, label, print))
+        for item in configs:
+            if len(configs) > 1:
+                print(f"model {item.model_name}:")
+            uvloop.run(check_member(item, label, print))
     else:
         error = FedaucError(f"{directory} is locked by a running member; stop it first")
         with hold_directory_lock(directory, error):
-            run_service(Member(config).run())
+            members = list(map(Member, configs))
+            run_service(run_concurrently(*(member.run() for member in members)))

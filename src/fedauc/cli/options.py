@@ -16,6 +16,7 @@ OperatorDirectory = Annotated[
         "--operator", envvar="FEDAUC_OPERATOR", help="The operator directory from `fedauc init`."
     ),
 ]
+ModelName = Annotated[str, typer.Option("--model", help="The named model.")]
 JsonOutput = Annotated[bool, typer.Option("--json", help="Print JSON for programs.")]
 
 

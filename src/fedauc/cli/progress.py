@@ -8,6 +8,7 @@ from rich.progress import BarColumn, MofNCompleteColumn, TextColumn, TimeElapsed
 from rich.progress import Progress as ProgressBar
 
 from fedauc.errors import escape_text
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import Job, JobStatus, Progress, VersionSummary
 from fedauc.rounds.quorum import join_names
 
@@ -54,7 +55,9 @@ class JobProgress:
         if status.waiting_reason and not progress.versions:
             self._bar.update(self._task, description=describe_wait(status))
             is_overdue = time.monotonic() - self._first_update_time > FIRST_ROUND_QUIET_SECONDS
-            if self._bar.disable and (is_overdue or job.last_version > job.start_version):
+            if self._bar.disable and (
+                is_overdue or job.last_version > job.start_version or not job.has_started
+            ):
                 self._print_once(describe_wait(status), key=status.waiting_reason)
         for summary in progress.versions:
             round_number = summary.version - job.start_version
@@ -78,7 +81,8 @@ class JobProgress:
 
 def describe_job(status: JobStatus) -> list[str]:
     job = status.job
-    line = f"job {job.job_id} ({job.name}) {job.state}"
+    model = "" if job.model_name == DEFAULT_MODEL else f" of model {job.model_name}"
+    line = f"job {job.job_id} ({job.name}){model} {job.state}"
     total = "" if job.may_stop_early else f" of {job.round_count}"
     line += f", {job.last_version - job.start_version}{total} rounds"
     if job.last_version > job.start_version:
@@ -97,7 +101,9 @@ def describe_promotion(job: Job) -> list[str]:
         return [f"the promoted model is unchanged: {reason}"]
     if job.promotion.is_promoted:
         return [f"version {version} was promoted: {reason}"]
-    return [f"version {version} was not promoted: {reason}; `fedauc promote {version}` overrides"]
+    option = "" if job.model_name == DEFAULT_MODEL else f" --model {job.model_name}"
+    command = f"fedauc promote {version}{option}"
+    return [f"version {version} was not promoted: {reason}; `{command}` overrides"]
 
 
 def describe_version(summary: VersionSummary) -> str:
@@ -115,6 +121,8 @@ def describe_two_replica_screening(summary: VersionSummary) -> str:
 
 
 def describe_wait(status: JobStatus) -> str:
+    if not status.missing_members:
+        return status.waiting_reason
     return f"{status.waiting_reason}; missing: {join_names(status.missing_members)}"
 
 

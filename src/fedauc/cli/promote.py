@@ -4,16 +4,18 @@ from typing import Annotated
 
 import typer
 
-from fedauc.cli.options import OperatorDirectory, open_cluster
+from fedauc.cli.options import ModelName, OperatorDirectory, open_cluster
+from fedauc.pki.identity import DEFAULT_MODEL
 
 
 def promote_version(
     version: Annotated[int, typer.Argument(help="Any committed version.")],
     operator: OperatorDirectory,
+    model_name: ModelName = DEFAULT_MODEL,
 ) -> None:
     """Select the version that `export` writes and members receive, for example to roll back."""
     with open_cluster(operator) as cluster:
-        previous_version = cluster.promote_version(version)
+        previous_version = cluster.promote_version(version, model_name)
     suffix = (
         f" in place of version {previous_version}"
         if previous_version not in (None, version)

@@ -18,16 +18,19 @@ GENERATION_FIELDS = "number", "digest", "replica_ids", "archive_url"
 
 
 def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
-    """Show each replica's health and the newest job. Exits with 1 if no replica leads."""
+    """Show the replicas, the models and the newest job. Exits with 1 if no replica leads."""
+    from fedauc.cli.job_list import print_model_list
     from fedauc.cli.progress import describe_job, describe_two_replica_screening
     from fedauc.client.cluster import Cluster
     from fedauc.client.connection import UnavailableError
 
     job_status = newest = job_error = None
+    models = []
     with Cluster(operator, JOB_TIMEOUT_SECONDS) as cluster:
         replicas, generation = cluster.get_replica_statuses(), cluster.get_generation()
         has_leader = any(not isinstance(status, str) and status.is_serving for status in replicas)
         try:
+            models = cluster.list_models() if has_leader else []
             job_status = cluster.get_job_status() if has_leader and cluster.list_jobs() else None
             if job_status and (job := job_status.job).last_version > job.start_version:
                 newest = cluster.get_version_summary(job.job_id, job.last_version)
@@ -36,7 +39,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
     if is_json_output:
         fields = {"replicas": replicas, "job": job_status, "newest_version": newest}
         summary = {name: getattr(generation, name) for name in GENERATION_FIELDS}
-        print_json({**fields, "job_error": job_error, "generation": summary})
+        print_json({**fields, "job_error": job_error, "generation": summary, "models": models})
     else:
         rows: list[list[object]] = [
             [replica_id, "unreachable", "", "", "", status]
@@ -68,6 +71,9 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         if host_rows:
             print()
             print_table(["worker host", "address", "workers", "members", "detail"], host_rows)
+        if len(models) > 1 or any(model.queued_job_ids for model in models):
+            print()
+            print_model_list(models)
         if job_status:
             print("", *describe_job(job_status), sep="\n")
         if newest and newest.is_screened_by_helper:

@@ -28,4 +28,6 @@ def verify_directory(
             f"{result.entry_count} entries are intact; {result.commit_index} are known to be "
             f"committed, up to version {result.version} with digest {result.digest}"
         )
+        for name, (version, digest) in result.other_models.items():
+            print(f"model {name}: up to version {version} with digest {digest}")
     raise typer.Exit(1 if result.problems else 0)

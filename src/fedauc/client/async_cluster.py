@@ -24,7 +24,7 @@ from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.allowlist import Allowlist, create_revocation
-from fedauc.pki.identity import Role, validate_name
+from fedauc.pki.identity import DEFAULT_MODEL, Role, validate_name
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
@@ -99,7 +99,7 @@ class AsyncCluster:
         return [key_changes.encode_revocation(create_revocation(role, name))]
 
     async def submit_job(self, spec: JobSpec, request_id: str | None = None) -> api.Job:
-        """Start a job, or return the running or finished job with this `request_id`.
+        """Start or queue a job, or return the one with this `request_id`, unless that was aborted.
 
         A `request_id` whose job has other settings or tables is refused.
         """
@@ -112,6 +112,8 @@ class AsyncCluster:
             if request_id and (job := await self._find_repeated_job(spec, request_id)):
                 await enrollment
                 return job
+            if spec.model_name != DEFAULT_MODEL:
+                await enrollment  # It may create the model.
             return await self._upload_job(spec, request_id or uuid.uuid4().hex, enrollment)
         finally:
             enrollment.cancel()
@@ -122,13 +124,21 @@ class AsyncCluster:
         from fedauc.client.job_check import check_job
 
         spec = validate_job_spec(spec)
+        # The next submission publishes the roster, which may create the model.
+        roster = self._connection.config.read_roster()
+        is_enrolled = any(spec.model_name in member.list_models() for member in roster)
+        if is_enrolled and all(item.name != spec.model_name for item in await self.list_models()):
+            return await asyncio.to_thread(check_job, spec)
         return await asyncio.to_thread(check_job, spec, *await self._get_job_models(spec))
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
 
-    async def list_jobs(self) -> list[api.Job]:
-        return await self._call_leader(api.ListJobs(), list[api.Job])
+    async def list_jobs(self, model_name: str | None = None) -> list[api.Job]:
+        return await self._call_leader(api.ListJobs(model_name), list[api.Job])
+
+    async def list_models(self) -> list[api.ModelSummary]:
+        return await self._call_leader(api.ListModels(), list[api.ModelSummary])
 
     async def get_progress(
         self, job_id: int | None, after_version: int, wait: bool = False
@@ -144,22 +154,24 @@ class AsyncCluster:
             job = progress.status.job
             job_id = job.job_id
             after_version = max(after_version, job.start_version) + len(progress.versions)
-            if after_version >= job.last_version and not (wait and job.state == "running"):
+            if after_version >= job.last_version and (job.has_ended or not wait):
                 return
 
     async def get_job_report(self, job_id: int | None = None) -> JobReport:
         return await self._call_leader(api.GetJobReport(job_id), JobReport)
 
-    async def get_promoted_version(self) -> int | None:
-        return await self._call_leader(api.GetPromotedVersion(), int) or None
+    async def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
+        return await self._call_leader(api.GetPromotedVersion(model_name), int) or None
 
-    async def promote_version(self, version: int) -> int | None:
-        request = api.PromoteVersion(version, uuid.uuid4().hex)
+    async def promote_version(self, version: int, model_name: str = DEFAULT_MODEL) -> int | None:
+        request = api.PromoteVersion(version, uuid.uuid4().hex, model_name)
         return await self._call_leader(request, int) or None
 
-    async def get_model(self, version: int | None = None) -> TrainedModel:
+    async def get_model(
+        self, version: int | None = None, model_name: str = DEFAULT_MODEL
+    ) -> TrainedModel:
         """`version=None` selects the newest version; `Cluster` resolves the promoted one."""
-        model = await self._fetch_logged_model(version)
+        model = await self._fetch_logged_model(version, model_name)
         return msgspec.structs.replace(model, feature_spec=create_member_spec(model.feature_spec))
 
     async def iterate_records(self, first_index: int = 1) -> AsyncIterator[bytes]:
@@ -204,22 +216,26 @@ class AsyncCluster:
             except RequestError as error:
                 if is_outcome_unknown(error):
                     raise
-                if await self.get_promoted_version() == (promoted.version if promoted else None):
+                promoted_version = await self.get_promoted_version(spec.model_name)
+                if promoted_version == (promoted.version if promoted else None):
                     raise
 
     async def _get_job_models(
         self, spec: JobSpec
     ) -> tuple[TrainedModel | None, TrainedModel | None]:
         """Return the parent of the warm start, and the promoted model."""
-        promoted_version, version = await self.get_promoted_version(), spec.warm_start_version
-        promoted = await self._fetch_logged_model(promoted_version) if promoted_version else None
+        name, version = spec.model_name, spec.warm_start_version
+        promoted_version = await self.get_promoted_version(name)
+        promoted = (
+            await self._fetch_logged_model(promoted_version, name) if promoted_version else None
+        )
         if version == "latest" or version == promoted_version:
             return promoted, promoted
-        return await self._fetch_logged_model(version) if version else None, promoted
+        return await self._fetch_logged_model(version, name) if version else None, promoted
 
-    async def _fetch_logged_model(self, version: int | None) -> TrainedModel:
+    async def _fetch_logged_model(self, version: int | None, model_name: str) -> TrainedModel:
         """Its spec has the job's row hashes, against which a submission checks its table."""
-        stored = await self._call_leader(api.GetModel(version), StoredModel)
+        stored = await self._call_leader(api.GetModel(version, model_name), StoredModel)
         return TrainedModel(**msgspec.structs.asdict(stored))
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:

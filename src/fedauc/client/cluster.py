@@ -17,7 +17,7 @@ from fedauc.client.async_cluster import DEFAULT_TIMEOUT_SECONDS, AsyncCluster
 from fedauc.client.event_loop import DaemonResolverLoop
 from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
-from fedauc.pki.identity import Role
+from fedauc.pki.identity import DEFAULT_MODEL, Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.job_report import JobReport
@@ -87,7 +87,7 @@ class Cluster:
         return self._run_coroutine(self._cluster.list_serials(role, name))
 
     def submit_job(self, job: JobSpec | str | Path, request_id: str | None = None) -> api.Job:
-        """Start a job from its spec or its file. `AsyncCluster.submit_job` explains the ID."""
+        """Start or queue a job, from a spec or file. `AsyncCluster.submit_job` explains the ID."""
         spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
         return self._run_coroutine(self._cluster.submit_job(spec, request_id))
 
@@ -119,8 +119,16 @@ class Cluster:
     def cancel_job(self, job_id: int) -> api.Job:
         return self._run_coroutine(self._cluster.cancel_job(job_id))
 
-    def list_jobs(self) -> list[api.Job]:
-        return self._run_coroutine(self._cluster.list_jobs())
+    def list_jobs(self, model_name: str | None = None) -> list[api.Job]:
+        """Return the jobs of one model, or by default of all."""
+        return self._run_coroutine(self._cluster.list_jobs(model_name))
+
+    def list_models(self) -> list[api.ModelSummary]:
+        return self._run_coroutine(self._cluster.list_models())
+
+    def publish_roster(self) -> None:
+        """Commit the enrollments of `roster.json` now. Each submission also does that."""
+        self._run_coroutine(self._cluster.publish_roster())
 
     def get_job_status(self, job_id: int | None = None) -> api.JobStatus:
         """`job_id=None` selects the newest job, here and in the next two methods."""
@@ -144,18 +152,20 @@ class Cluster:
             raise JobError(f"job {job_id} has no version {version}")
         return versions[0]
 
-    def get_model(self, version: int | None = None) -> TrainedModel:
+    def get_model(
+        self, version: int | None = None, model_name: str = DEFAULT_MODEL
+    ) -> TrainedModel:
         """Return any committed version, by default the promoted one."""
-        if version is None and (version := self.get_promoted_version()) is None:
+        if version is None and (version := self.get_promoted_version(model_name)) is None:
             raise JobError("no version is promoted; name a version, or promote one")
-        return self._run_coroutine(self._cluster.get_model(version))
+        return self._run_coroutine(self._cluster.get_model(version, model_name))
 
-    def get_promoted_version(self) -> int | None:
-        return self._run_coroutine(self._cluster.get_promoted_version())
+    def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
+        return self._run_coroutine(self._cluster.get_promoted_version(model_name))
 
-    def promote_version(self, version: int) -> int | None:
+    def promote_version(self, version: int, model_name: str = DEFAULT_MODEL) -> int | None:
         """Override a job's decision, or roll back. Return the replaced version, if it is known."""
-        return self._run_coroutine(self._cluster.promote_version(version))
+        return self._run_coroutine(self._cluster.promote_version(version, model_name))
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)

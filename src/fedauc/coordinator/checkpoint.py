@@ -11,17 +11,17 @@ import msgspec
 from fedauc import __version__
 from fedauc.files import write_private_file
 from fedauc.rounds.records import compute_digest
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ClusterState
 
 logger = logging.getLogger(__name__)
 
 # A field that the writer lacked would decode to its default, not to what the log determines.
-_SCHEMA_DIGEST = compute_digest(msgspec.json.encode(msgspec.json.schema(ReplicatedState)))
+_SCHEMA_DIGEST = compute_digest(msgspec.json.encode(msgspec.json.schema(ClusterState)))
 _HEADER = b"fedauc checkpoint %s %s\n" % (__version__.encode(), _SCHEMA_DIGEST.hex().encode())
 _DIGEST_BYTES = 32
 
 
-def save_checkpoint(path: Path, state: ReplicatedState) -> None:
+def save_checkpoint(path: Path, state: ClusterState) -> None:
     body = msgspec.msgpack.encode(state)
     try:
         write_private_file(path, _HEADER + compute_digest(body) + body)
@@ -30,7 +30,7 @@ def save_checkpoint(path: Path, state: ReplicatedState) -> None:
         logger.warning("cannot write %s: %s", path, error)
 
 
-def load_checkpoint(path: Path) -> ReplicatedState | None:
+def load_checkpoint(path: Path) -> ClusterState | None:
     try:
         data = path.read_bytes()
     except OSError:
@@ -38,4 +38,4 @@ def load_checkpoint(path: Path) -> ReplicatedState | None:
     body = data[len(_HEADER) + _DIGEST_BYTES :]
     if not data.startswith(_HEADER + compute_digest(body)):
         return None
-    return msgspec.msgpack.decode(body, type=ReplicatedState)
+    return msgspec.msgpack.decode(body, type=ClusterState)

@@ -5,7 +5,7 @@ tells its peers which members it hears. A member is *cut off* if a peer has rece
 after it fell silent here, so members that are offline or busy count for nothing.
 
 A replica is unreachable if the cut-off members of one peer are more than half of the roster, or if
-that peer has the running job's quorum and this replica does not. So members that a quorum does not
+that peer has the quorums of more running jobs than this replica. So members that a quorum does not
 need cannot cause a handover, and the peer can never be unreachable by the same comparison.
 
 A connected member may send no update, so a quorum of connections can fail to commit. A replica is
@@ -71,11 +71,11 @@ class Health:
     def __init__(
         self,
         broadcast: Callable[[bytes], None],
-        is_quorum: Callable[[int], bool],
+        count_quorums: Callable[[int], int],
         get_member_indexes: Callable[[], Mapping[str, int]] = dict,
     ) -> None:
-        """`is_quorum` takes a bit set of members, and is false if no job runs."""
-        self._broadcast, self._is_quorum = broadcast, is_quorum
+        """`count_quorums` takes a bit set of members, and counts the running jobs with a quorum."""
+        self._broadcast, self._count_quorums = broadcast, count_quorums
         self._get_member_indexes = get_member_indexes
         self._reports: dict[int, _Report] = {}
         self._heard_history = deque([-1], SILENT_INTERVALS)  # This replica's bit sets.
@@ -88,7 +88,7 @@ class Health:
         return self._reason if self._unreachable_intervals >= UNREACHABLE_INTERVALS else ""
 
     def record_progress(self, job_id: int, version: int, term: int) -> None:
-        """Take the newest job's ID, the newest version and the current term."""
+        """Take the newest job's ID, the count of all models' versions and the current term."""
         is_stalled = self._idle_intervals >= self._stalled_intervals
         if job_id != self._job_id:
             self._stalled_intervals = STALLED_INTERVALS
@@ -133,13 +133,16 @@ class Health:
     def _describe_missing_members(self, own_bits: int, peer_bits: int, roster_bits: int) -> str:
         """Return an empty text if the members that only the peer has are too few to matter."""
         missing_count = (peer_bits & ~own_bits).bit_count()
-        if not missing_count or self._is_quorum(own_bits) > self._is_quorum(peer_bits):
+        if not missing_count:
+            return ""
+        own_count, peer_count = self._count_quorums(own_bits), self._count_quorums(peer_bits)
+        if own_count > peer_count:
             return ""
         if 2 * missing_count > roster_bits.bit_count():
             return "most members"
-        if self._is_quorum(peer_bits) > self._is_quorum(own_bits):
+        if peer_count > own_count:
             return "members that the quorum needs"
-        is_stalled = self._idle_intervals >= self._stalled_intervals and self._is_quorum(peer_bits)
+        is_stalled = self._idle_intervals >= self._stalled_intervals and peer_count
         if is_stalled and not own_bits & ~peer_bits:
             return "members that the stalled job may need"
         return ""

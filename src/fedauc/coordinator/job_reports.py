@@ -11,21 +11,21 @@ from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.rounds.archive import Archive
+from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.member_outcomes import MemberOutcomes
 from fedauc.rounds.records import JobAborted, MembersReported, RoundRepeated, VersionRecord
-from fedauc.rounds.state import ReplicatedState
 
-CACHED_JOB_COUNT = 4
+CACHED_JOB_COUNT = 16
 MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
 
 
 class _JobReader:
     """What the job's log entries up to `index` say."""
 
-    def __init__(self, archive: Archive, job_id: int) -> None:
+    def __init__(self, archive: Archive, job_id: int, start_index: int) -> None:
+        """A queued job gets another reader when it starts."""
         job = archive.get_job(job_id)
-        self._archive = archive
-        self.index = job.start_index
+        self._archive, self.index = archive, start_index
         self.description = archive.read_description(job)
         self.outcomes = MemberOutcomes(self.description, job.start_version)
         self.reference_fraud_row_count = 0
@@ -35,6 +35,9 @@ class _JobReader:
     def read_next_entry(self) -> None:
         record = self._archive.read_record(self.index + 1)
         self.index += 1
+        owner = record.attempt if isinstance(record, RoundRepeated) else record
+        if getattr(owner, "job_id", None) != self.description.job_id:
+            return
         if isinstance(record, MembersReported):
             self.outcomes.add_reports(record)
         elif isinstance(record, RoundRepeated):
@@ -72,17 +75,19 @@ class _JobReader:
 
 
 class JobReports:
-    def __init__(self, archive: Archive, state: ReplicatedState) -> None:
-        self._archive, self._state = archive, state
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator, self._state = coordinator, coordinator.state
         self._get_reader = lru_cache(CACHED_JOB_COUNT)(_JobReader)
 
     async def read_new_entries(self, job_id: int) -> _JobReader:
         """Called during a job, this leaves little to read when it ends."""
-        reader = self._get_reader(self._archive, job_id)
         while True:
+            job = self._state.get_job(job_id)
+            archive = self._coordinator.get_model(job.model_name).archive
+            reader = self._get_reader(archive, job_id, job.start_index)
             if reader.report and not reader.report.done():
                 await asyncio.wait([reader.report])  # A thread is using the reader.
-            elif reader.index < self._archive.get_job(job_id).last_index:
+            elif reader.index < job.last_index:
                 reader.read_next_entry()
                 await asyncio.sleep(0)  # Reading old versions must not delay a round.
             else:
@@ -93,9 +98,10 @@ class JobReports:
 
         A thread creates the report. If this call is cancelled, the next one gets its result.
         """
-        job_id = self._archive.get_job(job_id).job_id
+        job_id = self._state.get_job(job_id).job_id
         reader = await self.read_new_entries(job_id)
-        job, state = self._archive.get_job(job_id), self._state
+        job = self._state.get_job(job_id)
+        state = self._state.get_model(job.model_name)
         promoted_version = state.promoted_version or None
         manual_promotions = [
             promotion

@@ -5,10 +5,11 @@ from pathlib import Path
 import msgspec
 
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.replication.filesystem import StorageError
 from fedauc.replication.offline import open_log_read_only
 from fedauc.rounds.records import RecordError, decode_record
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import ClusterState
 
 
 class Verification(msgspec.Struct, frozen=True):
@@ -17,6 +18,9 @@ class Verification(msgspec.Struct, frozen=True):
     version: int  # The newest version up to `commit_index` whose chain is intact.
     digest: str
     problems: list[str]
+    other_models: dict[
+        str, tuple[int, str]
+    ] = {}  # `version` and `digest` describe the default one.
 
 
 def reject_nested_copy(config: ReplicaConfig) -> None:
@@ -30,23 +34,29 @@ def reject_nested_copy(config: ReplicaConfig) -> None:
 
 
 def verify_log(log_directory: Path) -> Verification:
-    log, state = open_log_read_only(log_directory), ReplicatedState()
+    log, state = open_log_read_only(log_directory), ClusterState()
     chain_problems: list[str] = []
-    entry_count, version, digest = 0, state.version, state.digest
+    entry_count, chains = 0, _describe_chains(state)
     for index, _, entry in log:
         entry_count += 1
         if chain_problems:
             continue  # The remaining checksums are still verified.
         if index != state.applied_index + 1:
-            chain_problems.append(f"the digest chain is unverified after version {state.version}")
+            version = state.get_model().version
+            chain_problems.append(f"the digest chain is unverified after version {version}")
             continue
         try:
             state.apply_record(decode_record(entry), entry)
         except RecordError as error:
             chain_problems.append(str(error))
         if index <= log.commit_index:
-            version, digest = state.version, state.digest
+            chains = _describe_chains(state)
     problems = log.damage + chain_problems
     if log.metadata.has_lost_data:
         problems.append("this replica had lost its log, or part of it, and had not caught up")
-    return Verification(entry_count, log.commit_index, version, digest.hex(), problems)
+    version, digest = chains.pop(DEFAULT_MODEL)
+    return Verification(entry_count, log.commit_index, version, digest, problems, chains)
+
+
+def _describe_chains(state: ClusterState) -> dict[str, tuple[int, str]]:
+    return {name: (model.version, model.digest.hex()) for name, model in state.models.items()}

@@ -22,11 +22,13 @@ from fedauc.protocol.member_messages import (
     ReplicaMessage,
     decode_member_message,
     encode_message,
+    parse_model_path,
 )
 from fedauc.replication.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.member_link import MemberLink, ProtocolError
-from fedauc.rounds.worker_messages import CoordinatorMessage, Failure, LoadJob, SetRoster
+from fedauc.rounds.model_ingest import ModelIngest
+from fedauc.rounds.worker_messages import CoordinatorMessage, SetRoster
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
@@ -64,7 +66,6 @@ class Worker:
         )
         self._loop = asyncio.get_running_loop()
         self._connections: set[Connection] = set()
-        self._job_id = 0
         self._member_indexes: dict[str, int] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
 
@@ -119,7 +120,9 @@ class Worker:
         def send_message(message: ReplicaMessage) -> None:
             connection.send(encode_message(message))
 
-        link = MemberLink(identity, send_message, connection.close)
+        link = MemberLink(
+            identity, send_message, connection.close, parse_model_path(connection.path)
+        )
         try:
             self._ingest.add_link(link)
         except ProtocolError as error:
@@ -139,12 +142,10 @@ class Worker:
     def _handle_frames(self, frames: list[memoryview]) -> None:
         for frame in frames:
             message = _decode_coordinator_message(frame)
-            if isinstance(message, LoadJob):
-                self._job_id = message.job_id
             try:
                 self._ingest.handle_coordinator_message(message)
             except Exception as error:
-                self._report_failure(error)
+                _report_failure(self._ingest.get_model(message.model_name), error)
             if isinstance(message, SetRoster):
                 self._set_roster(message)
         self._schedule_flush()
@@ -162,15 +163,17 @@ class Worker:
         if self._flush_timer:
             self._flush_timer.cancel()
             self._flush_timer = None
-        try:
-            self._ingest.flush_updates()
-        except Exception as error:
-            self._report_failure(error)
+        for model in self._ingest.models.values():
+            try:
+                model.flush_updates()
+            except Exception as error:
+                _report_failure(model, error)
 
-    def _report_failure(self, error: Exception) -> None:
-        """Fail the job, because a restarted worker would meet the same error."""
-        logger.exception("job %d failed", self._job_id)
-        self._channel.send(encode_message(Failure(self._job_id, describe_error(error))))
+
+def _report_failure(model: ModelIngest, error: Exception) -> None:
+    """Fail the job, because a restarted worker would meet the same error."""
+    logger.exception("job %d failed", model.job_id)
+    model.fail_job(describe_error(error))
 
 
 def run_worker(

@@ -10,7 +10,14 @@ from fedauc.files import is_temporary_file
 from fedauc.pki.authority import (
     PublicKey,
 )
-from fedauc.pki.identity import Role
+from fedauc.pki.identity import (
+    DEFAULT_MODEL,
+    MAX_MODELS_PER_MEMBER,
+    Enrollment,
+    Role,
+    RowCeilings,
+    validate_model_name,
+)
 
 FIRST_OPERATOR_NAME = "admin"
 
@@ -28,6 +35,31 @@ class Applicant(msgspec.Struct, frozen=True):
     address: tuple[str, int] | None = None  # The host and port at which members dial a worker host.
     replica_address: ReplicaAddress | None = None  # None keeps a replica's most recent one.
     is_new_key: bool = False  # Declares that `public_key` is newer than the name's revocations.
+    model_name: str | None = None  # For a member to join. See `select_models`.
+    former_model_name: str | None = None  # For a member to leave.
+
+
+def select_models(applicant: Applicant, enrolled: Enrollment | None) -> dict[str, RowCeilings]:
+    """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models."""
+    models, name = dict(enrolled.list_models()) if enrolled else {}, applicant.model_name
+    if (former_name := applicant.former_model_name) is not None:
+        if former_name not in models:
+            raise ProvisioningError(
+                f"{applicant.name!r} is not enrolled for the model {former_name!r}"
+            )
+        del models[former_name]
+    elif name is None and (enrolled is None or DEFAULT_MODEL in models):
+        name = DEFAULT_MODEL
+    if name is not None:
+        validate_model_name(name)
+        models[name] = applicant.row_ceilings or models.get(name)
+    elif applicant.row_ceilings:
+        raise ProvisioningError(
+            f"{applicant.name!r}: name the model of the row ceilings with --model"
+        )
+    if len(models) > MAX_MODELS_PER_MEMBER:
+        raise ProvisioningError(f"a member can join at most {MAX_MODELS_PER_MEMBER} models")
+    return models
 
 
 def get_output_directory(directory: Path, applicant: Applicant) -> Path:

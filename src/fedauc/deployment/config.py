@@ -20,7 +20,7 @@ from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
 from fedauc.files import write_private_file
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.identity import Enrollment, Role
+from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN, Enrollment, Role
 from fedauc.replication.generation import Generation, Voter, create_initial_generation
 
 REPLICA_COUNTS = (1, 3, 5)  # Of a new cluster.
@@ -30,6 +30,7 @@ MIN_PASSWORD_LENGTH = 16
 MAX_DEFAULT_WORKER_COUNT = 12
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
+ModelName = Annotated[str, Meta(pattern=MODEL_NAME_PATTERN)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}\Z")]
 
 
@@ -141,9 +142,15 @@ class JobMinimums(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_sum_rows: Annotated[int, Meta(ge=1)] = 32
 
 
+class ModelSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    data: str
+    csv: CsvSettings = UNDECLARED
+
+
 class MemberConfig(ClientConfig, kw_only=True):
     role = "member"
 
+    model_name: ModelName = DEFAULT_MODEL  # The model of `data` and `csv`.
     data: str | None = None  # A file, a directory or a glob.
     csv: CsvSettings = UNDECLARED
     min_class_rows: Annotated[int, Meta(ge=1)] = 1
@@ -154,6 +161,37 @@ class MemberConfig(ClientConfig, kw_only=True):
     # Where samples of the partitions are kept between jobs. With "off", each job reads every file.
     cache: Literal["disk", "memory", "off"] = "disk"
     job_minimums: JobMinimums | None = None  # None selects the defaults.
+    models: dict[ModelName, ModelSource] = {}  # The other models that this member joins.
+
+    @property
+    def state_directory(self) -> Path:
+        """The directory of the model's consent, data history, cache, records and promoted file."""
+        if self.model_name == DEFAULT_MODEL:
+            return self.directory
+        return self.directory / "models" / self.model_name
+
+    @property
+    def log_name(self) -> str:
+        name = self.credentials.identity.name
+        return name if self.model_name == DEFAULT_MODEL else f"{name} ({self.model_name})"
+
+    def list_model_names(self) -> list[str]:
+        """`model_name` is left out if only the other models have data."""
+        has_own_model = self.data is not None or not self.models
+        return list(dict.fromkeys([self.model_name] * has_own_model + list(self.models)))
+
+    def select_model(self, name: str) -> "MemberConfig":
+        """Return the configuration whose `model_name` is `name`, with the same credentials."""
+        if name == self.model_name and (self.data is not None or name not in self.models):
+            return self
+        if (source := self.models.get(name)) is None:
+            raise ConfigError(
+                f"{self.directory / 'member.toml'} has no model {name!r}; its models are "
+                f"{', '.join(self.list_model_names())}; add a table [models.{name}] with `data`"
+            )
+        config = msgspec.structs.replace(self, model_name=name, data=source.data, csv=source.csv)
+        config.credentials = self.credentials
+        return config
 
 
 class OperatorConfig(ClientConfig, kw_only=True):
@@ -197,6 +235,7 @@ def save_config(config: Config) -> None:
         key: value
         for key, value in fields.items()
         if key != "directory" and value not in (None, {})
+        if (key, value) != ("model_name", DEFAULT_MODEL)
     }
     path = config.directory / f"{config.role}.toml"
     write_private_file(path, tomli_w.dumps(stored).encode(), is_durable=True)

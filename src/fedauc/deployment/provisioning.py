@@ -22,11 +22,13 @@ from fedauc.deployment.applicants import (
     ProvisioningError,
     check_empty,
     get_output_directory,
+    select_models,
 )
 from fedauc.deployment.authority_directory import AUTHORITY_KEY_FILE, load_authority
 from fedauc.deployment.config import (
     DASHBOARD_PASSWORD_FILE,
     REPLICA_COUNTS,
+    MemberConfig,
     OperatorConfig,
     ReplicaAddress,
     ReplicaConfig,
@@ -55,7 +57,7 @@ from fedauc.pki.certificates import (
     KEY_FILE,
 )
 from fedauc.pki.generation_pin import write_pin
-from fedauc.pki.identity import Enrollment, validate_name
+from fedauc.pki.identity import DEFAULT_MODEL, Enrollment, RowCeilings, validate_name
 from fedauc.pki.legacy_revocations import copy_serials
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedauc.replication.service import bootstrap_log
@@ -117,7 +119,10 @@ def enroll_applicants(
         selector = KeySelector(roster, operator.directory)
         for applicant in applicants:
             validate_name(applicant.name)
+            models = select_models(applicant, roster.members.get(applicant.name))
             config = create_config(get_output_directory(directory, applicant), applicant, operator)
+            if isinstance(config, MemberConfig) and DEFAULT_MODEL not in models:
+                config.model_name = next(iter(models), DEFAULT_MODEL)
             key = selector.select_key(applicant, config.directory)
             key_changes.update(key.file_changes)
             if key.is_rekeyed:
@@ -135,6 +140,7 @@ def enroll_applicants(
                 address.host if address else None,
                 replaced_tokens=key.replaced_tokens,
                 renewed=key.renewed,
+                lacks_default_model=applicant.role == "member" and DEFAULT_MODEL not in models,
             )
             files[AUTHORITY_FILE] = encode_certificate(authority.certificate)
             issued = IssuedCertificate(
@@ -143,7 +149,7 @@ def enroll_applicants(
             if address:
                 replica_changes.record_enrollment(roster, operator, issued.identity, address)
             outputs.append((config, files, encode_certificate(certificate)))
-            _record_certificate(roster, issued, applicant.row_ceilings)
+            _record_certificate(roster, issued, models)
         if any(item.role == "replica" for item in applicants):
             next_addresses = replica_changes.list_next_addresses(roster, operator)
             addresses = *operator.get_addresses().values(), *next_addresses.values()
@@ -192,18 +198,17 @@ def create_request(directory: Path) -> Path:
 
 
 def _record_certificate(
-    roster: Roster, issued: IssuedCertificate, row_ceilings: tuple[int, int] | None
+    roster: Roster, issued: IssuedCertificate, models: dict[str, RowCeilings]
 ) -> None:
     roster.certificates.append(issued)
     identity = issued.identity
     if identity.role == "member":
-        if row_ceilings is None and identity.name in roster.members:
-            row_ceilings = roster.members[identity.name].row_ceilings
         roster.members[identity.name] = Enrollment(
             identity.name,
             identity.serial,
-            row_ceilings,
+            models.get(DEFAULT_MODEL),
             identity.issue_time_ms,
             identity.first_serial,
             identity.replaced_tokens,
+            None if list(models) == [DEFAULT_MODEL] else models,
         )

@@ -17,6 +17,7 @@ from fedauc.protocol.member_messages import (
     Schema,
     decode_replica_message,
     encode_message,
+    format_model_path,
 )
 from fedauc.transport.endpoints import Connection, TransportError, connect
 
@@ -53,7 +54,7 @@ def _check_files(
     label: str | None,
     report: Callable[[str], None],
 ) -> None:
-    consent, spec, origin = load_consent(config.directory), schema.feature_spec, "--label"
+    consent, spec, origin = load_consent(config.state_directory), schema.feature_spec, "--label"
     if not label:
         if schema.label:
             label, origin = schema.label, f"job {schema.job_id}"
@@ -109,6 +110,7 @@ async def _fetch_schema(config: MemberConfig, replica_id: int) -> Schema | str:
                 replica_id,
                 accept_connection,
                 config.proxy,
+                path=format_model_path(config.model_name),
             )
             result = await results.get()
     except (TransportError, TimeoutError) as error:

@@ -16,6 +16,7 @@ from fedauc.protocol.member_messages import (
     WorkerHost,
     decode_replica_message,
     encode_message,
+    format_model_path,
 )
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
@@ -42,7 +43,7 @@ class ReplicaConnections:
             lambda connection: connection.send(encode_message(Unsubscribe())),
         )
         self._config, self._on_connection = config, on_connection
-        self._name = config.credentials.identity.name
+        self._name = config.log_name
         self._host_dialers: dict[int, asyncio.Task[None]] = {}
         self._logged_errors: dict[str, str] = {}
 
@@ -107,6 +108,7 @@ class ReplicaConnections:
             config.proxy,
             partial(self._log_error, server),
             host_serial=host.serial if host else None,
+            path=format_model_path(config.model_name),
         )
 
     def _log_error(self, server: str, reason: str) -> None:

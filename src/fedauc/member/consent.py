@@ -132,13 +132,14 @@ def save_consent(directory: Path, consent: Consent) -> None:
         temporary_path.write_text(tomli_w.dumps(fields), encoding="utf-8")
 
 
-def modify_consent(directory: Path, modify: Callable[[Consent], Consent]) -> Consent:
+def modify_consent(config: MemberConfig, modify: Callable[[Consent], Consent]) -> Consent:
     """Read, modify and write the file under an exclusive lock, and return the result.
 
     The lock is on member.toml: each write replaces the inode of consent.toml, and a running member
     holds the directory's lock.
     """
-    with (directory / f"{MemberConfig.role}.toml").open("rb") as lock_file:
+    directory = config.state_directory
+    with (config.directory / f"{MemberConfig.role}.toml").open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         previous = load_consent(directory)
         consent = modify(previous)
@@ -153,9 +154,11 @@ def extend_consent(
     label: str | None = None,
     columns: Sequence[str] = (),
     findings: Sequence[str] = (),
+    model_name: str | None = None,
 ) -> Consent:
-    """Add to the member's labels, columns and waived findings."""
-    directory = load_member_config(Path(directory)).directory
+    """Add to the labels, columns and waived findings of a model, by default the first."""
+    config = load_member_config(Path(directory))
+    config = config.select_model(model_name or config.list_model_names()[0])
     columns, findings = list_names(columns), list_names(findings)
     for finding in findings:
         if finding.partition(":")[0] not in WAIVABLE_KINDS:
@@ -167,7 +170,7 @@ def extend_consent(
         if columns and previous.columns is None:
             raise ConsentError(
                 "no columns are pinned yet, so the next job may use any; to pin them now, "
-                f"list all of them as `columns` in {directory / CONSENT_FILE}"
+                f"list all of them as `columns` in {config.state_directory / CONSENT_FILE}"
             )
         added_labels = _exclude_names(filter(None, [label]), filter(None, [previous.label]))
         return Consent(
@@ -178,7 +181,7 @@ def extend_consent(
             allowed_findings=_merge_names(previous.allowed_findings, findings),
         )
 
-    return modify_consent(directory, add_entries)
+    return modify_consent(config, add_entries)
 
 
 def _merge_names(names: list[str], added: Iterable[str]) -> list[str]:

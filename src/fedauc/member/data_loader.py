@@ -107,11 +107,11 @@ class DataLoader:
             raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
         self.source = str(config.directory / config.data)
         self._config = config
-        self._history = load_history(config.directory)
+        self._history = load_history(config.state_directory)
         self._unsaved_consent = Consent()  # Holds the pins until they are in the file.
         self._has_unsaved_state = False
         self._state_lock = threading.Lock()
-        path = None if is_read_only else config.directory / CACHE_DIRECTORY
+        path = None if is_read_only else config.state_directory / CACHE_DIRECTORY
         self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
         self._cache = PartitionCache(self._cache_directory)
         self._last_job = self._stored_job = self._cache_directory.read_job()
@@ -224,14 +224,14 @@ class DataLoader:
 
     def save_state(self) -> DataFinding | None:
         """Store what `register_rows` changed, unless it is stored. Return a finding on failure."""
-        directory = self._config.directory
+        directory = self._config.state_directory
         with self._state_lock:
             try:
                 if not self._has_unsaved_state:
                     return None
                 self._has_unsaved_state = False
                 pins = self._unsaved_consent
-                modify_consent(directory, lambda stored: stored.fill_pins(pins))
+                modify_consent(self._config, lambda stored: stored.fill_pins(pins))
                 self._unsaved_consent = Consent()
                 save_history(directory, self._history)
             except (OSError, ConsentError) as error:
@@ -320,7 +320,7 @@ class DataLoader:
 
     def _load_consent(self) -> Consent:
         unsaved = self._unsaved_consent  # `save_state` clears it only after writing the file.
-        return load_consent(self._config.directory).fill_pins(unsaved)
+        return load_consent(self._config.state_directory).fill_pins(unsaved)
 
 
 def _list_sharing_findings(

@@ -103,7 +103,7 @@ class SentRecord:
 
     def _write_line(self, job_id: int, line: bytes) -> None:
         """Append all of `line`, or nothing."""
-        self._directory.mkdir(exist_ok=True)
+        self._directory.mkdir(parents=True, exist_ok=True)
         with (self._directory / f"job-{job_id:06d}.jsonl").open("ab", buffering=0) as file:
             original_size = file.tell()
             try:

@@ -81,6 +81,7 @@ class Authority:
         not_before: datetime | None = None,
         replaced_tokens: Iterable[int] = (),
         renewed: Identity | None = None,
+        lacks_default_model: bool = False,
     ) -> x509.Certificate:
         """`host` lets browsers and Prometheus verify a replica. The transport ignores it.
 
@@ -104,7 +105,7 @@ class Authority:
             .add_extension(key_identifier, critical=False)
         )
         names = [] if host is None else [_parse_host(host)]
-        if query := _encode_key_fields(replaced_tokens, renewed):
+        if query := _encode_key_fields(replaced_tokens, renewed, lacks_default_model):
             names.append(x509.UniformResourceIdentifier(KEY_URI_PREFIX + query))
         if names:
             builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
@@ -185,6 +186,7 @@ def read_identity(certificate: x509.Certificate) -> Identity:
         int(fields["renews"]) if "renews" in fields else None,
         tuple(map(int, fields.get("replaces", "").split())),
         compute_key_token(encode_public_key(cast(PublicKey, certificate.public_key()))),
+        "lacks_default" in fields,
     )
 
 
@@ -192,9 +194,12 @@ def compute_key_token(encoded_public_key: bytes) -> int:
     return int.from_bytes(hashlib.sha256(encoded_public_key).digest()[:8]) >> 1
 
 
-def _encode_key_fields(replaced_tokens: Iterable[int], renewed: Identity | None) -> str:
+def _encode_key_fields(
+    replaced_tokens: Iterable[int], renewed: Identity | None, lacks_default_model: bool
+) -> str:
     tokens = renewed.replaced_tokens if renewed else sorted(replaced_tokens)
     fields: dict[str, object] = {"replaces": " ".join(map(str, tokens))}
+    fields["lacks_default"] = int(lacks_default_model)
     if renewed:
         fields |= {
             "renews": renewed.first_serial or renewed.serial,

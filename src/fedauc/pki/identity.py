@@ -10,6 +10,11 @@ from fedauc.errors import FedaucError
 Role = Literal["member", "operator", "replica", "worker"]
 
 MAX_NAME_BYTES = 200
+DEFAULT_MODEL = "default"
+MODEL_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z"  # It names a directory and a URL path.
+MAX_MODELS_PER_MEMBER = 10
+
+RowCeilings = tuple[int, int] | None  # Fraud rows, legitimate rows.
 
 
 class InvalidNameError(FedaucError):
@@ -17,7 +22,7 @@ class InvalidNameError(FedaucError):
 
 
 class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The fields after `expires_at` belong to the key, so a renewal copies them."""
+    """`issue_time_ms` to `key_token` belong to the key, so a renewal copies them."""
 
     role: Role
     name: str  # A replica's name is its decimal id. See `parse_replica_id` for a worker host's.
@@ -27,17 +32,23 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     first_serial: int | None = None  # In a renewal: of the certificate that was renewed first.
     replaced_tokens: tuple[int, ...] = ()  # See `fedauc.pki.allowlist`.
     key_token: int = 0  # A digest of the public key.
+    lacks_default_model: bool = False  # It counts until the log enrolls the name.
 
 
 class Enrollment(msgspec.Struct, frozen=True, omit_defaults=True):
-    """One member on the roster. Except for `row_ceilings`, it describes the newest certificate."""
+    """One member on the roster. Except for the ceilings, it describes the newest certificate."""
 
     name: str
     serial: int
-    row_ceilings: tuple[int, int] | None  # Fraud rows, legitimate rows.
+    row_ceilings: RowCeilings
     issue_time_ms: int = 0
     first_serial: int | None = None
     replaced_tokens: tuple[int, ...] = ()
+    # The ceilings by model name. None stands for the default model alone, with `row_ceilings`.
+    models: dict[str, RowCeilings] | None = None
+
+    def list_models(self) -> dict[str, RowCeilings]:
+        return {DEFAULT_MODEL: self.row_ceilings} if self.models is None else self.models
 
     def create_identity(self) -> Identity:
         """Return the fields that `Allowlist.is_revoked` reads."""
@@ -52,6 +63,14 @@ def validate_name(name: str) -> None:
         )
     if name in (".", "..") or "/" in name:
         raise InvalidNameError(f"name {name!r} must not be '.' or '..', or contain '/'")
+
+
+def validate_model_name(name: str) -> None:
+    if not re.match(MODEL_NAME_PATTERN, name):
+        raise InvalidNameError(
+            f"model name {name[:MAX_NAME_BYTES]!r} must be 1 to 64 ASCII letters, digits, '.', '_' "
+            "or '-', and start with a letter or a digit"
+        )
 
 
 def parse_replica_id(worker_host_name: str) -> int:

@@ -15,11 +15,13 @@ from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.split import MEMBER_ROWS_FRACTION
 from fedauc.errors import FedaucError, report_file_errors
+from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN
 from fedauc.training.settings import TrainingSettings
 from fedauc.wire import find_unknown_fields
 
 Settings = TypeVar("Settings")
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+ModelName = Annotated[str, msgspec.Meta(pattern=MODEL_NAME_PATTERN)]
 Fraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
@@ -37,6 +39,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     """The keys of a job file. docs/jobs.md describes them."""
 
     name: Name = "retrain"
+    model_name: ModelName = DEFAULT_MODEL
     label: Name = "label"
     holdout: str | None = None
     reference: str | None = None  # A table of trusted rows, in place of a share of `holdout`.

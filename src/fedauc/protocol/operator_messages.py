@@ -13,7 +13,7 @@ from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.pki.allowlist import Allowlist, KeyChange
-from fedauc.pki.identity import Enrollment
+from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
@@ -24,7 +24,7 @@ MAX_CHUNK_COUNT = 4096
 MAX_PAGE_SIZE = 64
 MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
-JobState = Literal["running", "finished", "failed", "cancelled"]
+JobStateName = Literal["queued", "running", "finished", "failed", "cancelled"]
 Outcome = Literal["ok", "error", "unavailable", "stale"]
 
 
@@ -59,7 +59,7 @@ class ManualPromotion(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True):
-    """A job's versions are `start_version + 1` to `last_version`."""
+    """A job's versions are `start_version + 1` to `last_version`, of its model."""
 
     job_id: int
     request_id: str
@@ -67,35 +67,53 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     objective: str
     round_count: int  # Only a limit if `may_stop_early`.
     member_count: int
-    start_index: int  # The log index of the record that started the job.
+    model_name: str = DEFAULT_MODEL
+    submit_index: int = 0  # The log index of the record that queued or started the job.
+    start_index: int  # That of the record that started it. Until then, `submit_index`.
     start_version: int
     last_version: int
     submitted_at: float
     ignored_columns: dict[str, str] = {}  # Why each of these columns is not a feature.
     may_stop_early: bool = False
     format_version: int = 1  # Of the record that started the job.
-    state: JobState = "running"
+    has_started: bool = True  # False while it is queued, and if it ended there.
+    state: JobStateName = "running"
     reason: str = ""  # Why the job failed or was cancelled.
     attempt_id: str = ""  # This and the next two are from `SubmitJob`.
     request_digest: str = ""
     table_digests: dict[str, str] = {}
     parent_version: int | None = None  # Of a warm start.
     last_index: int = 0  # The log index of the job's newest record.
-    advanced_at: float = 0.0  # When `last_version` was created, or else `submitted_at`.
+    advanced_at: float = 0.0  # When `last_version` was created, or else the job started.
     round_deadline_seconds: float = 0.0  # The job fails this long after `advanced_at`.
-    holdout_auc: float | None = None  # Of `last_version`.
+    holdout_auc: float | None = None  # Of `last_version`, as is the next.
+    holdout_recall: float | None = None  # At 0.1% false positives.
     is_new_data_expected: bool = False  # Most members reported `has_new_data`.
     promotion: Promotion | None = None  # Set when the job finishes.
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
-    revoked_members: list[str] = []  # Those that were revoked during the job.
+    revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state not in ("queued", "running")
 
 
 class JobStatus(msgspec.Struct, frozen=True):
     job: Job
-    waiting_reason: str = ""  # Why the open round has not closed, once it is overdue.
+    waiting_reason: str = ""  # Why it is queued, or its overdue round has not closed.
     missing_members: list[str] = []  # From that round, or from every round of a job that has ended.
     declined_members: dict[str, str] = {}  # The reason that each member gave.
+
+
+class ModelSummary(msgspec.Struct, frozen=True):
+    name: str
+    member_count: int  # Without those that have left or are revoked.
+    version: int  # The newest one, or 0.
+    promoted_version: int | None
+    newest_job_id: int | None  # Of the jobs that have started.
+    running_job_id: int | None
+    queued_job_ids: list[int]  # In the order in which they will start.
 
 
 class MemberFinding(msgspec.Struct, frozen=True):
@@ -139,7 +157,7 @@ class WorkerHostStatus(msgspec.Struct, frozen=True):
 class ReplicaStatus(msgspec.Struct, frozen=True):
     replica_id: int
     log: LogStatus
-    version: int  # The newest version that this replica has applied.
+    version: int  # The default model's newest version that this replica has applied.
     is_serving: bool  # Whether it answers requests as the leader.
     connected_member_count: int
     worker_pids: list[int]
@@ -176,7 +194,7 @@ class Request(msgspec.Struct, tag=True, frozen=True):
 
 
 class ConditionalRequest(Request, frozen=True, kw_only=True):
-    """Is answered with "stale" if `ReplicatedState.change_index` is above `read_index`.
+    """Is answered with "stale" if `ClusterState.change_index` is above `read_index`.
 
     Every other copy of the request is judged against the same roster, jobs and promotion. So a
     delayed copy neither succeeds after a refusal nor undoes a later change.
@@ -213,6 +231,7 @@ class GetKeys(Request, frozen=True):
 
 class PutChunk(Request, frozen=True):
     data: bytes
+    model_name: str = DEFAULT_MODEL
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -229,7 +248,7 @@ class Baseline(msgspec.Struct, frozen=True):
 class AnnounceJob(Request, frozen=True):
     """Lets members read their files while the tables are uploaded. It changes no stored state.
 
-    Returns the digests of the stored chunks, or None if a job is running, so that none is uploaded.
+    Returns the digests of the chunks that are stored for the job's model.
     """
 
     attempt_id: Name
@@ -273,7 +292,9 @@ class CancelJob(ConditionalRequest, frozen=True):
 
 
 class ListJobs(Request, frozen=True):
-    """Returns `list[Job]`."""
+    """Returns `list[Job]`, by job ID."""
+
+    model_name: str | None = None  # None selects all models.
 
 
 class GetProgress(Request, frozen=True):
@@ -291,6 +312,7 @@ class GetModel(Request, frozen=True):
     """Returns `StoredModel`."""
 
     version: int | None  # None selects the newest version.
+    model_name: str = DEFAULT_MODEL
 
 
 class GetJobReport(Request, frozen=True):
@@ -302,10 +324,17 @@ class GetJobReport(Request, frozen=True):
 class GetPromotedVersion(Request, frozen=True):
     """Returns `int`: 0 if no version is promoted."""
 
+    model_name: str = DEFAULT_MODEL
+
+
+class ListModels(Request, frozen=True):
+    """Returns `list[ModelSummary]`."""
+
 
 class PromoteVersion(ConditionalRequest, frozen=True):
     version: int
     attempt_id: Name  # Keeps a retry from undoing a later promotion.
+    model_name: str = DEFAULT_MODEL
 
 
 class GetRecords(Request, frozen=True):
@@ -326,6 +355,7 @@ OperatorRequest = (
     | SubmitJob
     | CancelJob
     | ListJobs
+    | ListModels
     | GetProgress
     | GetModel
     | GetJobReport

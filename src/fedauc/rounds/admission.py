@@ -7,12 +7,12 @@ A replica that has not yet applied its log uses the list that it stored before i
 from fedauc.pki.allowlist import Allowlist, create_key_change
 from fedauc.pki.identity import Identity
 from fedauc.rounds.records import AllowlistRecord, CertificatesRevoked, KeyChanged
-from fedauc.rounds.state import ReplicatedState, apply_allowlist_record
+from fedauc.rounds.state import ClusterState, apply_allowlist_record
 
 
 class Admission:
     def __init__(
-        self, state: ReplicatedState, stored_allowlist: Allowlist, legacy_serials: frozenset[int]
+        self, state: ClusterState, stored_allowlist: Allowlist, legacy_serials: frozenset[int]
     ) -> None:
         self.has_applied_log = False  # Whether `state` has reached a commit index since the start.
         self._state, self._stored_allowlist = state, stored_allowlist

@@ -1,9 +1,9 @@
-"""Reads committed records back from the log. Any method may raise `EntryUnavailableError`."""
+"""Reads one model's records back from the log. Any method may raise `EntryUnavailableError`."""
 
 import bisect
 import math
 from collections.abc import Callable, Generator, Iterable
-from copy import copy
+from copy import copy, deepcopy
 from itertools import takewhile
 from typing import TypeVar
 
@@ -12,16 +12,18 @@ import msgspec
 from fedauc.data.released_split import get_split
 from fedauc.data.spec import FeatureSpec
 from fedauc.data.split import resolve_reference_fraction
-from fedauc.errors import FedaucError
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
 from fedauc.protocol.stored_model import StoredModel
 from fedauc.replication.interface import ReplicatedLog
+from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import (
     FIRST_NATIVE_FORMAT_VERSION,
     RECORD_FORMAT_VERSION,
     ChunkStored,
     DecodedRecord,
     JobDescription,
+    JobQueued,
     JobStarted,
     RecordError,
     RoundRepeated,
@@ -30,7 +32,7 @@ from fedauc.rounds.records import (
     compute_digest,
     decode_record,
 )
-from fedauc.rounds.state import ReplicatedState
+from fedauc.rounds.state import NotFoundError
 from fedauc.training.interface import Snapshot, TrainingError
 
 MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
@@ -38,25 +40,15 @@ MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
 RecordType = TypeVar("RecordType", bound=DecodedRecord)
 
 
-class NotFoundError(FedaucError):
-    """The job or version does not exist."""
-
-
 class Archive:
-    def __init__(self, log: ReplicatedLog, state: ReplicatedState) -> None:
+    def __init__(self, log: ReplicatedLog, state: ModelState) -> None:
         self._log = log
         self._state = state
         self._cached_snapshot: tuple[int, Snapshot] | None = None
         self._last_found = (0, 0)  # (version, index), so that reading in order costs one read each.
 
-    def get_job(self, job_id: int | None) -> Job:
-        """Return the job, or the newest one if `job_id` is None."""
-        jobs = self._state.jobs
-        if not jobs:
-            raise NotFoundError("no job has been submitted")
-        if job_id is not None and not 1 <= job_id <= len(jobs):
-            raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {len(jobs)}")
-        return jobs[-1 if job_id is None else job_id - 1]
+    def get_job(self, job_id: int) -> Job:
+        return self._state.get_job(job_id)
 
     def find_job(self, version: int) -> Job:
         """Return the job of a committed `version`."""
@@ -77,6 +69,9 @@ class Archive:
                 f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"
             )
         return self._read_typed_record(job.start_index, JobStarted)
+
+    def read_queued_job(self, job: Job) -> JobQueued:
+        return self._read_typed_record(job.submit_index, JobQueued)
 
     def read_chunk(self, index: int) -> bytes:
         return self._read_typed_record(index, ChunkStored).data
@@ -119,7 +114,8 @@ class Archive:
         if not 1 <= version <= self._state.version:
             newest = self._state.version
             available = f"the versions are 1 to {newest}" if newest else "none is committed"
-            raise NotFoundError(f"version {version} does not exist; {available}")
+            model = "" if self._state.name == DEFAULT_MODEL else f" of model {self._state.name!r}"
+            raise NotFoundError(f"version {version}{model} does not exist; {available}")
         job = self.find_job(version)
         known_version, index = job.start_version, job.start_index
         if known_version < self._last_found[0] <= version:
@@ -129,7 +125,7 @@ class Archive:
         while True:
             entry = self._log.read_entry(index)
             record = decode_record(entry)
-            if not isinstance(record, VersionRecord):
+            if not isinstance(record, VersionRecord) or record.job_id != job.job_id:
                 index += 1
             elif record.version < version:
                 index += version - record.version
@@ -195,9 +191,8 @@ class ArchiveCopy(Archive):
     """The state and some records of `source`, for a thread other than the event loop's."""
 
     def __init__(self, source: Archive, indexes: Iterable[int], versions: Iterable[int]) -> None:
-        self.state = self._state = ReplicatedState(
-            *map(copy, msgspec.structs.astuple(source._state))
-        )
+        self.state = self._state = ModelState(*map(copy, msgspec.structs.astuple(source._state)))
+        self.state.job_state = deepcopy(self.state.job_state)
         self._entries = {index: source._log.read_entry(index) for index in indexes}
         self._versions = {version: source.read_version(version) for version in sorted(versions)}
 

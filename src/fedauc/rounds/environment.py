@@ -3,8 +3,11 @@
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import Any, Self
+
+import msgspec
 
 from fedauc.pki.allowlist import Allowlist
 from fedauc.rounds.role_messages import RoleMessage
@@ -12,6 +15,9 @@ from fedauc.rounds.worker_messages import CoordinatorMessage
 from fedauc.training.interface import Engine
 
 BATCH_CHUNK_COUNT = 16  # A longer step could make a worker seem to hang.
+
+# Tasks run one at a time, in order. `Coordinator.advance_state` is due when one has finished.
+TaskQueue = Callable[[Callable[[], Any]], Future[Any]]
 
 
 @dataclass(frozen=True)
@@ -23,8 +29,7 @@ class Environment:
     send: Callable[[Sequence[int], CoordinatorMessage], None]  # To the workers with these indexes.
     send_to_peer: Callable[[int, RoleMessage], None]  # A single replica sends to itself.
     peer_timeout_seconds: float
-    # Tasks run one at a time, in order. `Coordinator.advance_state` is due when one has finished.
-    start_task: Callable[[Callable[[], Any]], Future[Any]]
+    create_task_queue: Callable[[], TaskQueue]
     draw_secret: Callable[[int], bytes]  # Returns that many unpredictable bytes.
     sign_key: Callable[[bytes], bytes]  # See `Credentials.sign_key`.
     get_monotonic_time: Callable[[], float]
@@ -37,6 +42,22 @@ class Environment:
     legacy_serials: frozenset[int] = frozenset()  # See `Credentials.legacy_serials`.
     # The worker count of each worker host, by its worker index. `WorkerDirectory` maintains it.
     host_sizes: dict[int, int] = field(default_factory=dict)
+
+    @cached_property
+    def start_task(self) -> TaskQueue:
+        """Each model has its own queue, so that its tasks wait for no other model's."""
+        return self.create_task_queue()
+
+    def select_model(self, name: str) -> Self:
+        """Return the environment whose messages name that model."""
+
+        def send(worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
+            self.send(worker_indexes, msgspec.structs.replace(message, model_name=name))
+
+        def send_to_peer(peer_id: int, message: RoleMessage) -> None:
+            self.send_to_peer(peer_id, msgspec.structs.replace(message, model_name=name))
+
+        return replace(self, send=send, send_to_peer=send_to_peer)
 
     def list_worker_indexes(self) -> list[int]:
         return [*range(self.worker_count), *self.host_sizes]

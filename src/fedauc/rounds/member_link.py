@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedauc.errors import FedaucError
-from fedauc.pki.identity import Identity
+from fedauc.pki.identity import DEFAULT_MODEL, Identity
 from fedauc.protocol.member_messages import Position, ReplicaMessage, WorkerHost
 from fedauc.rounds.shard import HeldUpdate
 
@@ -21,8 +21,10 @@ class MemberLink:
     identity: Identity
     send: Callable[[ReplicaMessage], None]
     close: Callable[[str], None]
+    model_name: str = DEFAULT_MODEL  # As the member requested it. That model may not exist.
+    has_joined: bool = False  # Whether it may learn anything about that model.
     worker_host: WorkerHost | None = None
-    member_index: int = -1  # In the roster, or -1 until the worker's roster has the member.
+    member_index: int = -1  # In the model's roster, or -1 until that has the member.
     is_enrollment_revoked: bool = False  # See `SetRoster.revoked_names`.
     is_model_requested: bool = False
     newest: Position | None = None  # As the member claims.

@@ -9,9 +9,9 @@ from fedauc.masking.plan import Integers
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import Job, JobStatus
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum, join_names
 from fedauc.rounds.records import JobStarted, RoundRepeated
-from fedauc.rounds.state import ReplicatedState
 from fedauc.rounds.timing import RoundTimer
 from fedauc.rounds.worker_messages import SendDeferredModels
 from fedauc.screening.interface import Finding
@@ -23,7 +23,7 @@ OVERDUE_SECONDS = 1.0  # The status explains a round that has counted no update 
 class ParticipationTracker:
     """Arrays are indexed by member index."""
 
-    def __init__(self, environment: Environment, state: ReplicatedState, job: JobStarted) -> None:
+    def __init__(self, environment: Environment, state: ModelState, job: JobStarted) -> None:
         self._environment, self._state, self._job = environment, state, job
         self._get_time = environment.get_monotonic_time
         self.quorum = Quorum(job.spec, job.plan.row_ceilings, job.members, state.usual_row_counts)

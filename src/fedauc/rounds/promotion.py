@@ -41,6 +41,7 @@ from fedauc.rounds.member_evidence import (
     get_finding_key,
     list_majority_findings,
 )
+from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.quorum import DEPLETED_SHARE
 from fedauc.rounds.records import (
     FIRST_NATIVE_FORMAT_VERSION,
@@ -50,7 +51,6 @@ from fedauc.rounds.records import (
     VersionCommitted,
 )
 from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
-from fedauc.rounds.state import ReplicatedState
 from fedauc.training.evaluator import collect_report_scores
 from fedauc.training.optional_columns import list_needed_columns
 
@@ -190,7 +190,7 @@ def _list_hidden_columns(spec: FeatureSpec) -> set[str]:
 
 
 def prepare_review(
-    record: VersionCommitted, state: ReplicatedState, archive: Archive, proposals: list[Record]
+    record: VersionCommitted, state: ModelState, archive: Archive, proposals: list[Record]
 ) -> Callable[[], VersionCommitted]:
     """Read what `review_promotion` needs, and return its call, which may run in another thread."""
 
@@ -205,7 +205,7 @@ def prepare_review(
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
-    indexes = [job.start_index, *state.report_indexes]
+    indexes = [job.start_index, *state.job_state.report_indexes]
     if (
         state.promoted_version
         and record.promotion
@@ -217,7 +217,7 @@ def prepare_review(
 
 
 def review_promotion(
-    record: VersionCommitted, state: ReplicatedState, archive: Archive, proposals: Iterable[Record]
+    record: VersionCommitted, state: ModelState, archive: Archive, proposals: Iterable[Record]
 ) -> VersionCommitted:
     """Add the objections to the comparison in `record`. `proposals` are not yet in `state`."""
     if (promotion := record.promotion) is None:
@@ -225,7 +225,7 @@ def review_promotion(
     job = archive.read_job(state.jobs[-1])
     reports = {
         name: report
-        for item in [*map(archive.read_record, state.report_indexes), *proposals]
+        for item in [*map(archive.read_record, state.job_state.report_indexes), *proposals]
         if isinstance(item, MembersReported) and item.job_id == job.job_id
         for name, report in item.reports.items()
     }
@@ -277,7 +277,7 @@ def review_promotion(
 
 
 def _find_majority_faults(
-    reports: Collection[DataReport], state: ReplicatedState
+    reports: Collection[DataReport], state: ModelState
 ) -> dict[FindingKey, DataFinding]:
     return {
         (f"member_{item.kind}", item.column, item.direction): item
@@ -287,9 +287,7 @@ def _find_majority_faults(
     }
 
 
-def _list_accepted_columns(
-    promotion: Promotion, state: ReplicatedState, archive: Archive
-) -> set[str]:
+def _list_accepted_columns(promotion: Promotion, state: ModelState, archive: Archive) -> set[str]:
     """Return the optional columns that the promoted model or a predecessor was measured to need."""
     if not state.promoted_version or promotion.unneeded_columns is msgspec.UNSET:
         return set()
@@ -446,7 +444,7 @@ def _find_absent_holders(
     record: VersionCommitted,
     job: JobStarted,
     reports: Mapping[str, DataReport],
-    state: ReplicatedState,
+    state: ModelState,
     archive: Archive,
 ) -> dict[str, tuple[float, float]]:
     """Return the earlier and current share of each large holder that has lost too much of it."""
@@ -471,7 +469,7 @@ def _find_absent_holders(
         """Much smaller members' absences do not use up the wait for a holder of `share`."""
         table_digests = {
             other.table_digests.get("holdout")
-            for other in state.jobs[promoted_job.job_id :]
+            for other in state.jobs
             if other.promotion
             and other.start_index > state.promotion_index
             and not other.is_trial

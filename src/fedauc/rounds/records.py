@@ -17,7 +17,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import KeyChange
-from fedauc.pki.identity import Enrollment
+from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
@@ -74,6 +74,7 @@ class ChunkStored(BaseRecord, frozen=True):
     """A part of a held-out table."""
 
     data: bytes
+    model_name: str = DEFAULT_MODEL
 
 
 class JobDescription(BaseRecord, frozen=True, kw_only=True):
@@ -81,7 +82,7 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
 
     job_id: int
     request_id: str
-    submitted_at: float
+    submitted_at: float  # In the `JobStarted` of a queued job: the time of that start.
     settings: dict[str, Any] = msgspec.field(name="spec")  # The job file with its defaults.
     round_count: int
     feature_spec: FeatureSpec
@@ -94,9 +95,23 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     table_digests: dict[str, str] = {}
     table_findings: list[DataFinding] = []
 
+    @property
+    def model_name(self) -> str:
+        return str(self.settings.get("model_name", DEFAULT_MODEL))
+
+
+class JobQueued(JobDescription, frozen=True, kw_only=True):
+    """A submission to a busy model. Has no effect unless `job_id` is the next one."""
+
+    chunk_indexes: dict[bytes, int]
+    chunk_digests: list[bytes]  # This and the next three are from `SubmitJob`.
+    report_chunk_count: int
+    probe_rows: bytes
+    baseline: Baseline | None
+
 
 class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
-    """Has no effect if a job is running or `job_id` is not the next one."""
+    """Takes effect only for the model's next queued job, or for a new ID if the model is idle."""
 
     plan: TrainingPlan
     chunk_indexes: dict[bytes, int]  # The log index of each held-out or baseline chunk.
@@ -120,6 +135,7 @@ class MembersReported(BaseRecord, frozen=True):
 
 class VersionPromoted(BaseRecord, frozen=True):
     promotion: ManualPromotion
+    model_name: str = DEFAULT_MODEL
 
 
 class UpdatesAccepted(BaseRecord, frozen=True):
@@ -179,6 +195,7 @@ Record = (
     | CertificatesRevoked
     | KeyChanged
     | ChunkStored
+    | JobQueued
     | JobStarted
     | UpdatesAccepted
     | VersionCommitted

@@ -43,7 +43,7 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 @dataclass
 class _LeaderRound:
-    round_id: int
+    round_id: int = 0
     # By member index and route: the worker whose update the leader saw first, and therefore uses.
     holder_indexes: dict[tuple[int, int], int] = field(default_factory=dict)
     arrivals: list[Arrivals] = field(default_factory=list)
@@ -53,7 +53,7 @@ class _LeaderRound:
 
 @dataclass
 class _HelperRound:
-    round_key: tuple[EpochId, int] | None  # The epoch and the base version.
+    round_key: tuple[EpochId, int]  # The epoch and the base version.
     sums: SumCollector
     products: list[NoisyProducts] = field(default_factory=list)
 
@@ -66,10 +66,12 @@ class Relay:
     ) -> None:
         self._worker_count, self._send = worker_count, send
         self._outbox: list[WorkerMessage] = []
-        self._leader_round = _LeaderRound(0)
-        self._helper_round = _HelperRound(None, SumCollector(worker_count))
-        self._key_holder_indexes: dict[int, int] = {}  # By member index.
-        self._subscriptions: defaultdict[str, set[int]] = defaultdict(set)  # Workers, by member.
+        # By model name:
+        self._leader_rounds: defaultdict[str, _LeaderRound] = defaultdict(_LeaderRound)
+        self._helper_rounds: dict[str, _HelperRound] = {}
+        self._key_holder_indexes: dict[tuple[str, int], int] = {}  # By model and member index.
+        # The workers, by model and member name.
+        self._subscriptions: defaultdict[tuple[str, str], set[int]] = defaultdict(set)
         self._read_ids = itertools.count(1)
         self._unrequested_reads: dict[int, int] = {}  # Each worker's newest read ID.
         self._requested_reads: dict[int, dict[int, int]] = {}  # The same, by the host's read ID.
@@ -81,7 +83,7 @@ class Relay:
             case SumScores():
                 self._request_partial_sums(message)
             case SumGradients():
-                self._send(self._leader_round.summing_indexes, message)
+                self._send(self._leader_rounds[message.model_name].summing_indexes, message)
             case AddKeys():
                 self._distribute_keys(message)
             case _:
@@ -91,11 +93,12 @@ class Relay:
     def handle_worker_message(self, worker_index: int, message: WorkerMessage) -> None:
         match message:
             case Arrivals() | PartialSum():
-                if message.round_id == self._leader_round.round_id:
+                if message.round_id == self._leader_rounds[message.model_name].round_id:
                     self._add_leader_result(worker_index, message)
             case NoisyProducts() | MaskSum():
-                if (message.epoch_id, message.version) == self._helper_round.round_key:
-                    self._add_helper_result(message)
+                current = self._helper_rounds.get(message.model_name)
+                if current and (message.epoch_id, message.version) == current.round_key:
+                    self._add_helper_result(current, message)
             case RequestRead():
                 self._unrequested_reads[worker_index] = message.read_id
             case Presence():
@@ -109,20 +112,26 @@ class Relay:
             read_id = next(self._read_ids)
             self._requested_reads[read_id], self._unrequested_reads = self._unrequested_reads, {}
             messages.append(RequestRead(read_id))
-        if arrivals := self._leader_round.arrivals:
-            messages.append(_concatenate_fields(arrivals))
-        if products := self._helper_round.products:
-            messages.append(_concatenate_fields(products))
-        self._leader_round.arrivals, self._helper_round.products = [], []
+        for leader_round in self._leader_rounds.values():
+            if arrivals := leader_round.arrivals:
+                messages.append(_concatenate_fields(arrivals))
+                arrivals.clear()
+        for helper_round in self._helper_rounds.values():
+            if products := helper_round.products:
+                messages.append(_concatenate_fields(products))
+                products.clear()
         return messages
 
     def _observe_broadcast(self, message: CoordinatorMessage) -> None:
         match message:
             case OpenRound():
-                self._leader_round = _LeaderRound(message.round_id)
+                self._leader_rounds[message.model_name] = _LeaderRound(message.round_id)
             case StartRound():
-                round_key = message.epoch_id, message.version
-                self._helper_round = _HelperRound(round_key, SumCollector(self._worker_count))
+                round_key, sums = (
+                    (message.epoch_id, message.version),
+                    SumCollector(self._worker_count),
+                )
+                self._helper_rounds[message.model_name] = _HelperRound(round_key, sums)
             case SetTerm():
                 self._subscriptions.clear()
 
@@ -132,27 +141,26 @@ class Relay:
                 self._send([worker_index], ConfirmRead(worker_read_id))
 
     def _request_partial_sums(self, message: SumScores) -> None:
-        plan, holder_indexes = SumPlan(message.plan), self._leader_round.holder_indexes
+        plan, current = SumPlan(message.plan), self._leader_rounds[message.model_name]
         is_held = np.isin(plan.member_indexes, list(message.member_indexes))
         held_members = defaultdict(set)
         for member_index, route in np.c_[plan.member_indexes, plan.routes][is_held].tolist():
-            held_members[holder_indexes[member_index, route]].add(member_index)
-        self._leader_round.summing_indexes = list(held_members)
-        self._leader_round.sums = SumCollector(len(held_members))
+            held_members[current.holder_indexes[member_index, route]].add(member_index)
+        current.summing_indexes = list(held_members)
+        current.sums = SumCollector(len(held_members))
         for worker_index, member_indexes in held_members.items():
             self._send([worker_index], replace(message, member_indexes=member_indexes))
 
     def _distribute_keys(self, message: AddKeys) -> None:
         holders, keys = self._key_holder_indexes, defaultdict(list)
         for key in message.keys:
-            keys[holders.setdefault(key.member_index, len(holders) % self._worker_count)].append(
-                key
-            )
+            member = message.model_name, key.member_index
+            keys[holders.setdefault(member, len(holders) % self._worker_count)].append(key)
         for worker_index, worker_keys in keys.items():
             self._send([worker_index], replace(message, keys=worker_keys))
 
     def _add_leader_result(self, worker_index: int, message: Arrivals | PartialSum) -> None:
-        current = self._leader_round
+        current = self._leader_rounds[message.model_name]
         if isinstance(message, Arrivals):
             current.arrivals.append(message)
             routes = np.frombuffer(message.headers, HEADER_DTYPE)["route"].tolist()
@@ -161,8 +169,7 @@ class Relay:
         elif total := current.sums.add_part(message.data):
             self._outbox.append(replace(message, data=total))
 
-    def _add_helper_result(self, message: NoisyProducts | MaskSum) -> None:
-        current = self._helper_round
+    def _add_helper_result(self, current: _HelperRound, message: NoisyProducts | MaskSum) -> None:
         if isinstance(message, NoisyProducts):
             current.products.append(message)
         elif total := current.sums.add_part(message.partial_sum):
@@ -170,7 +177,7 @@ class Relay:
 
     def _set_presence(self, worker_index: int, message: Presence) -> None:
         """A member's new connection can open before another worker notices the old one's end."""
-        worker_indexes = self._subscriptions[message.name]
+        worker_indexes = self._subscriptions[message.model_name, message.name]
         if message.is_subscribed:
             worker_indexes.add(worker_index)
         else:

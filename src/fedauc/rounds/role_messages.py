@@ -10,11 +10,16 @@ from fedauc.masking.helper import MemberKey
 from fedauc.masking.quantization import Vectors
 from fedauc.masking.screener import ScreeningRequest, ScreeningResult
 from fedauc.masking.shares import ProductShares, SumShare
+from fedauc.pki.identity import DEFAULT_MODEL
 
 EpochId = tuple[int, int]  # The leader's term, and a number that ascends within it.
 
 
-class Message(msgspec.Struct, tag=True, frozen=True, array_like=True):
+class RoutedMessage(msgspec.Struct, tag=True, frozen=True, array_like=True, kw_only=True):
+    model_name: str = DEFAULT_MODEL  # A model's `Environment` or `ModelIngest` sets it.
+
+
+class Message(RoutedMessage, frozen=True):
     epoch_id: EpochId
 
 

@@ -30,36 +30,35 @@ logger = logging.getLogger(__name__)
 
 
 class ReplicaRoles:
-    """Serves the newest epoch that a leader has announced."""
+    """Serves the newest epoch that a leader has announced for each model."""
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
-        self._newest_epoch_id: EpochId = (0, 0)
-        self._epoch: _Epoch | None = None
+        self._newest_epoch_ids: dict[str, EpochId] = {}  # By model name, as is the next.
+        self._epochs: dict[str, _Epoch] = {}
 
     def handle_request(self, sender_id: int, message: RoleRequest) -> None:
-        if isinstance(message, Ping) and message.epoch_id > self._newest_epoch_id:
-            self._replace_epoch(_Epoch(self._environment, sender_id, message))
-            self._newest_epoch_id = message.epoch_id
-        if self._epoch and message.epoch_id == self._epoch.epoch_id:
-            self._epoch.handle_request(sender_id, message)
+        name, newest_ids = message.model_name, self._newest_epoch_ids
+        if isinstance(message, Ping) and message.epoch_id > newest_ids.get(name, (0, 0)):
+            self.stop_helper(name)
+            self._epochs[name] = _Epoch(self._environment.select_model(name), sender_id, message)
+            newest_ids[name] = message.epoch_id
+        if (epoch := self._epochs.get(name)) and message.epoch_id == epoch.epoch_id:
+            epoch.handle_request(sender_id, message)
 
     def handle_worker_message(self, message: HelperResult) -> None:
-        if self._epoch:
-            self._epoch.handle_worker_message(message)
+        if epoch := self._epochs.get(message.model_name):
+            epoch.handle_worker_message(message)
 
-    def handle_worker_failure(self) -> None:
-        if self._epoch:
-            self._epoch.stop_helper()
+    def stop_helper(self, model_name: str | None = None) -> None:
+        """`model_name=None` selects all models."""
+        for name, epoch in self._epochs.items():
+            if model_name in (None, name):
+                epoch.stop_helper()
 
-    def end_job(self, job_id: int) -> None:
-        if self._epoch and self._epoch.job_id <= job_id:
-            self._replace_epoch(None)
-
-    def _replace_epoch(self, epoch: "_Epoch | None") -> None:
-        if self._epoch:
-            self._epoch.stop_helper()
-        self._epoch = epoch
+    def end_job(self, model_name: str, job_id: int) -> None:
+        if (epoch := self._epochs.get(model_name)) and epoch.job_id == job_id:
+            self._epochs.pop(model_name).stop_helper()
 
 
 class _Epoch:

@@ -62,6 +62,7 @@ class Subscriptions:
         self._model: RoundModel | None = None
         self._accepted: dict[int, UpdateRecord] = {}  # By member index.
         self._staged: dict[int, UpdateRecord] = {}  # The same. No answer may depend on these.
+        self._ended_job_ids: list[int] = []  # See `Publish`.
         self._helper_key: HelperKey | None = None
         self._deferred_members: set[int] = set()
         self._compressed_spec: tuple[FeatureSpec, bytes] | None = None
@@ -130,7 +131,7 @@ class Subscriptions:
         if (shard := self._get_shard()) and model != self._model:
             shard.end_round()
             self.working_links.clear()
-        self._model = model
+        self._model, self._ended_job_ids = model, message.ended_job_ids
         if message.accepted is not None:
             self.stage_updates(message.accepted)
         self._accepted.update(self._staged)
@@ -156,7 +157,7 @@ class Subscriptions:
                 update is None
                 or member_index is None
                 or update.helper_key not in (key.public_key, b"")
-                or (update.job_id, update.base_version) > (model.job_id, model.version)
+                or (update.job_id, update.base_version) != (model.job_id, model.version)
             ):
                 continue
             try:
@@ -205,8 +206,8 @@ class Subscriptions:
 
     def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
         held = link.update
-        is_older = held and (update.job_id, update.base_version) < (held.job_id, held.base_version)
-        if is_older and (receipt := self._find_receipt(link, update)):
+        is_other = held and (update.job_id, update.base_version) != (held.job_id, held.base_version)
+        if is_other and (receipt := self._find_receipt(link, update)):
             link.send(Reply(receipt, None, None))  # The held update still needs its own receipt.
             return
         link.update = update
@@ -230,28 +231,28 @@ class Subscriptions:
         """Return the answer that committed state gives. No later state can accept it instead."""
         model = self._model
         update_id = update.job_id, update.base_version
-        if model is None or update_id > (model.job_id, model.version):
+        if model is None or update.base_version > model.version:
             return None
+        if update.base_version == model.version and update.job_id not in self._ended_job_ids:
+            return None  # Its job is running, or a newer leader may have started it.
         if accepted := self._accepted.get(link.member_index):
             accepted_id = accepted.job_id, accepted.base_version
-            if update_id < accepted_id:
+            if update.base_version < accepted.base_version:
                 return _create_receipt(update, "superseded")
             if update_id == accepted_id and update.digest == accepted.digest:
                 return _create_receipt(update, "accepted")
             if update_id == accepted_id:
                 return _create_receipt(update, "conflict", accepted.digest.hex())
-        if update.job_id < model.job_id or model.broadcast is None:
+        if update.job_id != model.job_id or model.broadcast is None:
             return _create_receipt(update, "expired", f"job {update.job_id} has ended")
-        if update.base_version < model.version:
-            return _create_receipt(update, "expired", f"the newest version is {model.version}")
-        return None
+        return _create_receipt(update, "expired", f"the newest version is {model.version}")
 
     def _send_reply(self, link: MemberLink, receipt: Receipt | None) -> None:
         link.update = None
         model = self._select_model(link)
         assignment = None
         if model:
-            is_new_job = link.newest is None or link.newest[0] < model.job_id
+            is_new_job = link.newest is None or link.newest[0] < model.job_order
             if is_new_job and model.broadcast is not None:
                 shard = self._get_shard()
                 assert shard is not None
@@ -275,7 +276,7 @@ class Subscriptions:
         if model.broadcast is None:
             return model
         # A member that never answered its model, for example after `Decline`, joins the next job.
-        is_new_job = link.newest is None or link.newest[0] < model.job_id
+        is_new_job = link.newest is None or link.newest[0] < model.job_order
         shard = self._get_shard()
         if shard is None or not (link.is_model_requested or is_new_job):
             return None

@@ -20,7 +20,7 @@ from fedauc.client.model_file import save_model
 from fedauc.coordinator.dashboard.report import write_report_page
 from fedauc.data.loading import find_holdout, list_member_files
 from fedauc.deployment.config import REPLICA_COUNTS
-from fedauc.pki.identity import validate_name
+from fedauc.pki.identity import DEFAULT_MODEL, validate_name
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.operator_messages import MAX_MEMBER_COUNT, Progress, ReplicaStatus
 from fedauc.simulation import report, run_directory
@@ -61,6 +61,7 @@ def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
     return msgspec.structs.replace(
         spec,
         holdout=holdout,
+        model_name=DEFAULT_MODEL,  # The simulated consortium has no other.
         rounds=settings.round_count or spec.rounds,
         min_rounds=max(spec.min_rounds, min_rounds),
         seed=spec.seed if settings.seed is None else settings.seed,

@@ -28,7 +28,7 @@ from functools import partial
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.identity import parse_replica_id
+from fedauc.pki.identity import MAX_MODELS_PER_MEMBER, parse_replica_id
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import pin_headers
 from fedauc.transport.connection import Connection, Limits
@@ -164,8 +164,11 @@ class Server:
         connections = self._connections[identity.role, identity.name]
         connections.append(connection)
         connection.closed.add_done_callback(lambda _: connections.remove(connection))
-        limit = MAX_CONNECTIONS_PER_IDENTITY[identity.role]
-        for oldest in connections[:-limit]:
+        limit, excess = MAX_CONNECTIONS_PER_IDENTITY[identity.role], []
+        if identity.role == "member":  # It has one path per model, and `limit` applies to each.
+            excess = connections[: -limit * MAX_MODELS_PER_MEMBER]
+        peers = [c for c in connections if identity.role != "member" or c.path == connection.path]
+        for oldest in peers[:-limit] or excess:
             oldest.close(f"{identity.role} {identity.name} has over {limit} connections")
 
     def _limit_connection_rate(self, name: str) -> None:

@@ -17,6 +17,7 @@ from fedauc.protocol.operator_messages import (
     JobStatus,
     ManualPromotion,
     MemberFinding,
+    ModelSummary,
     ReplicaStatus,
     VersionSummary,
 )
@@ -145,14 +146,15 @@ class ControlledSource:
             return JobStatus(job)
         return JobStatus(job, "below the quorum", [f"missing {MARKUP}"], {MARKUP: MARKUP})
 
-    def get_summary(self, version):
+    def get_summary(self, model_name, version):
         self.read_count += 1
         return create_summary(version)
 
-    def get_promoted_version(self):
-        return self.promoted_version
+    def list_models(self):
+        version, job_id = self.get_status().version, len(self.jobs) or None
+        return [ModelSummary("default", 12, version, self.promoted_version, job_id, None, [])]
 
-    def list_manual_promotions(self):
+    def list_manual_promotions(self, model_name):
         return self.manual_promotions
 
     async def get_report(self, job_id):

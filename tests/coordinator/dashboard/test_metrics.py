@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from fedauc.coordinator.dashboard.metrics import ReplicaMetrics
-from fedauc.coordinator.dashboard.peer_status import LocalStatus
+from fedauc.coordinator.dashboard.metrics import ModelMetrics, ReplicaMetrics
+from fedauc.coordinator.dashboard.peer_status import ModelStatus
 from fedauc.protocol.operator_messages import WorkerHostStatus
 from fedauc.replication.generation import create_initial_generation
 from fedauc.replication.interface import LogStatus
@@ -13,8 +13,9 @@ GENERATION = create_initial_generation("cluster", {0: {}, 1: {}, 2: {}})
 
 def list_lines(newest=None, generation=GENERATION, **fields):
     replica = replace(ControlledSource(0, []).get_status(), **fields)
+    status = ModelStatus(ControlledSource(0, []).list_models()[0], None)
     metrics = ReplicaMetrics(
-        LocalStatus(replica, None), newest, None, None, 0.0, 0, True, generation
+        replica, [ModelMetrics(status, newest, None)], 0.0, 0, True, generation
     )
     return metrics.encode_text().decode().splitlines()
 

@@ -15,7 +15,7 @@ def test_promotions_are_listed_in_log_order_whatever_their_times(seed):
     system.start_job(rounds=3)
     for _ in range(3):
         system.send_updates()
-    state, expected = system.coordinator.state, [3]
+    state, expected = system.coordinator.get_model().state, [3]
     for index in range(6):
         expected.append(generator.choice(sorted({1, 2, 3} - {expected[-1]})))
         promotion = ManualPromotion(expected[-1], "admin", generator.uniform(0, 2), str(index))

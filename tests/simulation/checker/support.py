@@ -124,7 +124,7 @@ def record_history(row_counts=ROW_COUNTS, pool_capacity=4000, row_ceilings=None,
     system.send_updates()
     system.send_updates()
 
-    state = system.coordinator.state
+    state = system.coordinator.get_model().state
     auc = system.list_records()[-1].metrics.auc
     events.append(VersionObserved(recorder.get_time(), 1, state.version, state.digest.hex(), auc))
     system.send_updates([3])

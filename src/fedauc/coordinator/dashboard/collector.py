@@ -12,10 +12,11 @@ from typing import Protocol
 
 import msgspec
 
-from fedauc.coordinator.dashboard.peer_status import LocalStatus, PeerStatus
+from fedauc.coordinator.dashboard.peer_status import LocalStatus, ModelStatus, PeerStatus
 from fedauc.coordinator.dashboard.view import (
     MAX_JOB_COUNT,
     MAX_POINT_COUNT,
+    ModelView,
     ReplicaHealth,
     View,
     create_point,
@@ -24,11 +25,13 @@ from fedauc.coordinator.dashboard.view import (
 )
 from fedauc.coordinator.peers import Peers
 from fedauc.deployment.config import ReplicaConfig
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
     ManualPromotion,
+    ModelSummary,
     ReplicaStatus,
     VersionSummary,
 )
@@ -49,11 +52,11 @@ class Source(Protocol):
 
     def get_job_status(self, job: Job) -> JobStatus: ...
 
-    def get_summary(self, version: int) -> VersionSummary: ...
+    def get_summary(self, model_name: str, version: int) -> VersionSummary: ...
 
-    def get_promoted_version(self) -> int | None: ...
+    def list_models(self) -> Sequence[ModelSummary]: ...
 
-    def list_manual_promotions(self) -> Sequence[ManualPromotion]: ...
+    def list_manual_promotions(self, model_name: str) -> Sequence[ManualPromotion]: ...
 
     async def get_report(self, job_id: int) -> JobReport:
         """A call continues from where a cancelled one stopped."""
@@ -64,20 +67,29 @@ class Collector:
         self._config, self._replica_ids = config, config.get_generation().replica_ids
         self._source = source
         self._peer_status = PeerStatus(peers, self.get_local_status)
-        self._summaries: dict[int, VersionSummary] = {}
+        self._summaries: dict[tuple[str, int], VersionSummary] = {}
         self._read_lock = asyncio.Lock()
 
     def get_local_status(self) -> LocalStatus:
         jobs = self._source.list_jobs()
         job_status = self._source.get_job_status(jobs[-1]) if jobs else None
-        return LocalStatus(self._source.get_status(), job_status)
+        models = [
+            ModelStatus(
+                model,
+                self._source.get_job_status(jobs[id_ - 1])
+                if (id_ := model.newest_job_id)
+                else None,
+            )
+            for model in self._source.list_models()
+        ]
+        return LocalStatus(self._source.get_status(), job_status, models)
 
-    def get_summary(self, version: int) -> VersionSummary:
-        if version not in self._summaries:
-            self._summaries[version] = self._source.get_summary(version)
+    def get_summary(self, model_name: str, version: int) -> VersionSummary:
+        if (key := (model_name, version)) not in self._summaries:
+            self._summaries[key] = self._source.get_summary(*key)
             if len(self._summaries) > MAX_CACHED_SUMMARY_COUNT:
                 del self._summaries[next(iter(self._summaries))]
-        return self._summaries[version]
+        return self._summaries[key]
 
     async def check_readiness(self) -> bool:
         """Return whether this replica could lead, and has every entry committed before the call.
@@ -147,44 +159,58 @@ class Collector:
             for replica_id, status in zip(replica_ids, statuses, strict=True)
         ]
         jobs = list(self._source.list_jobs())
-        newest_status = _merge_leader_status(jobs[-1], statuses) if jobs else None
+        job = next((job for job in jobs[::-1] if requested_job in (None, str(job.job_id))), None)
+        models = {
+            model.name: self._create_model_view(model, jobs, statuses)
+            for model in self._source.list_models()
+        }
+        selected_model = models[job.model_name if job else DEFAULT_MODEL]
         view = View(
             generated_at=time.time(),
             replicas=replicas,
             jobs=jobs[: -MAX_JOB_COUNT - 1 : -1],
-            promoted_version=self._source.get_promoted_version(),
-            promoted_versions=list_promoted_versions(
-                jobs, self._source.list_manual_promotions(), self._source.get_promoted_version()
-            ),
-            running_status=newest_status if jobs and jobs[-1].state == "running" else None,
+            promoted_version=selected_model.summary.promoted_version,
+            promoted_versions=selected_model.promoted_versions,
+            models=list(models.values()),
         )
-        job = next((job for job in jobs[::-1] if requested_job in (None, str(job.job_id))), None)
         if job is None:
             return msgspec.structs.replace(view, unknown_job=requested_job)
-        versions = await self._read_summaries(select_versions(job))
+        versions = await self._read_summaries(job.model_name, select_versions(job))
         return msgspec.structs.replace(
             view,
-            status=newest_status if job is jobs[-1] else JobStatus(job),
+            status=_merge_leader_status(job, statuses),
             newest=versions[-1] if versions else None,
             points=[create_point(summary) for summary in versions],
             report=await self.read_report(job.job_id),
         )
+
+    def _create_model_view(
+        self, model: ModelSummary, jobs: list[Job], statuses: Sequence[LocalStatus | None]
+    ) -> ModelView:
+        promoted_versions = list_promoted_versions(
+            [job for job in jobs if job.model_name == model.name],
+            self._source.list_manual_promotions(model.name),
+            model.promoted_version,
+        )
+        job_id = model.newest_job_id
+        status = _merge_leader_status(jobs[job_id - 1], statuses) if job_id else None
+        return ModelView(model, promoted_versions, status)
 
     async def _get_replica_status(self, replica_id: int) -> LocalStatus | None:
         if replica_id == self._config.replica_id:
             return self.get_local_status()
         return await self._peer_status.fetch_status(replica_id)
 
-    async def _read_summaries(self, versions: list[int]) -> list[VersionSummary]:
+    async def _read_summaries(self, model_name: str, versions: list[int]) -> list[VersionSummary]:
         deadline = time.monotonic() + TIMEOUTS.read_budget_seconds
         summaries: list[VersionSummary] = []
         async with self._read_lock:
             for version in reversed(versions):
                 start_time = time.monotonic()
-                if version in self._summaries:
-                    summaries.append(self._summaries[version])
+                if (model_name, version) in self._summaries:
+                    summaries.append(self._summaries[model_name, version])
                 elif start_time < deadline or not summaries:
-                    summaries.append(self.get_summary(version))
+                    summaries.append(self.get_summary(model_name, version))
                     await asyncio.sleep(2 * (time.monotonic() - start_time))
         return summaries[::-1]
 
@@ -192,6 +218,7 @@ class Collector:
 def _merge_leader_status(job: Job, statuses: Sequence[LocalStatus | None]) -> JobStatus:
     leaders = [status for status in statuses if status and status.replica.is_serving]
     leader = max(leaders, key=lambda status: status.replica.log.term, default=None)
-    if leader and leader.job and leader.job.job.job_id == job.job_id:
-        return msgspec.structs.replace(leader.job, job=job)
+    for status in [leader.job, *(model.job for model in leader.models)] if leader else []:
+        if status and status.job.job_id == job.job_id:
+            return msgspec.structs.replace(status, job=job)
     return JobStatus(job)

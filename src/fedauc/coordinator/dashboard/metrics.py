@@ -7,19 +7,21 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from fedauc.coordinator.dashboard.peer_status import LocalStatus
+from fedauc.coordinator.dashboard.peer_status import ModelStatus
 from fedauc.coordinator.dashboard.view import count_excluded_members
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.job_report import JobReport, MemberStatus
-from fedauc.protocol.operator_messages import JobState, VersionSummary
+from fedauc.protocol.operator_messages import JobStateName, ReplicaStatus, VersionSummary
 from fedauc.replication.generation import Generation
+
+Gauge = tuple[str, str, float]  # The name without its prefix, the description and the value.
+Sample = tuple[str, str, float, dict[str, str]]  # With the labels.
 
 
 @dataclass
 class ReplicaMetrics:
-    status: LocalStatus
-    newest: VersionSummary | None
-    report: JobReport | None  # Of the newest job.
-    promoted_version: int | None
+    replica: ReplicaStatus
+    models: "list[ModelMetrics]"
     certificate_expires_at: float
     disk_free_bytes: int
     is_ready: bool
@@ -29,34 +31,31 @@ class ReplicaMetrics:
         return generate_latest(self)
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
-        for name, description, value in self._list_gauges():
-            yield GaugeMetricFamily(f"fedauc_{name}", description, value)
-        if self.status.job:
-            states = get_args(JobState)
-            values = {state: float(self.status.job.job.state == state) for state in states}
-            yield _create_family("job_state", "1 for the newest job's state.", "state", values)
-        hosts = self.status.replica.worker_hosts
-        values = {host.name: float(not host.failure) for host in hosts}
-        yield _create_family("worker_host_up", "0 if the worker host has left.", "host", values)
-        values = {host.name: float(host.member_count) for host in hosts}
-        yield _create_family("worker_host_members", "Members connected to it.", "host", values)
-        if self.newest:
-            description = "Phase durations of the newest version's round."
-            yield _create_family("phase_seconds", description, "phase", self.newest.phase_seconds)
-        if self.report:
-            outcomes = [member.status for member in self.report.members]
-            values = {name: float(outcomes.count(name)) for name in get_args(MemberStatus)}
-            yield _create_family("job_members", "Members of the newest job.", "outcome", values)
+        families: dict[str, GaugeMetricFamily] = {}
+        for name, description, value, labels in self._list_samples():
+            family = families.setdefault(name, GaugeMetricFamily(f"fedauc_{name}", description))
+            family.add_sample(family.name, labels, value)
+        yield from families.values()
 
-    def _list_gauges(self) -> list[tuple[str, str, float]]:
-        replica, job, newest = self.status.replica, self.status.job, self.newest
-        gauges: list[tuple[str, str, float]] = [
+    def _list_samples(self) -> Iterator[Sample]:
+        yield from ((*gauge, {}) for gauge in self._list_gauges())
+        for host in self.replica.worker_hosts:
+            labels = {"host": host.name}
+            yield "worker_host_up", "0 if the worker host has left.", not host.failure, labels
+            yield "worker_host_members", "Members connected to it.", host.member_count, labels
+        for model in self.models:
+            # The default model's series are those of a cluster without named models.
+            name = model.status.summary.name
+            model_label = {} if name == DEFAULT_MODEL else {"model": name}
+            yield from ((*sample[:3], sample[3] | model_label) for sample in model.list_samples())
+
+    def _list_gauges(self) -> list[Gauge]:
+        replica = self.replica
+        return [
             ("leader", "1 if this replica serves as the leader.", replica.is_serving),
             ("ready", "1 if this replica has caught up and could lead.", self.is_ready),
             ("term", "The consensus term.", replica.log.term),
             ("commit_index", "The newest committed log index.", replica.log.commit_index),
-            ("version", "The newest applied model version.", replica.version),
-            ("promoted_version", "The promoted version, or 0.", self.promoted_version or 0),
             ("connected_members", "Members served by the leader.", replica.connected_member_count),
             ("certificate_expiry_timestamp_seconds", "Unix time.", self.certificate_expires_at),
             ("disk_free_bytes", "Free space on the log's file system.", self.disk_free_bytes),
@@ -73,6 +72,36 @@ class ReplicaMetrics:
                 "1 if its last request to the archive failed.",
                 bool(replica.log.archive_error),
             ),
+        ]
+
+
+@dataclass
+class ModelMetrics:
+    status: ModelStatus
+    newest: VersionSummary | None
+    report: JobReport | None  # Of the newest job that has started.
+
+    def list_samples(self) -> Iterator[Sample]:
+        yield from ((*gauge, {}) for gauge in self._list_gauges())
+        if job := self.status.job:
+            for state in get_args(JobStateName)[1:]:  # It has left the queue.
+                is_current = job.job.state == state
+                yield "job_state", "1 for the newest job's state.", is_current, {"state": state}
+        for phase, seconds in self.newest.phase_seconds.items() if self.newest else ():
+            description = "Phase durations of the newest version's round."
+            yield "phase_seconds", description, seconds, {"phase": phase}
+        if self.report:
+            outcomes = [member.status for member in self.report.members]
+            for name in get_args(MemberStatus):
+                count = outcomes.count(name)
+                yield "job_members", "Members of the newest job.", count, {"outcome": name}
+
+    def _list_gauges(self) -> list[Gauge]:
+        model, job, newest = self.status.summary, self.status.job, self.newest
+        gauges: list[Gauge] = [
+            ("version", "The newest applied model version.", model.version),
+            ("promoted_version", "The promoted version, or 0.", model.promoted_version or 0),
+            ("queued_jobs", "Jobs that wait for the model.", len(model.queued_job_ids)),
         ]
         if job:
             gauges += [
@@ -123,12 +152,3 @@ class ReplicaMetrics:
                 ("pool_mean_age_versions", "Mean age of the pool's scores.", newest.pool_mean_age),
             ]
         return gauges
-
-
-def _create_family(
-    name: str, description: str, label: str, values: dict[str, float]
-) -> GaugeMetricFamily:
-    family = GaugeMetricFamily(f"fedauc_{name}", description, labels=[label])
-    for label_value, value in values.items():
-        family.add_metric([label_value], value)
-    return family

@@ -6,15 +6,21 @@ from collections.abc import Callable
 import msgspec
 
 from fedauc.coordinator.peers import Peers, Topic
-from fedauc.protocol.operator_messages import JobStatus, ReplicaStatus
+from fedauc.protocol.operator_messages import JobStatus, ModelSummary, ReplicaStatus
 from fedauc.timeouts import TIMEOUTS
 
 _REQUEST = b""
 
 
+class ModelStatus(msgspec.Struct, frozen=True):
+    summary: ModelSummary
+    job: JobStatus | None  # Of the model's newest job that has started.
+
+
 class LocalStatus(msgspec.Struct, frozen=True):
     replica: ReplicaStatus
     job: JobStatus | None  # Of the newest job. Only the leader knows why it waits.
+    models: list[ModelStatus] = []
 
 
 class PeerStatus:

@@ -23,7 +23,7 @@ from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedauc.coordinator.dashboard.collector import Collector, Source
-from fedauc.coordinator.dashboard.metrics import ReplicaMetrics
+from fedauc.coordinator.dashboard.metrics import ModelMetrics, ReplicaMetrics
 from fedauc.coordinator.dashboard.page import render_page
 from fedauc.coordinator.loop_thread import run_in_loop_thread
 from fedauc.coordinator.peers import Peers
@@ -154,12 +154,19 @@ class Dashboard:
     async def _get_metrics(self, request: web.BaseRequest) -> web.Response:
         is_ready = await self._collector.check_readiness()
         status = self._collector.get_local_status()
-        version = status.replica.version
+        models = [
+            ModelMetrics(
+                model,
+                self._collector.get_summary(model.summary.name, version)
+                if (version := model.summary.version)
+                else None,
+                await self._collector.read_report(model.job.job.job_id) if model.job else None,
+            )
+            for model in status.models
+        ]
         metrics = ReplicaMetrics(
-            status,
-            self._collector.get_summary(version) if version else None,
-            await self._collector.read_report(status.job.job.job_id) if status.job else None,
-            self._source.get_promoted_version(),
+            status.replica,
+            models,
             self._config.credentials.identity.expires_at,
             shutil.disk_usage(self._config.log_directory).free,
             is_ready,

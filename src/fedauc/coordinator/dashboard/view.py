@@ -10,6 +10,7 @@ from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
     ManualPromotion,
+    ModelSummary,
     ReplicaStatus,
     VersionSummary,
 )
@@ -39,13 +40,19 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     pool_mean_age: float
 
 
+class ModelView(msgspec.Struct, frozen=True):
+    summary: ModelSummary
+    promoted_versions: list[int]  # In the order of their promotions.
+    job_status: JobStatus | None  # Of its newest job that has started.
+
+
 class View(msgspec.Struct, frozen=True, kw_only=True):
     generated_at: float
     replicas: list[ReplicaHealth]
     jobs: list[Job]  # Newest first.
-    promoted_version: int | None
+    promoted_version: int | None  # This and the next belong to the selected job's model.
     promoted_versions: list[int]  # In the order of their promotions.
-    running_status: JobStatus | None = None  # Of the running job, whichever job is selected.
+    models: list[ModelView] = []  # Empty in the report of one job.
     unknown_job: str | None = None  # The requested job, if there is no such job.
     # The other fields describe the selected job.
     status: JobStatus | None = None

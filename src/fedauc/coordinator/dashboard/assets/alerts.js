@@ -1,4 +1,4 @@
-// Banners. Those about the cluster and the running job stay on the screen, whichever job is selected.
+// Banners. Those about the cluster and the running jobs stay on the screen, whichever job is selected.
 
 const MAX_LISTED_NAMES = 20;
 const MAX_ALERT_LINES = 5;
@@ -52,7 +52,7 @@ function createAttentionLines(members) {
     createElement("a", { href: "#members" }, `${reason}: ${formatNames(names)}`));
 }
 
-function renderClusterAlerts({ replicas, running_status: running }) {
+function renderClusterAlerts({ replicas, models }) {
   const alerts = [];
   if (!replicas.some((replica) => replica.status?.is_serving)) {
     alerts.push(createAlert("red", "No leader is reachable", "No version can commit without a majority of the replicas."));
@@ -61,7 +61,8 @@ function renderClusterAlerts({ replicas, running_status: running }) {
     if (!status) alerts.push(createAlert("red", `Replica ${replicaId} is unreachable`));
     else if (status.log.detail) alerts.push(createAlert("orange", `Replica ${replicaId}`, status.log.detail));
   }
-  if (running?.waiting_reason) {
+  for (const { job_status: running } of models) {
+    if (running?.job.state !== "running" || !running.waiting_reason) continue;
     const missing = running.missing_members.length && `Missing: ${formatNames(running.missing_members)}`;
     alerts.push(createAlert("orange", `Job ${running.job.job_id} is waiting`, running.waiting_reason, missing));
   }

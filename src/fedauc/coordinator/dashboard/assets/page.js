@@ -101,7 +101,8 @@ function renderCharts({ status, newest, points }) {
 function renderView(view) {
   currentView = view;
   const job = view.status?.job;
-  const title = job ? `Job ${job.job_id}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
+  const model = job && job.model_name !== "default" ? ` of model ${job.model_name}` : "";
+  const title = job ? `Job ${job.job_id}${model}: ${job.name}` : view.unknown_job === null ? "No job yet" : "Unknown job";
   setContent("title", title);
   setContent("state", job ? createStateBadge(job.state) : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
@@ -109,7 +110,7 @@ function renderView(view) {
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
   for (const render of [
     renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts,
-    renderMembers, renderJobs, renderReplicas, renderRoles, renderThresholds, renderLineage,
+    renderMembers, renderModels, renderJobs, renderReplicas, renderRoles, renderThresholds, renderLineage,
   ]) render(view);
 }
 

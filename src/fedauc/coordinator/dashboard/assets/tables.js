@@ -2,7 +2,7 @@
 
 const MAX_MEMBER_ROWS = 200;
 const STATE_COLORS = {
-  running: "blue", finished: "green", failed: "red", cancelled: "orange",
+  queued: "blue", running: "blue", finished: "green", failed: "red", cancelled: "orange",
   leader: "green", follower: "blue", unreachable: "red",
   participated: "green", pending: "blue", declined: "red", excluded: "red",
 };
@@ -71,7 +71,28 @@ function createPromotionBadge(job, promotedVersions) {
   return job.is_trial ? createNote("trial") : createBadge("not promoted", "red");
 }
 
-function renderJobs({ jobs, status, promoted_versions: promotedVersions }) {
+function renderModels({ models }) {
+  document.getElementById("models-section").hidden = models.length < 2;
+  const createJobLink = (id) => createElement("a", { href: `?job=${id}` }, `job ${id}`);
+  setContent("models", createTable(
+    ["Model", "Members", "Version", "Promoted version", "Newest job", "State", "Held-out AUC", "Queue"],
+    models.map(({ summary, job_status: status }) => [
+      summary.name,
+      formatCount(summary.member_count),
+      summary.version || "none",
+      summary.promoted_version ?? "none",
+      status ? createJobLink(status.job.job_id) : "none",
+      status ? createStateBadge(status.job.state) : "",
+      status?.job.holdout_auc?.toFixed(4) ?? "",
+      summary.queued_job_ids.length ? createLines(summary.queued_job_ids.map(createJobLink)) : "",
+    ]),
+  ));
+}
+
+function renderJobs({ jobs, status, models, promoted_versions: promotedVersions }) {
+  const getPromotedVersions = (job) =>
+    models.find((model) => model.summary.name === job.model_name)?.promoted_versions ?? promotedVersions;
+  const modelColumn = (value) => models.length > 1 ? [value] : [];
   const selected = status?.job ?? jobs[0];
   function createAuc(job) {
     if (job.holdout_auc === null) return "";
@@ -81,15 +102,16 @@ function renderJobs({ jobs, status, promoted_versions: promotedVersions }) {
     return createLines([job.holdout_auc.toFixed(4), digest && isSameTable ? createNote(table) : createBadge(table, "orange")]);
   }
   setContent("jobs", createTable(
-    ["Id", "Name", "State", "Versions", "Held-out AUC", "AUC change on the same rows", "Promotion", "Submitted"],
+    ["Id", ...modelColumn("Model"), "Name", "State", "Versions", "Held-out AUC", "AUC change on the same rows", "Promotion", "Submitted"],
     jobs.map((job) => [
       job.job_id,
+      ...modelColumn(job.model_name),
       embeddedView ? job.name : createElement("a", { href: `?job=${job.job_id}`, "aria-current": job.job_id === status?.job.job_id }, job.name),
       createStateBadge(job.state),
       job.last_version > job.start_version ? `${job.start_version + 1}–${job.last_version}` : "none",
       createAuc(job),
       createAucChange(job.promotion),
-      createPromotionBadge(job, promotedVersions),
+      createPromotionBadge(job, getPromotedVersions(job)),
       formatTime(job.submitted_at),
     ]),
     "No job has been submitted.",
