@@ -14,7 +14,6 @@ import signal
 import tempfile
 import threading
 import time
-import zlib
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -33,6 +32,8 @@ from fedauc.client.model_file import load_model
 from fedauc.errors import FedaucError
 from fedauc.member.promoted_model import MODEL_FILE
 from fedauc.simulation.checker import events, records
+from fedauc.simulation.checker.increments import IncrementChecker, summarize_weights
+from fedauc.simulation.checker.violations import Violations
 
 POLL_SECONDS = 0.1
 UNPROMOTED_JOB_PERIOD = 3  # In every third job, the job's own decision takes effect.
@@ -104,7 +105,7 @@ def identify_model(content: bytes) -> tuple[int, int]:
     with tempfile.NamedTemporaryFile(buffering=0) as file, suppress(FedaucError):
         file.write(content)
         model = load_model(file.name)
-        return model.version, zlib.crc32(model.weights)
+        return model.version, summarize_weights(model.weights, model.ensemble).compute_crc32()
     return UNREADABLE_VERSION, 0
 
 
@@ -137,12 +138,13 @@ class PromotionHistory:
         self.promotions = [Promotion(0, -math.inf, -math.inf)]
         self.weights_crc32s: dict[int, int] = {}
         self.violations: list[str] = []
+        increments = IncrementChecker(Violations())  # The history checker reports these.
         remaining_calls, attempt_ids, is_job_overridden = iter(calls), set(), False
         for record in map(records.decode_record, filter(None, entries)):
             if isinstance(record, records.JobStarted):
                 is_job_overridden = False
             elif isinstance(record, records.VersionCommitted):
-                self.weights_crc32s[record.version] = zlib.crc32(record.snapshot.weights)
+                self.weights_crc32s[record.version] = increments.check_version(record)
                 if (end_time := job_end_times.get(record.version)) is not None:
                     start_time = self.promotions[-1].start_time
                     self.promotions.append(Promotion(record.version, start_time, end_time))

@@ -63,6 +63,7 @@ class Subscription:
 class MemberHistory:
     updates: dict[UpdateKey, SentUpdate] = field(default_factory=dict)
     newest: Position = BEFORE_ALL_MODELS  # Of the models that it used, across restarts.
+    increment_count: tuple[int, int] = (0, 0)  # A job's ID, and the count that the member holds.
     upload: HelperUploadSent | None = None  # Set until its key is sent.
     start_time: float | None = None  # Set from a start until the first model.
     subscriptions: dict[int, Subscription] = field(default_factory=dict)  # By replica.
@@ -71,6 +72,7 @@ class MemberHistory:
 class ClientHistory:
     def __init__(self, events: Iterable[Event], violations: Violations) -> None:
         self.members: dict[str, MemberHistory] = defaultdict(MemberHistory)
+        self.deliveries: dict[tuple[ModelKey, tuple[int, int, int]], ModelReceived] = {}
         self.models: dict[ModelKey, ModelReceived] = {}  # The first delivery of each.
         self.observations: list[VersionObserved] = []
         self.promotion_events: list[PromotionEvent] = []
@@ -163,6 +165,7 @@ class ClientHistory:
         key = event.job_id, event.version, event.digest, event.broadcast_crc32
         if key not in self.models or event.time < self.models[key].time:
             self.models[key] = event
+        self.deliveries.setdefault((key, event.increments), event)
         position = event.job_id, event.version, event.broadcast_crc32 is None
 
         subscription = member.subscriptions.get(event.replica)
@@ -181,6 +184,12 @@ class ClientHistory:
             self._violations.add_violation("monotonic-reads", f"{event} follows {member.newest}")
         else:
             member.newest = position
+        job_id, count = member.increment_count if member.start_time is None else (0, 0)
+        if event.increments[0] > count * (job_id == event.job_id):
+            self._violations.add_violation(
+                "increments", f"{event} leaves a gap in the member's rules"
+            )
+        member.increment_count = event.job_id, event.increments[1]
         if member.start_time is not None:
             self.first_reads.append((member.start_time, event))
             member.start_time = None

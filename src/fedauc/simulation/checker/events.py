@@ -97,6 +97,8 @@ class ModelReceived(BaseEvent, frozen=True):
     digest: str
     broadcast_crc32: int | None  # None once the job has ended.
     is_discarded: bool = False  # The member's session did not pass the model on to training.
+    # The range of the job's increments that the message held, and `join_crc32s` of them.
+    increments: tuple[int, int, int] = (0, 0, 0)
 
 
 class VersionObserved(BaseEvent, frozen=True):

@@ -36,6 +36,7 @@ def check_history(
     for entry in entries:
         log.check_entry(entry)
     _check_reported_versions(clients, log, violations)
+    log.increments.check_deliveries(clients.deliveries.values())
     log.promotions.check_events(clients.promotion_events)
     _check_receipts(clients, violations)
     _check_first_reads(clients, clock_error_seconds, violations)

@@ -11,6 +11,7 @@ import numpy as np
 
 from fedauc.simulation.checker.clients import ClientHistory, ModelKey, SentUpdate
 from fedauc.simulation.checker.events import HistoryError, PayloadLocation
+from fedauc.simulation.checker.increments import IncrementChecker
 from fedauc.simulation.checker.payloads import PayloadChecker
 from fedauc.simulation.checker.promotions import PromotionChecker
 from fedauc.simulation.checker.records import (
@@ -65,6 +66,7 @@ class LogChecker:
         self.versions: dict[int, Version] = {}
         self.models: set[ModelKey] = set()  # Every model that a member may receive.
         self.promotions = PromotionChecker(violations)
+        self.increments = IncrementChecker(violations)
         self._clients = clients
         self._read_payload = read_payload
         self._violations = violations
@@ -99,7 +101,8 @@ class LogChecker:
                 self._start_job(record)
             case VersionCommitted() if job and record.job_id == self._job_id:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
-                self.promotions.add_version(self._index, record, job.spec, job.start_index)
+                crc32 = self.increments.check_version(record)
+                self.promotions.add_version(self._index, record, crc32, job.spec, job.start_index)
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
                 self._check_attempt(job, record.attempt)
             case VersionPromoted():
@@ -194,6 +197,7 @@ class LogChecker:
             self._violations.add_violation("score-pool", f"{prefix} changes the pool")
         if snapshot.weights != job.snapshot.weights:
             self._violations.add_violation("version-chain", f"{prefix} changes the weights")
+        self.increments.check_attempt(snapshot, job.snapshot)
         value_count = len(snapshot.coefficients) // 4
         coefficients = np.frombuffer(snapshot.coefficients, "<f4", value_count)
         if coefficients[0::2].any() and coefficients[1::2].any():

@@ -1,7 +1,6 @@
 """Derives the promotions from the log, and checks operators' reads and members' model files."""
 
 import bisect
-import zlib
 from collections.abc import Iterable
 
 from fedauc.simulation.checker.events import (
@@ -35,9 +34,15 @@ class PromotionChecker:
             self._promotions.append((log_index, promotion.version))
 
     def add_version(
-        self, log_index: int, record: VersionCommitted, spec: JobSpec, job_start_index: int
+        self,
+        log_index: int,
+        record: VersionCommitted,
+        crc32: int,
+        spec: JobSpec,
+        job_start_index: int,
     ) -> None:
-        self._weights_crc32s[record.version] = zlib.crc32(record.snapshot.weights)
+        """`crc32` is that of the version's `ModelSummary`."""
+        self._weights_crc32s[record.version] = crc32
         self._labels[record.version] = spec.label
         promotion, (promoted_index, promoted_version) = record.promotion, self._promotions[-1]
         # An operator's promotion since the job's submission overrides the job's decision.

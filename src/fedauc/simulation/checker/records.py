@@ -50,6 +50,9 @@ class Snapshot(msgspec.Struct):
     suspects: list[int] = []
     multipliers: bytes = b""
     validation: dict[str, object] | None = None
+    ensemble: bytes = b""
+    increment_count: int = 0
+    increments: list[bytes] = []
 
 
 class JobSpec(msgspec.Struct):

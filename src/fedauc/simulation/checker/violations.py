@@ -18,6 +18,7 @@ Rule = Literal[
     "member-quorum",
     "replica-majority",
     "metrics",
+    "increments",
     "coefficients",
     "aggregate",
     "sum-noise",
