@@ -1,13 +1,23 @@
 """A member decodes what the leader encodes, and allocates only bounded memory for it."""
 
+import base64
+
+import msgspec
 import numpy as np
 import pytest
 
 from fedauc.algorithms.model import MAX_PARAMETER_COUNT
 from fedauc.algorithms.noise import MAX_CORRELATED_COLUMNS, Correlations, Noise
 from fedauc.algorithms.scores import GRID
-from fedauc.training.broadcast import Broadcast, decode_broadcast, encode_broadcast
+from fedauc.training.broadcast import (
+    Broadcast,
+    decode_broadcast,
+    encode_broadcast,
+    is_boosting_broadcast,
+)
 from fedauc.training.interface import TrainingError
+from fedauc.training.sum_noise import ClassNoise, SumNoise
+from fedauc.wire import UnsupportedFeatureError
 
 
 def create_broadcast(weight_count=10, column_count=2, terms=None):
@@ -32,3 +42,33 @@ def test_terms_and_the_largest_weight_vector_are_decoded(terms):
 def test_oversized_array_is_refused(sizes):
     with pytest.raises(TrainingError, match="the limit is"):
         decode_broadcast(encode_broadcast(create_broadcast(**sizes)))
+
+
+def create_protected_broadcast():
+    sum_noise = SumNoise([], 7, [1], 2.0, 3.0, [ClassNoise(0.5, 0.25), None])
+    return create_broadcast()._replace(
+        max_fraud_score=1.5, max_legitimate_score=2.5, sum_noise=sum_noise, batch_limits=(40, 0)
+    )
+
+
+@pytest.mark.parametrize("parent_name", [None, "sum_noise"])
+def test_unknown_field_is_refused_by_name(parent_name):
+    fields = msgspec.msgpack.decode(encode_broadcast(create_protected_broadcast()))
+    fields.get(parent_name, fields)["min_cell_rows"] = 8
+    with pytest.raises(UnsupportedFeatureError, match="min_cell_rows"):
+        decode_broadcast(msgspec.msgpack.encode(fields))
+
+
+# `create_protected_broadcast`, as fedauc 0.4.0 encoded it.
+FORMAT_4_BROADCAST = base64.b64decode(
+    "BAAAAAMAAAAAAAAAAAAkQAAAAAAAADRAAACAPpmUxBMotS/9YAIHTQAAEAAAAQD9/wALxBMotS/9YAIHTQAAEAAAAQD9"
+    "/wALxBMotS/9YAIHTQAAEICAAQD9/wALxBMotS/9YAIHTQAAED8/AQD9/wALkss/EAAAAAAAAJLEEyi1L/0gClEAAAAA"
+    "AAAAAAAAAADEEyi1L/0gClEAAICAgICAgICAgIDEBIA/gD/EBAAAAQDEBoA/AACAP8CSKADECAAAwD8AACBAlpAHkQHL"
+    "QAAAAAAAAADLQAgAAAAAAACSkss/4AAAAAAAAMs/0AAAAAAAAMA="
+)
+
+
+def test_broadcast_that_release_0_4_stored_is_decoded():
+    assert not is_boosting_broadcast(FORMAT_4_BROADCAST)
+    decoded = decode_broadcast(FORMAT_4_BROADCAST)
+    assert encode_broadcast(decoded) == encode_broadcast(create_protected_broadcast())

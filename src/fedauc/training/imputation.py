@@ -38,7 +38,7 @@ class OptionalInputs(msgspec.Struct, frozen=True):
         return np.asarray((self.get_block(rows) == self.missing_encoding).all(axis=1))
 
 
-class ColumnModel(msgspec.Struct, array_like=True):
+class ColumnModel(msgspec.Struct):
     """A linear regression of an optional column on required inputs, in one reference class.
 
     Its outputs are the probabilities of `encodings` or, without those, the mean of a number.
@@ -62,7 +62,7 @@ class ColumnModel(msgspec.Struct, array_like=True):
         return block
 
 
-class Imputation(msgspec.Struct, array_like=True):
+class Imputation(msgspec.Struct):
     member_indexes: list[int]
     class_models: list[list[ColumnModel]]
 
