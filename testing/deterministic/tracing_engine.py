@@ -18,6 +18,7 @@ from fedauc.masking.quantization import quantize_vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.rounds.records import VersionCommitted
 from fedauc.screening.interface import LevelRatios
+from fedauc.training.increments import Increments
 from fedauc.training.interface import MemberPlan, OpenedSum, Snapshot, TrainingPlan
 from fedauc.training.payload import LocalUpdate
 from testing.deterministic.scheduler import ViolationError
@@ -52,6 +53,9 @@ def _compute_gradient_value(base_version: int) -> float:
 class _Evaluator:
     def score_holdout(self, weights: bytes) -> bytes:
         return weights
+
+    def score_increments(self, increments: Increments, increment_count: int) -> bytes:
+        return increments[-1]
 
 
 class _Trainer:
@@ -115,7 +119,7 @@ class _Trainer:
         self._coefficients = opened.aggregate.coefficients.tobytes()
         # Hexadecimal text, because the history checker requires finite float32 values.
         self._weights = hashlib.sha256(self._weights + self._aggregate).hexdigest().encode()
-        return SimpleNamespace(weights=self._weights)
+        return SimpleNamespace(weights=self._weights, increments=())
 
     def create_snapshot(self, step: object = None) -> Snapshot:
         start_version = self._plan.start_version
@@ -151,6 +155,7 @@ class TracingEngine:
         snapshot: Snapshot,
         pool: Mapping[int, bytes],
         chunks: Iterable[bytes] = (),
+        increments: Increments = (),
     ) -> _Trainer:
         expected_pool = {key: b"%d" % key for key in snapshot.pool_versions}
         if pool != expected_pool or snapshot.state != b"%d" % version:

@@ -18,6 +18,7 @@ MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {
     "report_filter": lambda plan, spec: spec.report_filter,
     "member_rule": lambda plan, spec: spec.member_rule,
     "column_ranges": lambda plan, spec: spec.ranges,
+    "boosting": lambda plan, spec: plan.settings.boosting_rounds != 0,
 }
 
 

@@ -33,6 +33,7 @@ from fedauc.rounds.records import (
     decode_record,
 )
 from fedauc.rounds.state import NotFoundError
+from fedauc.training.boosting.scoring import assemble_model
 from fedauc.training.interface import Snapshot, TrainingError
 
 MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
@@ -146,14 +147,19 @@ class Archive:
         record, _ = self.read_version(version)
         summary = self.get_job(record.job_id)
         job = self.read_description(summary)
+        weights, ensemble = record.snapshot.weights, b""
+        if isinstance(record, VersionCommitted):
+            increments = self.read_increments(version, record.snapshot)
+            weights, ensemble = assemble_model(record.snapshot, increments)
         return StoredModel(
             version,
             job.settings["name"],
             job.settings["label"],
             _restore_split(job, bool(summary.promotion and summary.promotion.has_member_rows)),
             job.model_settings,
-            record.snapshot.weights,
+            weights,
             record.metrics,
+            ensemble,
         )
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:

@@ -93,8 +93,7 @@ class Shard:
                 self._send(ReferenceResult(round_id, self._score_candidates(request)))
             case Evaluate():
                 self.end_round()
-                scores = self._get_evaluator(message.batch_index).score_holdout(message.weights)
-                self._send(ShardScores(message.round_id, scores))
+                self._send(ShardScores(message.round_id, self._score_holdout(message)))
 
     def end_round(self) -> None:
         self.is_open, self._unreported = False, [{} for _ in Route]
@@ -133,6 +132,12 @@ class Shard:
     def report_refusal(self, name: str, reason: str | None) -> None:
         if name in self.job.members:
             self._send(Refusal(self._round_id, self.job.members[name], reason))
+
+    def _score_holdout(self, message: Evaluate) -> bytes:
+        evaluator = self._get_evaluator(message.batch_index)
+        if message.increment_count:
+            return evaluator.score_increments(message.increments, message.increment_count)
+        return evaluator.score_holdout(message.weights)
 
     def _sum_scores(self, message: SumScores) -> None:
         self.is_open = False

@@ -34,6 +34,7 @@ from fedauc.rounds.worker_messages import (
     ShardScores,
 )
 from fedauc.training.holdout_chunks import Part, get_chunk_part
+from fedauc.training.increments import Increments
 from fedauc.training.interface import OpenedSum, ScreeningPlan, Snapshot, Trainer
 
 
@@ -58,6 +59,7 @@ class TrainingDriver:
         self._base, self._request_ids = base, request_ids
         self._snapshot = base.snapshot  # The newest.
         self._results: dict[int, dict[int, bytes]] = {}  # By open request ID, then by worker index.
+        self._scored_increments: Increments = ()  # Those that the workers' evaluators have.
         self._trainer: Trainer
         # These belong to the open round.
         self._planned: ScreeningPlan
@@ -77,7 +79,8 @@ class TrainingDriver:
             (job.chunk_indexes[digest] for digest in job.chunk_digests),
             lambda chunk: get_chunk_part(chunk) != Part.REPORT,
         )
-        arguments = job.plan, base.version, base.snapshot, pool, chunks
+        increments = archive.read_increments(base.version, base.snapshot)
+        arguments = job.plan, base.version, base.snapshot, pool, chunks, increments
         task = partial(environment.engine.create_trainer, *arguments)
         self._trainer = yield from run_task(environment, task)
 
@@ -120,10 +123,10 @@ class TrainingDriver:
         )
         timer.record_phase("step")
         snapshot_task = environment.start_task(partial(trainer.create_snapshot, step))
-        shard_scores, metrics = yield from self._gather_metrics(step.weights)
+        shard_scores, metrics = yield from self._gather_metrics(step.weights, step.increments)
         timer.record_phase("evaluate")
         self._snapshot = snapshot = yield from wait_for_task(snapshot_task)
-        if snapshot.weights != step.weights:  # Validation rejected them or selected others.
+        if snapshot.weights not in (step.weights, b""):  # Validation selected other weights.
             shard_scores, metrics = yield from self._gather_metrics(snapshot.weights)
         timer.record_phase("snapshot")
         promotion = None
@@ -140,11 +143,18 @@ class TrainingDriver:
         task = partial(decide_promotion, job, *stored, snapshot.weights, shard_scores, auc)
         return (yield from run_task(self._environment, task))
 
-    def _gather_metrics(self, weights: bytes) -> Steps[tuple[list[bytes], Metrics]]:
-        environment, shard_scores = self._environment, []
+    def _gather_metrics(
+        self, weights: bytes, increments: Increments = ()
+    ) -> Steps[tuple[list[bytes], Metrics]]:
+        environment, shard_scores, count = self._environment, [], len(increments)
+        previous, self._scored_increments = self._scored_increments, increments
+        if increments:
+            weights = b""
+            increments = increments[-1:] if increments[:-1] == previous else increments
         for batch_index in range(environment.count_chunk_batches(len(self._job.chunk_digests))):
             request_id = self._open_request()
-            environment.send_to_local_workers(Evaluate(request_id, weights, batch_index))
+            message = Evaluate(request_id, weights, batch_index, count, increments)
+            environment.send_to_local_workers(message)
             shard_scores += yield from self._gather_results(request_id, environment.worker_count)
         keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
         task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)

@@ -7,7 +7,9 @@ import numpy as np
 
 from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
+from fedauc.training.boosting.scoring import IncrementalScores
 from fedauc.training.holdout_chunks import Part, decode_part, get_chunk_index, get_chunk_part
+from fedauc.training.increments import Increments
 from fedauc.training.interface import TrainingError
 
 
@@ -21,6 +23,7 @@ class HoldoutEvaluator:
             for chunk in chunks
             if get_chunk_part(chunk) == Part.REPORT
         }
+        self._boosted: IncrementalScores | None = None
 
     def score_holdout(self, weights: bytes) -> bytes:
         vector = np.frombuffer(weights, np.float32)
@@ -32,6 +35,20 @@ class HoldoutEvaluator:
             return [index, *(values.tobytes() for values in scores)]
 
         return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
+
+    def score_increments(self, increments: Increments, increment_count: int) -> bytes:
+        blocks = [rows for class_rows in self._chunks.values() for rows in class_rows]
+        if not blocks:
+            return msgspec.msgpack.encode([])
+        if len(increments) == increment_count:
+            self._boosted = IncrementalScores(self._model, [np.concatenate(blocks)], increments)
+        else:
+            assert self._boosted
+            assert self._boosted.increment_count + len(increments) == increment_count
+            self._boosted.add_increments(increments)
+        ends = np.cumsum(list(map(len, blocks)))
+        parts = [part.tobytes() for part in np.split(self._boosted.get_scores()[0], ends[:-1])]
+        return msgspec.msgpack.encode(list(zip(self._chunks, parts[::2], parts[1::2], strict=True)))
 
 
 def collect_report_scores(shard_scores: Sequence[bytes]) -> tuple[FloatArray, FloatArray]:

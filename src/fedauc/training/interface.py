@@ -28,8 +28,10 @@ from fedauc.masking.quantization import Vectors
 from fedauc.masking.summaries import Summaries
 from fedauc.screening.interface import Finding, LevelRatios
 from fedauc.training.imputation import OptionalInputs
+from fedauc.training.increments import Increments
 from fedauc.training.payload import LocalUpdate
 from fedauc.training.settings import TrainingSettings
+from fedauc.trees.columns import FeatureInputs
 
 
 class TrainingError(FedaucError):
@@ -49,6 +51,7 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     # By member index, as last declared in an earlier job.
     previous_row_counts: dict[int, tuple[int, int]] = {}
     optional_inputs: tuple[OptionalInputs, ...] = ()
+    feature_inputs: tuple[FeatureInputs, ...] = ()  # Without them, rules read each input alone.
 
 
 class MemberPlan(msgspec.Struct, frozen=True):
@@ -100,7 +103,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     ensemble: bytes = b""  # Only in a job's last version. Empty for the network alone.
     # From the network's last version on, each version but the job's last adds one `Increment`.
     increment_count: int = 0
-    increments: tuple[bytes, ...] = ()  # The newest ones; see `select_stored_increments`.
+    increments: Increments = ()  # The newest ones; see `select_stored_increments`.
 
 
 class LocalTrainer(Protocol):
@@ -131,6 +134,10 @@ class ScreeningPlan(Protocol):
 class ProposedModel(Protocol):
     @property
     def weights(self) -> bytes: ...
+
+    @property
+    def increments(self) -> Increments:
+        """If there are any, they are the whole model."""
 
 
 class Trainer(Protocol):
@@ -181,6 +188,9 @@ class Evaluator(Protocol):
     def score_holdout(self, weights: bytes) -> bytes:
         """Return this held-out shard's input to `Engine.compute_metrics`."""
 
+    def score_increments(self, increments: Increments, increment_count: int) -> bytes:
+        """The same for a boosted model. It must have had the increments before `increments`."""
+
 
 class Engine(Protocol):
     """Creates the roles above. `fedauc.training.engine.TrainingEngine` is the implementation."""
@@ -197,10 +207,12 @@ class Engine(Protocol):
         snapshot: Snapshot,
         pool: Mapping[int, bytes],
         chunks: Iterable[bytes] = (),
+        increments: Increments = (),
     ) -> Trainer:
         """Resume exactly at `version`. `pool` maps `pool_versions` to their `pool_entries`.
 
         `chunks` are the job's held-out chunks in order. Those of the report are not consumed.
+        `increments` are all of the version's.
         """
 
     def screen_products(

@@ -1,0 +1,157 @@
+"""The boosting stage's `SumPlanner`: its noise, its screening, and the usable part of a sum.
+
+The network stage's penalties and suspects remain in force.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.masking.codec import Aggregate
+from fedauc.masking.quantization import Vectors, quantize_vectors
+from fedauc.screening import scores
+from fedauc.screening.interface import RANDOM_VECTOR_COUNT, VECTOR_COUNT
+from fedauc.screening.leader import ScreeningState
+from fedauc.training.boosting.broadcast import BoostingBroadcast
+from fedauc.training.boosting.noise import create_noise
+from fedauc.training.holdout_chunks import ClassRows
+from fedauc.training.interface import TrainingPlan
+from fedauc.training.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
+from fedauc.training.shared_scores import hide_scores
+from fedauc.training.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
+from fedauc.trees.request import RoundRequest, encode_request
+from fedauc.trees.rows import ScoredRows
+
+
+class BoostingProblem(NamedTuple):
+    """What the leader knows about a round before any update."""
+
+    broadcast: BoostingBroadcast
+    request: RoundRequest  # As members decode it.
+    step_rows: Sequence[ScoredRows]  # By class, with the base version's scores.
+    step_means: FloatArray  # [2, request.length]: their mean vectors, without noise.
+
+
+class PreparedHistograms(NamedTuple):
+    problem: BoostingProblem
+    vectors: Vectors
+
+    @property
+    def rules(self) -> SumRules:
+        broadcast = self.problem.broadcast
+        noise = broadcast.sum_noise
+        return SumRules(
+            broadcast.class_totals,
+            broadcast.batch_limits,
+            noise.compute_unit_deviations() if noise else np.zeros(2),
+            self.problem.request.tables,
+            (True, True),
+        )
+
+
+class ClassMeans(NamedTuple):
+    """The input of `apply_sums`."""
+
+    values: FloatArray  # [2, request.length]: of the members' rows and the step rows together.
+    row_counts: tuple[float, float]
+    noise_deviations: tuple[float, float]  # Of one coordinate of `values` times `row_counts`.
+
+
+def convert_planner_state(state: PlannerState) -> PlannerState:
+    """Return the stage's first state, from the network stage's last."""
+    screening = msgspec.msgpack.decode(state.screening, type=ScreeningState)
+    data = msgspec.msgpack.encode(ScreeningState(penalties=screening.penalties))
+    return msgspec.structs.replace(state, screening=data, imputing_members=[])
+
+
+class BoostingPlanner(SumPlanner[PreparedHistograms]):
+    def __init__(
+        self,
+        plan: TrainingPlan,
+        step_rows: ClassRows,
+        row_limits: NDArray[np.int64],
+        state: PlannerState,
+    ) -> None:
+        """`row_limits` has each member's `MemberPlan.row_limits`."""
+        plan = msgspec.structs.replace(plan, optional_inputs=())  # No rule reads them.
+        super().__init__(plan, step_rows, np.zeros(0, np.bool_), state)
+        self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
+
+    def count_sampled_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
+        """Return the rows of each class that the accepted members have in memory."""
+        weights = self.participation.get_declared_rows()[0]
+        shares = np.minimum(weights, self._row_limits).sum(axis=0) / weights.sum(axis=0).clip(1)
+        return np.asarray(shares * self.participation.count_accepted_rows(is_present_only)).clip(1)
+
+    def weigh_sources(self, is_present_only: bool = False) -> tuple[float, tuple[float, float]]:
+        """Return the members' share of each class's mean, and the mean's effective row counts.
+
+        The step rows count as one more member's. Their share is equal in both classes, or else a
+        difference between their source and the members would predict the label.
+        """
+        member_rows, step_rows = self.count_sampled_rows(is_present_only), self._step_row_counts
+        share = float(member_rows[0] / (member_rows[0] + step_rows[0]))
+        fraud_count, legitimate_count = 1 / (share**2 / member_rows + (1 - share) ** 2 / step_rows)
+        return share, (float(fraud_count), float(legitimate_count))
+
+    def create_broadcast(
+        self, round_index: int, request: RoundRequest, step_rows: Sequence[ScoredRows]
+    ) -> BoostingBroadcast:
+        fraud_total, legitimate_total = self.participation.compute_class_totals().tolist()
+        noise = create_noise(
+            self._settings.sum_noise,
+            request.max_row_norms,
+            self.compute_expected_rows(),
+            self.count_sampled_rows(),
+        )
+        return BoostingBroadcast(
+            round_index,
+            (fraud_total, legitimate_total),
+            self.compute_batch_limits(),
+            _compute_max_scores(step_rows),
+            noise,
+            encode_request(request),
+        )
+
+    def prepare_round(
+        self, problem: BoostingProblem, generator: np.random.Generator
+    ) -> PreparedHistograms:
+        values = generator.standard_normal((VECTOR_COUNT, problem.request.length), np.float32)
+        return PreparedHistograms(problem, quantize_vectors(values, RANDOM_VECTOR_COUNT, generator))
+
+    def compute_class_means(
+        self, planned: PlannedSum[PreparedHistograms], aggregate: Aggregate
+    ) -> ClassMeans:
+        problem = planned.prepared.problem
+        member_share, row_counts = self.weigh_sources(is_present_only=True)
+        values = problem.step_means + member_share * (aggregate.gradients - problem.step_means)
+        variances = np.full(2, aggregate.rounding_variance / 2)
+        if noise := problem.broadcast.sum_noise:
+            held_rows = self.participation.class_weights[planned.plan.member_indexes].clip(1)
+            effective_counts = 1 / (np.square(aggregate.coefficients) / held_rows).sum(axis=0)
+            variances += np.square(noise.compute_mean_deviations(effective_counts))
+        deviations = member_share * np.sqrt(variances) * row_counts
+        return ClassMeans(values.astype(np.float32), row_counts, tuple(deviations.tolist()))
+
+    def limit_histograms(
+        self, step_rows: Sequence[ScoredRows], histograms: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """Limit the pool's normalized histograms by the step rows' scores of the same version."""
+        if not (self._settings.screening.enabled and self._settings.screening.scores):
+            return histograms
+        fraud, legitimate = (rows.scores for rows in step_rows)
+        fraud = hide_scores(fraud, _compute_max_scores(step_rows)[0], np.random.default_rng(0))
+        return scores.limit_histograms(histograms, (fraud, legitimate))
+
+    def _is_sum_plausible(self, prepared: PreparedHistograms, aggregate: Aggregate) -> bool:
+        expected_norms = np.linalg.norm(prepared.problem.step_means, axis=1)
+        return bool((aggregate.gradient_norms <= MAX_SUM_NORM_RATIO * expected_norms).all())
+
+
+def _compute_max_scores(step_rows: Sequence[ScoredRows]) -> tuple[float, float]:
+    fraud, legitimate = map(np.quantile, (rows.scores for rows in step_rows), MAX_SCORE_QUANTILES)
+    return float(fraud), float(legitimate)

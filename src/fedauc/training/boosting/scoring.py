@@ -1,0 +1,67 @@
+"""Rows whose scores follow a job's increments, at the cost of only the new rules."""
+
+from collections.abc import Iterable, Sequence
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from fedauc.algorithms.model import FloatArray, Model, compute_precise_scores
+from fedauc.training.increments import Increment, Increments
+from fedauc.training.interface import Snapshot
+from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble, join_ensembles
+from fedauc.trees.rows import ScoredRows
+from fedauc.wire import decode_strictly
+
+EncodedIncrements = Sequence[bytes | memoryview]
+
+
+def get_network_weights(increments: EncodedIncrements) -> bytes:
+    return msgspec.msgpack.decode(increments[0], type=Increment).weights
+
+
+def join_increments(increments: EncodedIncrements) -> Ensemble:
+    """The members of one process share a single increment's decoded arrays."""
+    parts = [
+        decode_ensemble(decode_strictly(bytes(item), Increment).ensemble) for item in increments
+    ]
+    return parts[0] if len(parts) == 1 else join_ensembles(parts)
+
+
+def assemble_model(snapshot: Snapshot, increments: Increments) -> tuple[bytes, bytes]:
+    """Return a version's network weights and its encoded ensemble, given all its increments."""
+    if snapshot.weights:
+        return snapshot.weights, snapshot.ensemble
+    return get_network_weights(increments), encode_ensemble(join_increments(increments))
+
+
+class IncrementalScores:
+    def __init__(
+        self,
+        model: Model,
+        blocks: Iterable[FloatArray],
+        increments: EncodedIncrements,
+        is_training: bool = False,
+    ) -> None:
+        """`increments` start with the job's first. See `ScoredRows` for `is_training`."""
+        weights = np.frombuffer(get_network_weights(increments), np.float32)
+        score_rows = partial(model.compute_scores, weights)
+        if not is_training:
+            score_rows = partial(compute_precise_scores, model, weights)
+        self.network_scores, self.blocks = [], []
+        for rows in blocks:
+            self.network_scores.append(score_rows(rows))
+            self.blocks.append(ScoredRows(rows, self.network_scores[-1], is_training))
+        self.increment_count = 0
+        self.add_increments(increments)
+
+    def add_increments(self, increments: EncodedIncrements) -> None:
+        """`increments` follow the `increment_count` earlier ones."""
+        if increments:
+            ensemble = join_increments(increments)
+            for block in self.blocks:
+                block.apply_increment(ensemble)
+            self.increment_count += len(increments)
+
+    def get_scores(self) -> list[FloatArray]:
+        return [block.scores for block in self.blocks]

@@ -1,0 +1,295 @@
+"""The leader's side of a boosting round, as a `Trainer`.
+
+Everything that a later round depends on is in the snapshot, the pool and the increments. Nothing
+here sees a report row.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from fedauc.algorithms.comparison import compute_shares_below
+from fedauc.algorithms.lookup import LOOKUP_SCALE, LookupModel
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.masking.codec import MIN_GRADIENT_NORM
+from fedauc.masking.summaries import Summaries
+from fedauc.training.boosting.broadcast import decode_boosting_broadcast
+from fedauc.training.boosting.protection import (
+    BoostingPlanner,
+    BoostingProblem,
+    PreparedHistograms,
+    convert_planner_state,
+)
+from fedauc.training.boosting.schedule import BoostingSchedule
+from fedauc.training.boosting.scoring import (
+    IncrementalScores,
+    get_network_weights,
+    join_increments,
+)
+from fedauc.training.increments import Increment, Increments, select_stored_increments
+from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan, Validation
+from fedauc.training.reference import CoordinatorRows
+from fedauc.training.score_tables import ScoreTables
+from fedauc.training.sum_planner import PlannedSum, PlannerState, ScreenedSum
+from fedauc.training.trainer import FORMAT_VERSION, decode_trainer_state
+from fedauc.trees.columns import list_plain_inputs
+from fedauc.trees.ensemble import Ensemble, encode_ensemble
+from fedauc.trees.grower import apply_sums, plan_round, start_growth
+from fedauc.trees.loading import load_kernels
+from fedauc.trees.request import decode_request
+from fedauc.trees.selection import finish_ensemble
+from fedauc.trees.sums import compute_mean_vector
+
+
+class BoostingState(msgspec.Struct):
+    """The compressed content of `Snapshot.state` in a version that has increments."""
+
+    format_version: int
+    growth: bytes
+    schedule: BoostingSchedule
+    planner: PlannerState
+    score_tables: bytes
+    network_validation: Validation  # Of the network's last version.
+
+
+class StageInputs(NamedTuple):
+    """What is fixed for a job."""
+
+    plan: TrainingPlan
+    model: Model
+    rows: CoordinatorRows
+    row_limits: NDArray[np.int64]  # Each member's `MemberPlan.row_limits`.
+
+
+class BoostingStep(NamedTuple):
+    screened: ScreenedSum
+    weights: bytes
+    increments: Increments  # Those of the model to evaluate. Empty for the network alone.
+    final_ensemble: bytes | None  # None unless the round is the job's last.
+
+
+class BoostingTrainer:
+    def __init__(
+        self,
+        inputs: StageInputs,
+        version: int,
+        state: BoostingState,
+        broadcast: bytes,
+        pool: Mapping[int, bytes],
+        increments: Increments,
+    ) -> None:
+        plan, model, rows, row_limits = inputs
+        assert rows.step and rows.validation
+        load_kernels()  # In a task, so that the workers find the compiled code in Numba's cache.
+        self._plan, self._rows, self._version, self._state = plan, rows, version, state
+        self._broadcast, self._increments = broadcast, increments
+        self._weights = get_network_weights(increments)
+        self._planner = BoostingPlanner(plan, rows.step, row_limits, state.planner)
+        self._tables = ScoreTables(plan.settings, state.score_tables, pool)
+        self._tables.pool.evict_entries(version)
+        self._step = IncrementalScores(model, rows.step, increments, is_training=True)
+        self._validation = IncrementalScores(model, rows.validation, increments)
+        self._probe = IncrementalScores(model, [rows.probe], increments)
+
+    def create_first_snapshot(self, network_snapshot: Snapshot) -> Snapshot:
+        """Return the network's last version as the base of the first boosting round."""
+        self._tables.discard_newest_frame()
+        excluded = [item for item in network_snapshot.findings if item.action == "excluded"]
+        self._plan_round([item.member_index for item in excluded])
+        norms = np.linalg.norm(self.create_problem().step_means, axis=1).clip(MIN_GRADIENT_NORM)
+        return self._add_next_round(network_snapshot, (float(norms[0]), float(norms[1])))
+
+    def create_reference_tasks(self, max_task_count: int) -> list[bytes]:
+        return []
+
+    def create_candidate_request(self, worker_count: int) -> bytes:
+        return b""
+
+    def create_problem(self, candidate_results: Sequence[bytes] = ()) -> BoostingProblem:
+        broadcast, step_rows = decode_boosting_broadcast(self._broadcast), self._step.blocks
+        request = decode_request(broadcast.request)
+        generator = np.random.default_rng([broadcast.round_index, self._plan.settings.seed, 1])
+        means = [
+            compute_mean_vector(request, rows, index, generator)
+            for index, rows in enumerate(step_rows)
+        ]
+        return BoostingProblem(broadcast, request, step_rows, np.stack(means))
+
+    def prepare_round(
+        self,
+        problem: BoostingProblem,
+        generator: np.random.Generator,
+        reference_results: Sequence[bytes] = (),
+    ) -> PreparedHistograms:
+        return self._planner.prepare_round(problem, generator)
+
+    def prepare_step(self, problem: BoostingProblem) -> None:
+        """All of a boosting step needs the sum."""
+
+    def plan_sum(
+        self,
+        prepared: PreparedHistograms,
+        summaries: Summaries,
+        key_indexes: NDArray[np.int64],
+        has_screener: bool,
+        generator: np.random.Generator,
+    ) -> PlannedSum[PreparedHistograms]:
+        return self._planner.plan_sum(
+            prepared, summaries, key_indexes, has_screener, generator, self._is_waiting_round()
+        )
+
+    def apply_step(
+        self, planned: PlannedSum[PreparedHistograms], prepared_step: None, opened: OpenedSum
+    ) -> BoostingStep:
+        state, screened = self._state, self._planner.screen_sum(planned, opened, self._version)
+        new_rules, is_gaining = Ensemble(), True
+        if screened.has_both_classes:
+            means = self._planner.compute_class_means(planned, screened.aggregate)
+            growth = apply_sums(state.growth, planned.prepared.problem.request, *means)
+            state.growth, new_rules = growth.state, growth.increment
+            is_gaining = not growth.is_finished
+        self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
+        outcome = screened.has_both_classes, planned.has_same_members, is_gaining
+        if not state.schedule.record_round(*outcome):
+            return BoostingStep(screened, self._weights, self._increments, None)
+        ensemble = finish_ensemble(
+            join_increments(self._increments),
+            self._rows.validation,
+            self._validation.network_scores,
+        )
+        if not len(ensemble.values):
+            return BoostingStep(screened, self._weights, (), b"")
+        increment = Increment(encode_ensemble(ensemble), self._weights)
+        increments = (msgspec.msgpack.encode(increment),)
+        return BoostingStep(screened, self._weights, increments, increment.ensemble)
+
+    def create_snapshot(self, step: BoostingStep) -> Snapshot:
+        screened, pool = step.screened, self._tables.pool
+        self._version += 1
+        pool.add_segment(self._version, screened.segment)
+        for scores in (self._step, self._validation, self._probe):
+            scores.add_increments(self._increments[-1:])
+        self._plan_round(screened.decision.excluded_members.tolist())
+        snapshot = Snapshot(
+            weights=b"",
+            broadcast=b"",
+            gradient_norms=screened.aggregate.gradient_norms,
+            state=b"",
+            pool_entries=screened.segment.encode_entries(),
+            pool_versions=pool.get_versions(),
+            pool_size=pool.size,
+            pool_mean_age=pool.mean_age,
+            coefficients=b"",
+            aggregate=b"",
+            findings=[],
+            is_final=False,
+            validation=self._create_validation(step),
+        )
+        snapshot = self._add_next_round(screened.record_outcome(snapshot), snapshot.gradient_norms)
+        if step.final_ensemble is None:
+            return snapshot
+        return msgspec.structs.replace(
+            snapshot,
+            weights=self._weights,
+            ensemble=step.final_ensemble,
+            increments=(),
+            increment_count=0,
+            is_final=True,
+        )
+
+    def _is_waiting_round(self) -> bool:
+        return self._state.schedule.is_waiting_round() or self._planner.needs_late_members()
+
+    def _plan_round(self, excluded_members: list[int]) -> None:
+        """Compute the newest version's score histograms, and its broadcast."""
+        planner, step_rows = self._planner, self._step.blocks
+        is_excluded = np.zeros(len(self._plan.row_ceilings), np.bool_)
+        is_excluded[excluded_members] = True
+        self._tables.advance_tables(
+            self._version,
+            self._plan.settings.objective,
+            self._probe.get_scores()[0],
+            is_excluded,
+            lambda class_index: step_rows[class_index].scores,
+            lambda histograms, scale, shift: planner.limit_histograms(step_rows, histograms),
+        )
+        histograms = self._tables.histograms.astype(np.float64)
+        request = plan_round(self._state.growth, histograms, planner.weigh_sources()[1])
+        round_index = self._version - self._plan.start_version
+        broadcast = planner.create_broadcast(round_index, request, step_rows)
+        self._broadcast = msgspec.msgpack.encode(broadcast)
+
+    def _add_next_round(self, snapshot: Snapshot, gradient_norms: tuple[float, float]) -> Snapshot:
+        state = self._state
+        state.planner, state.score_tables = (
+            self._planner.create_state(),
+            self._tables.encode_state(),
+        )
+        return msgspec.structs.replace(
+            snapshot,
+            broadcast=self._broadcast,
+            gradient_norms=gradient_norms,
+            gradient_length=decode_request(
+                decode_boosting_broadcast(self._broadcast).request
+            ).length,
+            state=zstandard.compress(msgspec.msgpack.encode(state), level=1),
+            is_final=False,
+            is_waiting_round=self._is_waiting_round(),
+            increments=select_stored_increments(self._increments),
+            increment_count=len(self._increments),
+        )
+
+    def _create_validation(self, step: BoostingStep) -> Validation:
+        validation = self._state.network_validation
+        return msgspec.structs.replace(
+            validation,
+            auc=float(compute_shares_below(*self._validation.get_scores()).mean()),
+            selected_version=self._version if step.increments else validation.selected_version,
+            is_step_rejected=False,
+        )
+
+
+def start_boosting(
+    inputs: StageInputs,
+    version: int,
+    snapshot: Snapshot,
+    pool: Mapping[int, bytes],
+    schedule: BoostingSchedule,
+) -> tuple[BoostingTrainer, Snapshot]:
+    """`snapshot` would end a job without boosting. Also return the one that replaces it."""
+    plan, model, rows, _ = inputs
+    assert rows.step and snapshot.validation
+    weights = np.frombuffer(snapshot.weights, np.float32)
+    growth = start_growth(
+        plan.feature_inputs or list_plain_inputs(plan.input_width, plan.lookup_inputs),
+        rows.step,
+        [model.compute_scores(weights, class_rows) for class_rows in rows.step],
+        _get_lookup_weights(model, weights),
+        plan.settings.seed,
+    )
+    network_state = decode_trainer_state(snapshot.state)
+    state = BoostingState(
+        FORMAT_VERSION,
+        growth.state,
+        schedule,
+        convert_planner_state(network_state.planner),
+        network_state.learner.score_tables,
+        snapshot.validation,
+    )
+    increment = Increment(encode_ensemble(growth.increment), snapshot.weights)
+    increments = (msgspec.msgpack.encode(increment),)
+    trainer = BoostingTrainer(inputs, version, state, b"", pool, increments)
+    return trainer, trainer.create_first_snapshot(snapshot)
+
+
+def decode_boosting_state(data: bytes) -> BoostingState:
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=BoostingState)
+
+
+def _get_lookup_weights(model: Model, weights: FloatArray) -> FloatArray:
+    start = model.network.parameter_count if isinstance(model, LookupModel) else len(weights)
+    return np.asarray(LOOKUP_SCALE * weights[start:], np.float32)
