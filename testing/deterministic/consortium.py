@@ -1,8 +1,10 @@
 """A few members with random rows, their payloads, and random job submissions."""
 
+from collections import defaultdict
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.rows import MemberRows
@@ -14,8 +16,8 @@ from fedauc.protocol.operator_messages import Baseline, SubmitJob
 from fedauc.rounds.records import compute_digest
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
-from fedauc.training.holdout_chunks import encode_holdout_chunks
-from fedauc.training.increments import join_broadcast
+from fedauc.training.holdout_chunks import Part, encode_holdout_chunks
+from fedauc.training.increments import Increments, join_broadcast
 from fedauc.training.interface import Engine
 from fedauc.training.local import create_local_trainer
 from fedauc.training.payload import LocalUpdate
@@ -28,8 +30,8 @@ _FEATURE_SPEC = FeatureSpec(
 
 
 class Consortium:
-    def __init__(self, random: Random, uses_real_engine: bool) -> None:
-        self.uses_real_engine = uses_real_engine
+    def __init__(self, random: Random, uses_real_engine: bool, has_boosting: bool = False) -> None:
+        self.uses_real_engine, self.has_boosting = uses_real_engine, has_boosting
         self._random = random
         self._generator = np.random.default_rng(random.getrandbits(32))
         row_counts = [(40, 0), (0, 200)]
@@ -47,6 +49,12 @@ class Consortium:
         features = np.concatenate(self._draw_member_rows((4, 12))[:2])
         self.chunks = encode_holdout_chunks(features, np.arange(len(features)) < 4)
         self._probe_rows = select_probe_rows(features.__getitem__, len(features))
+        self.report_rows = np.split(features, [4])
+        for part in (Part.VALIDATION, Part.STEP) if has_boosting else ():
+            features = np.concatenate(self._draw_member_rows((40, 120))[:2])
+            self.chunks[:0] = encode_holdout_chunks(features, np.arange(160) < 40, part)
+        # By job ID and base version: all increments that a member computed an update from.
+        self.received_increments = defaultdict[tuple[int, int], set[Increments]](set)
 
     def create_engine(self) -> Engine:
         return TrainingEngine() if self.uses_real_engine else TracingEngine()
@@ -64,6 +72,9 @@ class Consortium:
             straggler_timeout_seconds=random.choice((0.01, 0.25)),
             slow_member_timeout_seconds=random.choice((0.05, 0.6)),
         )
+        if self.has_boosting:  # Short stages, so that many faults fall on their boundary.
+            count = random.randint(1, 10)
+            spec = replace(spec, rounds=count + random.randint(1, 3), boosting_rounds=count)
         digests = [compute_digest(chunk) for chunk in self.chunks]
         baseline = Baseline(promoted_version, error="not scored") if promoted_version else None
         return SubmitJob(
@@ -77,6 +88,7 @@ class Consortium:
             return create_update(member_index, model.version, rows.row_counts)
         assert model.broadcast is not None
         trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
+        self.received_increments[model.job_id, model.version].add(model.increments)
         broadcast = join_broadcast(model.broadcast, model.increments)
         return trainer.compute_update(broadcast, model.version)
 

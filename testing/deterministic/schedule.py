@@ -15,11 +15,19 @@ from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
 
 # "system" uses the real training engine for one seed in `REAL_ENGINE_PERIOD`; "training" always.
+# "boosting" is "training" with reference rows, and a boosting stage in every job.
 # "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
 # "generation-jobs" is "system" with the commands and faults of "generations".
 WorkloadName = Literal[
-    "log", "files", "generation-files", "generations", "generation-jobs", "system", "training"
+    "log",
+    "files",
+    "generation-files",
+    "generations",
+    "generation-jobs",
+    "system",
+    "training",
+    "boosting",
 ]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
@@ -41,7 +49,9 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
     elif workload_name == "generation-jobs":
         GenerationJobSchedule(cluster).run_steps()
     else:
-        uses_real_engine = workload_name == "training" or seed % REAL_ENGINE_PERIOD == 0
+        uses_real_engine = (
+            workload_name in ("training", "boosting") or seed % REAL_ENGINE_PERIOD == 0
+        )
         _run_fault_schedule(cluster, workload_name, uses_real_engine)
     counts, checker = cluster.counts, cluster.checker
     counts["election"] = checker.count_elections()
@@ -57,7 +67,7 @@ def _run_fault_schedule(
     workload = (
         LogWorkload(cluster)
         if workload_name in ("log", "files", "generation-files")
-        else SystemWorkload(cluster, uses_real_engine)
+        else SystemWorkload(cluster, uses_real_engine, workload_name == "boosting")
     )
     operator = Operator(cluster)
     if workload_name == "generation-files":

@@ -15,6 +15,7 @@ from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted
 from fedauc.simulation.checker.events import Event, PayloadLocation
 from fedauc.simulation.checker.history import check_history
 from fedauc.simulation.recording import Recorder
+from testing.deterministic.boosting import check_boosted_versions
 from testing.deterministic.cluster import Cluster, ReplicaProcess
 from testing.deterministic.consortium import Consortium
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
@@ -31,11 +32,13 @@ _OPERATOR_POLL_SECONDS = 0.1
 
 
 class SystemWorkload:
-    def __init__(self, cluster: Cluster, uses_real_engine: bool) -> None:
+    def __init__(
+        self, cluster: Cluster, uses_real_engine: bool, has_boosting: bool = False
+    ) -> None:
         self._cluster = cluster
         self._scheduler = scheduler = cluster.scheduler
         self._random = random = scheduler.random
-        self._consortium = Consortium(random, uses_real_engine)
+        self._consortium = Consortium(random, uses_real_engine, has_boosting)
         self._worker_count = random.randint(1, 3)
         self._hosts: dict[int, CoordinatorHost] = {}  # By machine.
         self._network = RoleNetwork(cluster, self._hosts)
@@ -116,6 +119,9 @@ class SystemWorkload:
                     raise ViolationError(f"version {record.version} refuses an honest update")
                 if not uses_real_engine:
                     check_aggregate(record)
+        if self._consortium.has_boosting:
+            archive = next(iter(self._hosts.values())).coordinator.archive
+            check_boosted_versions(entries, archive, self._consortium, self._cluster.counts)
         if any(
             (state.digest, state.jobs) != (models[0].digest, models[0].jobs) for state in models
         ):

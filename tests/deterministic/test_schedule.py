@@ -1,3 +1,4 @@
+from collections import Counter
 from unittest.mock import Mock
 
 import numpy as np
@@ -37,6 +38,13 @@ def test_jobs_run_through_changes_of_generation(first_seed):
 def test_seed_reproduces_the_schedule(workload_name):
     assert run_schedule(1, workload_name) == run_schedule(1, workload_name)
     assert run_schedule(1, workload_name) != run_schedule(3, workload_name)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 16, 4))
+def test_boosting_stages_survive_faults(first_seed):
+    seeds = range(first_seed, first_seed + 4)
+    counts = sum((run_schedule(seed, "boosting").counts for seed in seeds), Counter())
+    assert counts["version with rules"] and counts["boosting round of a new leader or helper"]
 
 
 @pytest.fixture

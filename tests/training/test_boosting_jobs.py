@@ -1,0 +1,168 @@
+"""Whole jobs with a boosting stage, under the real masks, noise and screening."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.training.engine import TrainingEngine
+from fedauc.training.local import create_local_trainer
+from fedauc.trees.ensemble import decode_ensemble
+from testing.aggregation import InProcessEpoch
+from testing.boosted_jobs import (
+    ROW_COUNTS,
+    compute_model_scores,
+    create_rule_consortium,
+    create_settings,
+)
+from testing.boosting import draw_rule_rows
+from testing.in_process import run_rounds
+
+NETWORK_ROUND_COUNT, BOOSTING_ROUND_COUNT = 10, 21
+SETTINGS = create_settings(
+    rounds=NETWORK_ROUND_COUNT + BOOSTING_ROUND_COUNT, boosting_rounds=BOOSTING_ROUND_COUNT
+)
+
+
+@pytest.fixture(scope="module")
+def consortium():
+    return create_rule_consortium()
+
+
+@pytest.fixture(scope="module")
+def results(consortium):
+    return list(run_rounds(consortium, SETTINGS))
+
+
+def create_members(consortium, plan):
+    return [
+        create_local_trainer(TrainingEngine().create_member_plan(plan, index), rows, noise_seed=0)
+        for index, rows in enumerate(consortium.members)
+    ]
+
+
+def test_rules_raise_the_auc_in_exactly_the_given_rounds(results):
+    assert [result.version for result in results] == list(range(1, SETTINGS.rounds + 1))
+    assert results[-1].metrics.auc > results[NETWORK_ROUND_COUNT - 1].metrics.auc + 0.02
+    assert not any(result.snapshot.findings for result in results[NETWORK_ROUND_COUNT:])
+
+
+def test_network_stage_equals_a_job_without_boosting(consortium, results):
+    settings = replace(SETTINGS, rounds=NETWORK_ROUND_COUNT, boosting_rounds=0)
+    expected = [result.snapshot.weights for result in run_rounds(consortium, settings)]
+    assert [result.snapshot.weights for result in results[:NETWORK_ROUND_COUNT]] == expected
+    assert {result.get_model()[0] for result in results[NETWORK_ROUND_COUNT:]} == {expected[-1]}
+
+
+def test_each_version_records_the_metrics_of_its_whole_model(consortium, results):
+    report, _ = consortium.split_holdout(SETTINGS)
+    for result in results[NETWORK_ROUND_COUNT - 1 :]:
+        scores = compute_model_scores(*result.get_model(), report.features)
+        expected = compute_metrics(scores[report.labels], scores[~report.labels])
+        assert result.metrics.auc == pytest.approx(expected.auc, abs=1e-6)
+        assert [item.score for item in result.metrics.thresholds] == pytest.approx(
+            [item.score for item in expected.thresholds], abs=1e-4
+        )
+
+
+def test_only_the_last_version_holds_the_whole_ensemble(results):
+    *snapshots, final = (result.snapshot for result in results[NETWORK_ROUND_COUNT:])
+    assert not any(snapshot.weights or snapshot.ensemble for snapshot in snapshots)
+    assert all(len(item.increments) == 1 for item in snapshots if item.increment_count % 2)
+    assert final.weights and len(decode_ensemble(final.ensemble).values) and not final.increments
+
+
+def test_member_that_missed_rounds_sends_the_same_update(consortium, results):
+    plan, _ = consortium.create_job(SETTINGS)
+    steady, late = create_members(consortium, plan)[3], create_members(consortium, plan)[3]
+    for result in results[NETWORK_ROUND_COUNT - 1 : -1]:
+        arguments = result.get_broadcast(), result.version
+        expected = steady.compute_update(*arguments)
+        if result.version % 7 == 0:
+            for member in (late, create_members(consortium, plan)[3]):
+                actual = member.compute_update(*arguments)
+                assert actual.gradients == pytest.approx(expected.gradients, abs=1e-6)
+                assert list(map(list, actual.score_codes)) == list(map(list, expected.score_codes))
+
+
+def test_trainer_that_resumes_in_every_round_computes_the_same_versions(consortium, results):
+    engine, (plan, chunks) = TrainingEngine(), consortium.create_job(SETTINGS)
+    members = create_members(consortium, plan)
+
+    def run_from(start, is_resumed):
+        base, trainer, snapshots = results[start - 1], None, []
+        pool = {result.version: result.snapshot.pool_entries for result in results[:start]}
+        while not base.snapshot.is_final:
+            version, snapshot = base.version, base.snapshot
+            if is_resumed or trainer is None:
+                arguments = version, snapshot, pool, chunks, base.increments
+                trainer = engine.create_trainer(plan, *arguments)
+            broadcast = base.get_broadcast()
+            updates = {i: item.compute_update(broadcast, version) for i, item in enumerate(members)}
+            arguments = version, snapshot, updates, np.random.default_rng(version)
+            trace = InProcessEpoch(plan, version).run_round(trainer, *arguments)
+            snapshots.append(snapshot := trainer.create_snapshot(trace.step))
+            pool[version + 1], increments = snapshot.pool_entries, snapshot.increments[-1:]
+            base = base._replace(
+                version=version + 1, snapshot=snapshot, increments=base.increments + increments
+            )
+        return snapshots
+
+    assert run_from(NETWORK_ROUND_COUNT - 2, True) == run_from(NETWORK_ROUND_COUNT - 2, False)
+
+
+def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):
+    """After the network stage, every member swaps its classes, which no screen can outvote."""
+
+    def create_trainer(plan, rows):
+        swapped = rows._replace(positive=np.resize(rows.negative, rows.positive.shape))
+        swapped = swapped._replace(negative=np.resize(rows.positive, rows.negative.shape))
+        trainers = [create_local_trainer(plan, item, noise_seed=0) for item in (rows, swapped)]
+
+        class Trainer:
+            def compute_update(self, broadcast, version):
+                trainer = trainers[version >= NETWORK_ROUND_COUNT]
+                return trainer.compute_update(broadcast, version)
+
+        return Trainer()
+
+    consortium = create_rule_consortium([(3000, 4000)] * 4)
+    results = list(run_rounds(consortium, SETTINGS, create_trainer=create_trainer))
+    network, final = results[NETWORK_ROUND_COUNT - 1], results[-1]
+    assert final.get_model() == network.get_model() == (network.snapshot.weights, b"")
+    assert final.metrics == network.metrics
+    assert final.snapshot.validation.selected_version <= NETWORK_ROUND_COUNT
+
+
+def test_warm_start_replaces_the_rules(consortium, results):
+    weights, ensemble = results[-1].get_model()
+    *_, final = run_rounds(consortium, SETTINGS, initial_weights=weights)
+    rule_counts = [len(decode_ensemble(item).values) for item in (ensemble, final.get_model()[1])]
+    assert rule_counts[1] < 1.3 * rule_counts[0]
+    assert final.metrics.auc > results[-1].metrics.auc - 0.005
+
+
+def test_rules_learn_a_pattern_that_only_a_slow_member_holds():
+    def draw_pattern_rows(row_count, seed):
+        rows = draw_rule_rows(row_count, False, seed)
+        rows[:, [0, 3]] = np.random.default_rng(seed).uniform(1, 1.4, (row_count, 2)) * [-1, 1]
+        return rows
+
+    consortium = create_rule_consortium([*ROW_COUNTS, *[(150, 800)] * 3])
+    slow_members = range(len(ROW_COUNTS), len(consortium.members))
+    for index in slow_members:
+        consortium.members[index].positive[:] = draw_pattern_rows(150, index)
+    settings = replace(SETTINGS, rounds=NETWORK_ROUND_COUNT + 72, boosting_rounds=72)
+    results = list(
+        run_rounds(consortium, settings, slow_members=slow_members, evaluation_interval=100)
+    )
+    assert [set(slow_members) <= set(item.member_indexes) for item in results[-13:]] == [
+        False,
+        *[True] * 12,
+    ]
+    class_rows = draw_pattern_rows(1000, 100), draw_rule_rows(5000, False, 101)
+    before, after = (
+        compute_metrics(*(compute_model_scores(*item.get_model(), rows) for rows in class_rows)).auc
+        for item in (results[-13], results[-1])
+    )
+    assert after > max(before, 0.9)
