@@ -36,6 +36,8 @@ def check_boosted_versions(
         )
         if compute_metrics(fraud, legitimate) != record.metrics:
             raise ViolationError(f"version {version} does not record its exported model's metrics")
+        if (snapshot.rule_count or 0) != len(ensemble.values):
+            raise ViolationError(f"version {version} records rule_count={snapshot.rule_count}")
         counts["version with rules"] += bool(len(ensemble.values))
     for parent, record in pairwise(records):
         roles = [(item.leader, item.masking.helper) for item in (parent, record)]

@@ -120,7 +120,7 @@ class SystemWorkload:
                 if not uses_real_engine:
                     check_aggregate(record)
         if self._consortium.has_boosting:
-            archive = next(iter(self._hosts.values())).coordinator.archive
+            archive = next(iter(self._hosts.values())).coordinator.get_model().archive
             check_boosted_versions(entries, archive, self._consortium, self._cluster.counts)
         if any(
             (state.digest, state.jobs) != (models[0].digest, models[0].jobs) for state in models

@@ -104,6 +104,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     # From the network's last version on, each version but the job's last adds one `Increment`.
     increment_count: int = 0
     increments: Increments = ()  # The newest ones; see `select_stored_increments`.
+    rule_count: int | None = None  # Of the whole model. None in the network stage.
 
 
 class LocalTrainer(Protocol):

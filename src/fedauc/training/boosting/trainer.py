@@ -54,6 +54,7 @@ class BoostingState(msgspec.Struct):
     planner: PlannerState
     score_tables: bytes
     network_validation: Validation  # Of the network's last version.
+    rule_count: int = 0
 
 
 class StageInputs(NamedTuple):
@@ -153,6 +154,7 @@ class BoostingTrainer:
             state.growth, new_rules = growth.state, growth.increment
             is_gaining = not growth.is_finished
         self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
+        state.rule_count += len(new_rules.values)
         outcome = screened.has_both_classes, planned.has_same_members, is_gaining
         if not state.schedule.record_round(*outcome):
             return BoostingStep(screened, self._weights, self._increments, None)
@@ -161,7 +163,8 @@ class BoostingTrainer:
             self._rows.validation,
             self._validation.network_scores,
         )
-        if not len(ensemble.values):
+        state.rule_count = len(ensemble.values)
+        if not state.rule_count:
             return BoostingStep(screened, self._weights, (), b"")
         increment = Increment(encode_ensemble(ensemble), self._weights)
         increments = (msgspec.msgpack.encode(increment),)
@@ -188,6 +191,7 @@ class BoostingTrainer:
             findings=[],
             is_final=False,
             validation=self._create_validation(step),
+            rule_count=self._state.rule_count,
         )
         snapshot = self._add_next_round(screened.record_outcome(snapshot), snapshot.gradient_norms)
         if step.final_ensemble is None:
