@@ -1,6 +1,7 @@
 """The rule against lost labels, on counts and on a member's files."""
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -83,3 +84,14 @@ def test_newest_day_needs_twice_the_evidence_and_may_be_allowed(tmp_path):
 
 def test_late_labels_of_the_newest_day_hide_no_lost_day():
     assert list_unlabelled_days([90, 0, 90, 5]) == [1]
+
+
+def test_growing_loss_in_a_single_file_is_a_finding_until_its_repair(tmp_path):
+    bank, lost_counts = WindowBank(tmp_path, day_count=0), []
+    days = [bank.draw_table(row_count=200) for _ in range(54)]
+    for day, lost_count in enumerate([0] * 12 + [*range(1, 11), 10, 0]):
+        window = days[day:][:30]
+        window[30 - lost_count :] = [set_labels(day, False) for day in window[30 - lost_count :]]
+        assert bank.count_excluded_rows({"window": pa.concat_tables(window)}) == 0
+        lost_counts.append(sum(finding.fraud_count for finding in bank.report.findings))
+    assert lost_counts == [0] * 18 + [210, 240, 270, 300, 300, 0]

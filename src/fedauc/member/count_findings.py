@@ -4,6 +4,8 @@ import math
 import os
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from fedauc.data.labels import AMBIGUOUS_LABEL_REASON, lists_label_f
 from fedauc.data.partitions import Partition, RowCounts, add_counts, sum_row_counts
 from fedauc.data.spec import FeatureSpec
@@ -11,7 +13,7 @@ from fedauc.member.data_history import JobRecord
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
 from fedauc.member.unlabelled_days import list_unlabelled_paths
-from fedauc.protocol.data_report import DataFinding
+from fedauc.protocol.data_report import LABEL_RATE, DataFinding
 
 CEILING_FACTOR, MIN_EXCESS_FRAUD_COUNT = 5, 100
 VOLUME_FACTOR = 3.0
@@ -32,8 +34,8 @@ def check_labels(
     paths = set(list_unlabelled_paths({item.path: item.row_counts for item in partitions}))
     if found := [item for item in partitions if item.path in paths]:
         others = sum_row_counts([item for item in partitions if item.path not in paths])
-        text = _describe_fraud_counts(sum_row_counts(found), others, "on the other days")
-        message = DataFinding(kind="label_rate", text=f"days lack labels: {text}", is_fault=True)
+        message = _create_rate_finding(sum_row_counts(found), others, "on the other days")
+        message = replace(message, text=f"days lack labels: {message.text}", is_fault=True)
         yield PartitionFinding(message, found, len(found))
 
     if row_ceilings:
@@ -80,18 +82,29 @@ def compare_counts(
 def _compare_fraud_counts(
     partitions: Sequence[Partition], previous: JobRecord
 ) -> Iterator[PartitionFinding]:
-    """Compare the files that have lost all their fraud rows, and then the whole source."""
+    """Compare the files that have lost all their fraud rows, and then the whole source.
+
+    A loss that grows by one day in each job shows only against an older job.
+    """
     old_counts = {os.fsdecode(item.path): item.row_counts for item in previous.partitions}
     cleared = [p for p in partitions if not p.row_counts[0] and old_counts.get(p.path, (0,))[0]]
     for affected, new, old in (
         (cleared, sum_row_counts(cleared), add_counts(*(old_counts[p.path] for p in cleared))),
         ([], sum_row_counts(partitions), add_counts(*old_counts.values())),
     ):
-        growth = sum(new) / sum(old) if any(old) else 0
-        if growth and _has_changed(new[0], old[0] * growth, FRAUD_SHARE_FACTOR, growth):
-            text = _describe_fraud_counts(new, old, "in the previous job")
-            yield PartitionFinding(DataFinding(kind="label_rate", text=text), affected)
+        if _has_other_rate(new, old):
+            yield PartitionFinding(_create_rate_finding(new, old, "in the previous job"), affected)
             return
+    if older_counts := sorted(filter(any, previous.older_counts), key=lambda n: n[0] / sum(n)):
+        old = older_counts[(len(older_counts) - 1) // 2]  # The median rate.
+        message = _create_rate_finding(new, old, "in an older job")
+        if message.fraud_count and _has_other_rate(new, old):
+            yield PartitionFinding(message, (), 1)
+
+
+def _has_other_rate(counts: RowCounts, earlier: RowCounts) -> bool:
+    growth = sum(counts) / sum(earlier) if any(earlier) else 0
+    return growth > 0 and _has_changed(counts[0], earlier[0] * growth, FRAUD_SHARE_FACTOR, growth)
 
 
 def check_copies(
@@ -114,11 +127,13 @@ def check_copies(
         yield PartitionFinding(DataFinding(kind="volume", text=text))
 
 
-def _describe_fraud_counts(counts: RowCounts, expected: RowCounts, origin: str) -> str:
-    return (
+def _create_rate_finding(counts: RowCounts, expected: RowCounts, origin: str) -> DataFinding:
+    text = (
         f"{counts[0]:,} of {sum(counts):,} rows are fraud, "
         f"against {expected[0]:,} of {sum(expected):,} {origin}"
     )
+    lost_count = sum(counts) * expected[0] // sum(expected) - counts[0]
+    return DataFinding(kind=LABEL_RATE, text=text, fraud_count=max(lost_count, 0))
 
 
 def _has_changed(count: int, expected: float, factor: float, growth: float = 1) -> bool:

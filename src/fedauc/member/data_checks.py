@@ -11,12 +11,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedauc.data.partitions import Partition, RowCounts, count_distinct_rows, sum_row_counts
+from fedauc.data.partitions import (
+    Partition,
+    RowCounts,
+    add_counts,
+    count_distinct_rows,
+    sum_row_counts,
+)
 from fedauc.data.spec import FeatureSpec
 from fedauc.member.column_findings import check_columns, check_flags
 from fedauc.member.consent import Consent
 from fedauc.member.count_findings import check_copies, check_labels, compare_counts
-from fedauc.member.data_history import DataHistory, JobRecord, PartitionRecord
+from fedauc.member.data_history import MAX_OLDER_JOB_COUNT, DataHistory, JobRecord, PartitionRecord
 from fedauc.member.partition_cache import CacheEntry
 from fedauc.member.partition_finding import PartitionFinding
 from fedauc.protocol.data_report import DataFinding
@@ -84,6 +90,11 @@ def check_partitions(
         passed = [entry.partition for entry in entries if entry.partition not in faulty]
         findings += compare_counts(passed, job, previous)
         has_new_data = _has_new_rows(list(map(_create_record, filled)), earlier_jobs)
+        older_counts = previous.older_counts
+        if previous.new_data_job_id == previous.job_id:
+            counts = add_counts(*(record.row_counts for record in previous.partitions))
+            older_counts = [*older_counts, counts][-MAX_OLDER_JOB_COUNT:]
+        job = replace(job, older_counts=older_counts)
         if not has_new_data:
             job = replace(job, new_data_job_id=previous.new_data_job_id)
         if partitions and not has_new_data:

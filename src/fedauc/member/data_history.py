@@ -24,6 +24,7 @@ HISTORY_FILE = "data-history.json"
 FORMAT_VERSION = 4
 MAX_JOB_COUNT = 2  # Per label: the running job, which the member may join again, and the previous.
 MAX_LABEL_COUNT = 8
+MAX_OLDER_JOB_COUNT = 30
 
 
 class HistoryFormatError(FedaucError):
@@ -53,6 +54,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     skipped_file_count: int = 0
     partitions: list[PartitionRecord] = []  # Those that the job used.
     finding_levels: dict[str, int] = {}  # See `PartitionFinding`.
+    older_counts: list[RowCounts] = []  # Of the last jobs that had new rows, before this one.
 
 
 class DataHistory(msgspec.Struct, kw_only=True):
