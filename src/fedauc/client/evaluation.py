@@ -3,14 +3,16 @@
 No table is refused for its history, and nothing is inferred about it.
 """
 
+import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedauc.algorithms.comparison import (
     ClassScores,
@@ -20,18 +22,19 @@ from fedauc.algorithms.comparison import (
     estimate_auc,
 )
 from fedauc.algorithms.metrics import Metrics, compute_metrics
-from fedauc.algorithms.model import FloatArray
+from fedauc.client.evaluated_columns import EvaluatedColumns, Numbers
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
-from fedauc.data.row_hashes import Hashes, Mask, compute_group_ids, hash_rows
+from fedauc.data.row_hashes import Hashes, Mask, compute_group_ids, exclude_columns, hash_rows
 from fedauc.data.spec import LabelValues, normalize_column_name
 from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
 from fedauc.data.trained_rows import RowIdentityError, get_stored_split, mark_trained_rows
 
+SCORE_COLUMN = re.compile("column:.+")
 UNCHANGED_VALUES_NOTE = "this assumes that no row's values have changed since the training"
 UNCHANGED_DAYS_NOTE = "this assumes that no row's date has changed since the training"
 
@@ -43,12 +46,13 @@ class ThresholdOutcome(msgspec.Struct, frozen=True):
     score: float
     recall: float | None
     false_positive_rate: float | None
+    weighted_recall: float | None = None  # The alerts' share of the fraud rows' `weight_column`.
 
 
 class Evaluation(msgspec.Struct, frozen=True):
     """Of the untrained rows if `all_rows` is set. Otherwise it is itself that of all rows."""
 
-    version: int
+    version: int | None  # None for a column of scores, which has no thresholds either.
     fraud_row_count: int
     legitimate_row_count: int
     thresholds: list[ThresholdOutcome]
@@ -58,6 +62,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     excluded_row_count: int = 0  # The rows that a model's split rule selects for training.
     note: str = ""  # What the selection of untrained rows assumes, or why there is none.
     all_rows: "Evaluation | None" = None
+    segments: "dict[str, Evaluation]" = {}  # By the text of column `by`, from the largest.
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -78,21 +83,27 @@ def evaluate_model(
     label: str | None = None,
     all_rows: bool = False,
     csv: CsvSettings = UNDECLARED,
+    by: str | None = None,
+    weight_column: str | None = None,
 ) -> Evaluation:
-    """`label` defaults to the model's label column. `all_rows` returns only that result."""
+    """`label` defaults to the model's label column. `all_rows` returns only that result.
+
+    `by` adds a result for each value of that column, and `weight_column` a weighted recall.
+    """
+    label, columns = label or model.label, EvaluatedColumns(by, weight_column)
     rows = _score_rows(
-        model, table, csv, allowed_modules, label or model.label, model.feature_spec.labels
+        model, table, csv, allowed_modules, label, model.feature_spec.labels, columns
     )
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
-    complete = _evaluate_rows(rows, np.ones_like(rows.labels), rows.group_ids)
+    complete = _evaluate_segments(rows, np.ones_like(rows.labels), columns)
     if is_untrained is None:
         return replace(complete, note=note)
-    return replace(_evaluate_rows(rows, is_untrained, rows.group_ids), note=note, all_rows=complete)
+    return replace(_evaluate_segments(rows, is_untrained, columns), note=note, all_rows=complete)
 
 
 def compare_models(
-    first: TrainedModel,
-    second: TrainedModel,
+    first: TrainedModel | str,
+    second: TrainedModel | str,
     table: str | Path | pa.Table,
     allowed_modules: Collection[str] = (),
     *,
@@ -100,16 +111,31 @@ def compare_models(
     all_rows: bool = False,
     csv: CsvSettings = UNDECLARED,
 ) -> Comparison:
-    """Label values are read as the job of the newer model read them."""
-    if not label and normalize_column_name(first.label) != normalize_column_name(second.label):
+    """One model may be `"column:NAME"`: scores in the table, which are higher for fraud.
+
+    Label values are read as the job of the newer model read them.
+    """
+    models = [item for item in (first, second) if not isinstance(item, str)]
+    names = [item for item in (first, second) if isinstance(item, str)]
+    if not models or not all(map(SCORE_COLUMN.fullmatch, names)):
+        raise DataError(f"expected two models, or a model and 'column:NAME'; got {names}")
+    if not label and len({normalize_column_name(model.label) for model in models}) > 1:
         raise DataError(
-            f"the models predict different labels, {first.label!r} and {second.label!r}; "
+            f"the models predict different labels, {models[0].label!r} and {models[1].label!r}; "
             "select one with --label"
         )
-    label_values = max(second, first, key=lambda model: model.version).feature_spec.labels
+    label = label or models[0].label
+    label_values = max(reversed(models), key=lambda model: model.version).feature_spec.labels
+    columns = EvaluatedColumns(score_column=names[0].partition(":")[2] if names else None)
+    results = [
+        _score_rows(model, table, csv, allowed_modules, label, label_values, columns)
+        for model in models
+    ]
     first_rows, second_rows = (
-        _score_rows(model, table, csv, allowed_modules, label or first.label, label_values)
-        for model in (first, second)
+        results[0]._replace(model=None, scores=columns.get_scores())
+        if isinstance(item, str)
+        else results[index]
+        for item, index in ((first, 0), (second, -1))
     )
     labels = first_rows.labels
     if labels.all() or not labels.any():
@@ -117,9 +143,7 @@ def compare_models(
             f"the table has {labels.sum()} fraud and {(~labels).sum()} legitimate rows; "
             "AUC needs both classes"
         )
-    is_untrained, note = (
-        (None, "") if all_rows else _select_untrained_rows([first_rows, second_rows])
-    )
+    is_untrained, note = (None, "") if all_rows else _select_untrained_rows(results)
     if is_untrained is not None and len(np.unique(labels[is_untrained])) < 2:
         is_untrained, note = None, "the split rules select all rows of a class"
     if is_untrained is None:
@@ -129,16 +153,25 @@ def compare_models(
 
 
 class _ScoredRows(NamedTuple):
-    model: TrainedModel
-    scores: FloatArray
+    model: TrainedModel | None
+    scores: NDArray[Any]
     labels: Mask
     column_names: Sequence[str]
     hashes: dict[SplitRule, Hashes]
+    weights: Numbers | None
 
     @property
     def group_ids(self) -> Hashes | None:
         results = (compute_group_ids(hashes, rule) for rule, hashes in self.hashes.items())
         return next((ids for ids in results if ids is not None), None)
+
+    def take_rows(self, rows: NDArray[np.intp]) -> "_ScoredRows":
+        return self._replace(
+            scores=self.scores[rows],
+            labels=self.labels[rows],
+            hashes={rule: hashes[rows] for rule, hashes in self.hashes.items()},
+            weights=None if self.weights is None else self.weights[rows],
+        )
 
     def select_scores(self, is_kept: Mask) -> ClassScores:
         return self.scores[is_kept & self.labels], self.scores[is_kept & ~self.labels]
@@ -156,17 +189,23 @@ def _score_rows(
     allowed_modules: Collection[str],
     label: str,
     label_values: LabelValues,
+    other_columns: EvaluatedColumns,
 ) -> _ScoredRows:
     spec = model.feature_spec
     hashes = {rule: [np.empty(0, np.uint64)] for rule in (spec.split.rules if spec.split else ())}
     columns = [name for rule in hashes for name in rule.list_columns()]
-    source = PredictionInput(table, spec, [label], columns, optional_columns=columns, csv=csv)
+    names = other_columns.list_names()
+    optional_columns = exclude_columns(columns, names)
+    source = PredictionInput(table, spec, [label], columns + names, optional_columns, csv)
+    if missing := exclude_columns(names, source.column_names):
+        raise DataError("the table lacks this column", source.path, column=missing[0])
     scorer, label_reader = Scorer(model, allowed_modules), LabelReader(label, label_values)
     scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
     for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):
         labelled_batch, batch_labels = label_reader.select_rows(batch)
         scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
         labels.append(batch_labels)
+        other_columns.add_batch(labelled_batch, batch_labels)
         for rule, parts in hashes.items():
             try:
                 parts.append(hash_rows(labelled_batch, rule, source.column_names))
@@ -179,6 +218,7 @@ def _score_rows(
         np.concatenate(labels),
         source.column_names,
         {rule: np.concatenate(parts) for rule, parts in hashes.items()},
+        other_columns.get_weights(),
     )
 
 
@@ -186,6 +226,7 @@ def _select_untrained_rows(results: list[_ScoredRows]) -> tuple[Mask | None, str
     """Return the rows that no model's rule selects, if they are known, and `Evaluation.note`."""
     is_untrained, note = np.ones_like(results[0].labels), ""
     for rows in results:
+        assert rows.model is not None
         try:
             split = get_stored_split(rows.model.feature_spec, rows.column_names)
         except RowIdentityError as error:
@@ -214,20 +255,34 @@ def _compare_rows(first: _ScoredRows, second: _ScoredRows, is_kept: Mask, note: 
     )
 
 
+def _evaluate_segments(scored: _ScoredRows, is_kept: Mask, columns: EvaluatedColumns) -> Evaluation:
+    segments = {}
+    for value, indexes in columns.split_segments(is_kept).items():
+        rows = scored.take_rows(indexes)
+        segments[value] = _evaluate_rows(rows, np.ones_like(rows.labels), rows.group_ids)
+    return replace(_evaluate_rows(scored, is_kept, scored.group_ids), segments=segments)
+
+
 def _evaluate_rows(scored: _ScoredRows, is_kept: Mask, group_ids: Hashes | None) -> Evaluation:
     model, scores = scored.model, scored.select_scores(is_kept)
     cluster_ids = scored.select_groups(is_kept, group_ids)
+    weights = None if scored.weights is None else scored.weights[is_kept & scored.labels]
     outcomes = [
         ThresholdOutcome(
             threshold.false_positive_rate,
             threshold.score,
             *(float(np.mean(rows > threshold.score)) if len(rows) else None for rows in scores),
         )
-        for threshold in (model.metrics.thresholds if model.metrics else [])
+        for threshold in (model.metrics.thresholds if model and model.metrics else [])
     ]
+    if weights is not None and (total := weights.sum()):
+        outcomes = [
+            replace(item, weighted_recall=float(weights @ (scores[0] > item.score) / total))
+            for item in outcomes
+        ]
     has_both_classes = all(map(len, scores))
     return Evaluation(
-        model.version,
+        model.version if model else None,
         len(scores[0]),
         len(scores[1]),
         outcomes,

@@ -1,0 +1,110 @@
+"""Segments, weights and a bank's own scores give scikit-learn's figures."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pytest
+from msgspec.structs import replace
+from sklearn.metrics import recall_score, roc_auc_score
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.api import FedaucError, compare_models, evaluate_model, predict_table
+from testing.split_tables import create_window, mark_parts, read_table, set_column, write_table
+from tests.client.support import create_basis_model
+
+TABLE = create_window(0, 10, 300)
+LABELS, GENERATOR = TABLE["label"].to_numpy(), np.random.default_rng(0)
+REGIONS = GENERATOR.choice(["north", "07", ""], len(TABLE), p=[0.6, 0.3, 0.1])
+AMOUNTS = GENERATOR.lognormal(3, 1, len(TABLE)).round(2) * GENERATOR.choice([1, 1, np.nan], 3000)
+OWN_SCORES = 1 - 1e-9 * np.exp(-GENERATOR.normal(LABELS))  # They are all 1 as float32.
+BANK_COLUMNS = {
+    "region": REGIONS,
+    "value": pa.array(np.where(LABELS, AMOUNTS, -AMOUNTS), from_pandas=True),
+    "own_score": OWN_SCORES,
+}
+BANK_TABLE = pa.table(dict(zip(TABLE.column_names, TABLE.columns, strict=True)) | BANK_COLUMNS)
+
+
+@pytest.fixture(scope="module")
+def scored(tmp_path_factory):
+    """Return a model, its scores, and the mask of the rows that it never trains on."""
+    holdout = read_table(tmp_path_factory.mktemp("model"), TABLE)
+    scores = predict_table(model := create_basis_model(holdout.spec), TABLE)
+    metrics = compute_metrics(scores[LABELS], scores[~LABELS])
+    return replace(model, metrics=metrics), scores, mark_parts(holdout)[0]
+
+
+@pytest.fixture(params=["memory", "parquet", "csv"])
+def source(request, tmp_path):
+    if request.param == "memory":
+        return BANK_TABLE
+    for index, part in enumerate((BANK_TABLE[:1000], BANK_TABLE[1000:])):
+        path = tmp_path / f"{index}.{request.param}"
+        write_table(path, part) if request.param == "parquet" else pa.csv.write_csv(part, path)
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    ("by", "values", "weight_column", "weights"),
+    [
+        ("region", REGIONS, "value", np.nan_to_num(AMOUNTS)),
+        ("Channel", TABLE["channel"].to_numpy(), "X0", TABLE["x0"].to_numpy()),
+    ],
+    ids=["other_columns", "features"],
+)
+def test_segments_and_weighted_recall(scored, source, by, values, weight_column, weights):
+    model, scores, is_untrained = scored
+    evaluation = evaluate_model(model, source, by=by, weight_column=weight_column)
+    for result, is_kept in (evaluation, is_untrained), (evaluation.all_rows, np.ones_like(LABELS)):
+        assert result.segments.keys() == set(values)
+        cases = [(item, is_kept & (values == value)) for value, item in result.segments.items()]
+        for item, rows in [(result, is_kept), *cases]:
+            assert item.fraud_row_count + item.legitimate_row_count == rows.sum()
+            assert item.auc.value == pytest.approx(roc_auc_score(LABELS[rows], scores[rows]))
+            outcome = item.thresholds[-2]
+            is_alert = scores[rows] > outcome.score
+            expected = recall_score(LABELS[rows], is_alert, sample_weight=weights[rows])
+            assert outcome.weighted_recall == pytest.approx(expected) and 0 < expected < 1
+
+
+def test_segment_of_one_class_has_no_auc(scored):
+    segments = evaluate_model(scored[0], BANK_TABLE, by="label", weight_column="value").segments
+    assert list(segments) == ["false", "true"] and not any(item.auc for item in segments.values())
+    assert segments["false"].thresholds[0].weighted_recall is None
+
+
+def test_model_is_compared_with_a_column_of_scores(scored, source):
+    model, scores, rows = scored
+    expected = roc_auc_score(LABELS[rows], OWN_SCORES[rows]) - roc_auc_score(
+        LABELS[rows], scores[rows]
+    )
+    comparison = compare_models(model, "column:own_score", source)
+    assert comparison.auc_difference.value == pytest.approx(expected)
+    assert (comparison.better_model, comparison.second.version) == ("second", None)
+    assert comparison.all_rows.second.auc.value == pytest.approx(roc_auc_score(LABELS, OWN_SCORES))
+    swapped = compare_models("column:own_score", model, source)
+    assert (swapped.first, swapped.second) == (comparison.second, comparison.first)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cells", "expected"),
+    [
+        ({"by": "absent"}, AMOUNTS, "'absent'.*lacks this column"),
+        ({"by": "extra"}, np.arange(3000), "at most 1,000 values"),
+        ({"weight_column": "extra"}, -AMOUNTS, r"row \d+.*'extra'.*finite and >= 0"),
+        ({"weight_column": "extra"}, REGIONS, "expected a number"),
+    ],
+)
+def test_invalid_column_is_named(scored, arguments, cells, expected):
+    with pytest.raises(FedaucError, match=expected):
+        evaluate_model(scored[0], set_column(TABLE, "extra", cells), **arguments)
+
+
+def test_invalid_score_column_is_named(scored):
+    for first, second, expected in (
+        (scored[0], "column:value", r"row \d+.*every row needs a finite score"),
+        (scored[0], "own_score", "a model and 'column:NAME'"),
+        ("column:x0", "column:x1", "a model and 'column:NAME'"),
+    ):
+        with pytest.raises(FedaucError, match=expected):
+            compare_models(first, second, BANK_TABLE)
