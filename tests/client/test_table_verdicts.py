@@ -94,10 +94,7 @@ def test_correct_table_passes(models, tmp_path, seed):
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
 def test_corrupted_table_has_one_verdict(models, tmp_path, corruption, seed):
     table, names = corrupt_table(create_table(seed), corruption, seed)
-    cold, warm, module = list_verdicts(models, table, tmp_path)
-    assert warm == module and (cold == warm or (cold and corruption in ("emptied", "zeroed"))), (
-        names
-    )
+    assert len(set(verdicts := list_verdicts(models, table, tmp_path))) == 1, (verdicts, names)
 
 
 @pytest.mark.parametrize(
@@ -114,11 +111,10 @@ def test_corrupted_table_has_one_verdict(models, tmp_path, corruption, seed):
         ("channel", [f"id-{index}" for index in range(5000)], True),
     ],
 )
-def test_cold_start_must_not_lose_a_column(models, tmp_path, column, values, is_refused):
-    """A warm start keeps the column, so the members report its change."""
+def test_replaced_column_has_one_verdict(models, tmp_path, column, values, is_refused):
     table = create_table(1)
     table = table.drop(column).append_column(column, [np.resize(values, len(table))])
-    assert list_verdicts(models, table, tmp_path)[0] == is_refused
+    assert list_verdicts(models, table, tmp_path) == [is_refused] * 3
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ cause. See journal/decisions/five-promotion-rules.md.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -31,6 +32,8 @@ from fedauc.data.column_statistics import (
     TableStatistics,
     find_shifts,
 )
+from fedauc.data.errors import DataError
+from fedauc.data.inference import Column, UnusableColumnError, infer_column
 from fedauc.data.profiling import PROFILE_ROW_COUNT, profile_table
 from fedauc.data.row_hashes import map_column_names, sum_cell_hashes
 from fedauc.data.rows import Holdout
@@ -69,9 +72,11 @@ def list_column_findings(
         )
         for (kind, key), shift in shifts.items()
     }
-    # Members do not read a column that the job has lost, so they cannot contradict the table.
-    for name, reason in holdout.spec.ignored_columns.items():
-        if (key := normalize_column_name(name)) in current.columns and key in earlier.columns:
+    # Members do not read a column that a cold start has lost, so they cannot contradict the table.
+    reasons = {normalize_column_name(n): text for n, text in holdout.spec.ignored_columns.items()}
+    for key in sorted(current.columns.keys() & earlier.columns.keys()):
+        is_changed = key in findings or current.columns[key].distinct_count < 2
+        if reason := reasons.get(key) or (is_changed and _find_unusable_reason(holdout, key)):
             text = f"column {key!r:.200} of version {model.version} is no longer usable"
             # A column of few values, such as the month, may be constant in one table.
             is_fault = earlier.columns[key].distinct_count >= MIN_CONTINUOUS_DISTINCT_COUNT
@@ -80,6 +85,21 @@ def list_column_findings(
                 kind="unusable", column=key, text=f"{text}: {reason:.200}", is_fault=is_fault
             )
     return list(findings.values())
+
+
+def _find_unusable_reason(holdout: Holdout, column_key: str) -> str:
+    """Return why a cold start would lose the column. A warm start gets the same verdict."""
+    try:
+        values = infer_column(
+            Column(holdout.batches, map_column_names(holdout.batches[0])[column_key])
+        )
+    except UnusableColumnError as error:
+        return str(error)
+    except DataError:  # The job has declared the column's type.
+        return ""
+    if isinstance(values, Counter) or len(distinct := np.unique(values)) > 1:
+        return ""
+    return "no values" if np.isnan(distinct[0]) else "constant"
 
 
 def _profile_columns(

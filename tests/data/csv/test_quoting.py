@@ -17,9 +17,15 @@ def create_rows(*texts):
     return [[*["t", "1.5", "Book", "Bonn"][: 5 - len(cells)], *cells] for cells in texts]
 
 
+def count_readings(directory, data):
+    """Return how many different tables the declared dialects give."""
+    dialects = [("none", False), *((escape, True) for escape in ("none", "quoted", "all"))]
+    results = [read_rows(directory, data, escape=key, quoting=value) for key, value in dialects]
+    return len({repr(rows) for rows in results if not isinstance(rows, str)})
+
+
 @pytest.mark.parametrize("writer", WRITER_ESCAPES)
 def test_generated_file_is_read_exactly_or_refused(tmp_path, monkeypatch, writer):
-    exact_count = 0
     for seed in range(200):
         generator = random.Random(seed)
         delimiter, line_end = generator.choice(",;\t|"), generator.choice(["\n", "\r\n", "\r"])
@@ -35,14 +41,12 @@ def test_generated_file_is_read_exactly_or_refused(tmp_path, monkeypatch, writer
         monkeypatch.setattr(parsing, "CHUNK_BYTES", 1 << 16)
         actual = read_rows(tmp_path, data)
         assert actual == expected or "set csv.escape" in actual or "set csv.quoting" in actual, seed
-        exact_count += actual == expected
+        assert actual == expected or count_readings(tmp_path, data) > 1, seed
         monkeypatch.setattr(parsing, "CHUNK_BYTES", generator.randrange(1, 100))
         assert read_rows(tmp_path, data, eager_column="id") == actual, seed
         if actual != expected or seed % 4 == 0:
             actual = read_rows(tmp_path, data, escape=WRITER_ESCAPES[writer], quoting=True)
             assert actual == expected, seed
-    # Refusing every file must not pass. Any unquoted escape of pandas is also text of Spark.
-    assert exact_count >= (40 if writer == "pandas_escapes" else 100)
 
 
 @pytest.mark.parametrize("chunk_bytes", [64, 1 << 22])
