@@ -1,5 +1,8 @@
 """Segments, weights and a bank's own scores give scikit-learn's figures."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
@@ -8,7 +11,7 @@ from msgspec.structs import replace
 from sklearn.metrics import recall_score, roc_auc_score
 
 from fedauc.algorithms.metrics import compute_metrics
-from fedauc.api import FedaucError, compare_models, evaluate_model, predict_table
+from fedauc.api import FedaucError, compare_models, evaluate_model, predict_table, save_model
 from testing.split_tables import create_window, mark_parts, read_table, set_column, write_table
 from tests.client.support import create_basis_model
 
@@ -108,3 +111,20 @@ def test_invalid_score_column_is_named(scored):
     ):
         with pytest.raises(FedaucError, match=expected):
             compare_models(first, second, BANK_TABLE)
+
+
+def test_commands_print_segments_and_the_column(scored, tmp_path):
+    save_model(scored[0], tmp_path / "model")
+    write_table(tmp_path / "rows.parquet", BANK_TABLE)
+
+    def run_command(*arguments):
+        command = [sys.executable, "-m", "fedauc", *arguments, "rows.parquet", "--all-rows"]
+        return subprocess.check_output(command, cwd=tmp_path, text=True)
+
+    text = run_command("evaluate", "model", "--by", "region", "--weight-column", "value")
+    item = evaluate_model(scored[0], BANK_TABLE, all_rows=True, by="region", weight_column="value")
+    north = item.segments["north"]
+    (line,) = (line for line in text.splitlines() if line.startswith("north"))
+    assert line.split()[1] == str(north.fraud_row_count) and "(empty)" in text
+    assert line.split()[-1] == f"{north.thresholds[0].weighted_recall:.3f}"
+    assert "The first model is better." in run_command("compare", "column:own_score", "model")

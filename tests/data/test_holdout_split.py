@@ -9,7 +9,7 @@ import pytest
 
 from fedauc.data.errors import DataError
 from fedauc.training import holdout as parts
-from fedauc.training.holdout_chunks import Part, decode_part
+from fedauc.training.holdout_chunks import Part, decode_part, get_chunk_part
 from testing.card_tables import ID_COLUMN, create_card_day
 from testing.split_tables import (
     FIRST_DAY,
@@ -94,6 +94,22 @@ def test_no_sequence_of_job_files_reports_a_row_that_an_ancestor_trained_on(tmp_
             assert report and not report & trained_ids, seed
             spec = holdout.spec
     assert min(warm_counts[True], warm_counts[False]) >= 20
+
+
+@pytest.mark.parametrize("table", [TABLE, WINDOW], ids=["ids", "days"])
+def test_labels_of_report_rows_reach_neither_the_features_nor_the_training_rows(tmp_path, table):
+    def list_training_inputs(rows, parent_spec):
+        holdout = read_table(tmp_path, rows, parent_spec=parent_spec, id_column=ID_COLUMN)
+        chunks, probe_rows = parts.encode_table(holdout, None)
+        trained = [chunk for chunk in chunks if get_chunk_part(chunk) != Part.REPORT]
+        return holdout.spec.features, trained, probe_rows
+
+    first, labels = read_table(tmp_path, table, id_column=ID_COLUMN), np.array(table["label"])
+    is_report = mark_parts(first)[0]
+    labels[is_report] = np.random.default_rng(0).permutation(labels[is_report])
+    for spec in None, first.spec:
+        expected = list_training_inputs(table, spec)
+        assert list_training_inputs(set_column(table, "label", labels), spec) == expected
 
 
 @pytest.mark.parametrize("change", VALUE_CHANGES)

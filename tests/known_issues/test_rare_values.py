@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedauc.api import predict_table
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec
-from testing.category_tables import create_shop_table, list_shops, start_warm
+from testing.category_tables import compute_digests, create_shop_table, list_shops, start_warm
 from testing.split_tables import write_table
 from tests.client.support import create_basis_model
 from tests.data.support import fit_holdout
@@ -31,6 +31,19 @@ def assert_equal_scores(model, parent):
 def test_every_rare_value_has_its_own_weight(tmp_path):
     assert (
         len(np.unique(fit_holdout(tmp_path, TABLE.drop_columns("amount")).features, axis=0)) == 301
+    )
+
+
+@expect_failure("an inherited digest keeps every text that matches it")
+def test_recurring_values_that_share_an_inherited_digest_get_separate_weights(tmp_path):
+    feature = CategoricalFeature("merchant", ("Mall",), compute_digests(["Shop 0"], 8))
+    stores = (f"Store {index}" for index in range(10_000))
+    name = next(text for text in stores if feature.get_matcher().find_index(text) >= 0)
+    table = create_shop_table(["Shop 0", name] * 6 + ["Mall"] * 1000).drop_columns("amount")
+    model = start_warm(tmp_path, create_basis_model(FeatureSpec((feature,))), table)
+    assert (
+        len(set(map(model.feature_spec.features[0].get_matcher().find_index, ["Shop 0", name])))
+        == 2
     )
 
 

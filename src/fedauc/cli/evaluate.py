@@ -13,7 +13,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
-    from fedauc.client.evaluation import Comparison, Evaluation
+    from fedauc.client.evaluation import Comparison, Evaluation, ThresholdOutcome
     from fedauc.client.model_file import TrainedModel
 
 ModelArgument = Annotated[
@@ -31,6 +31,7 @@ MEMBER_ROWS_WARNING = (
     "warning: members train on their own files whatever the split rule selects, so each result is "
     "optimistic if a member's file held these rows during the training; use later rows"
 )
+RESERVED_ROWS_WARNING = "warning: the result for all rows is optimistic if members trained on them"
 
 
 def show_evaluation(
@@ -42,6 +43,10 @@ def show_evaluation(
     allow_module: AllowedModules = None,
     csv: CsvOptions = None,
     all_rows: AllRows = False,
+    by: Annotated[str | None, typer.Option(help="Add a result per value of this column.")] = None,
+    weight_column: Annotated[
+        str | None, typer.Option(help="Add the recall weighted by this column, such as the amount.")
+    ] = None,
     json_output: JsonOutput = False,
 ) -> None:
     """Measure a model and its alert thresholds on the rows of TABLE."""
@@ -49,37 +54,72 @@ def show_evaluation(
 
     logging.basicConfig(format="warning: %(message)s")
     evaluation = evaluate_model(
-        _resolve_model(model, operator, model_name),
+        trained_model := _resolve_model(model, operator, model_name),
         table,
         allow_module or (),
         label=label,
         all_rows=all_rows,
         csv=parse_csv_options(csv),
+        by=by,
+        weight_column=weight_column,
     )
     if json_output:
         print_json(evaluation)
         return
     for result in filter(None, [evaluation.all_rows, evaluation]):
         _print_metrics({"model": result}, is_untrained=bool(result.all_rows))
-        _print_thresholds(result)
+        _print_thresholds(result, weight_column)
+        _print_segments(result, by, weight_column)
         print()
-    _print_limits("" if evaluation.all_rows else evaluation.note)
+    _print_limits("" if evaluation.all_rows else evaluation.note, [trained_model])
 
 
-def _print_thresholds(evaluation: "Evaluation") -> None:
+def _print_thresholds(evaluation: "Evaluation", weight_column: str | None) -> None:
     rows: list[list[object]] = [
         [
             f"{100 * outcome.stated_false_positive_rate:g}%",
             f"{outcome.score:.4f}",
-            "-" if outcome.false_positive_rate is None else f"{outcome.false_positive_rate:.3%}",
-            "-" if outcome.recall is None else f"{outcome.recall:.3f}",
+            *_format_outcome(outcome, weight_column),
         ]
         for outcome in evaluation.thresholds
         if outcome.stated_false_positive_rate <= MAX_PRINTED_RATE
     ]
     if rows:
         print()
-        print_table(["threshold for", "score above", "false positives here", "recall here"], rows)
+        names = ["threshold for", "score above", "false positives here", "recall here"]
+        print_table(names + [f"by {weight_column}"] * bool(weight_column), rows)
+
+
+def _print_segments(evaluation: "Evaluation", by: str | None, weight_column: str | None) -> None:
+    """Each segment gets the threshold for ALERT_RATE, or else the lowest rate above it."""
+    from fedauc.algorithms.thresholds import ALERT_RATE
+
+    if not (by and evaluation.segments):
+        return
+    rates = [outcome.stated_false_positive_rate for outcome in evaluation.thresholds]
+    indexes = [index for index, rate in enumerate(rates) if rate >= ALERT_RATE][:1]
+    rows: list[list[object]] = [
+        [
+            value or "(empty)",
+            f"{item.fraud_row_count:,}",
+            f"{item.legitimate_row_count:,}",
+            f"{item.auc.value:.4f}" if item.auc else "-",
+            *(cell for i in indexes for cell in _format_outcome(item.thresholds[i], weight_column)),
+        ]
+        for value, item in evaluation.segments.items()
+    ]
+    names = [by, "fraud", "legitimate", "AUC"]
+    print()
+    if indexes:
+        print(f"At the threshold for {100 * rates[indexes[0]]:g}% false positives:")
+        names += ["false positives", "recall", *[f"by {weight_column}"] * bool(weight_column)]
+    print_table(names, rows)
+
+
+def _format_outcome(outcome: "ThresholdOutcome", weight_column: str | None) -> list[str]:
+    values = [(outcome.false_positive_rate, ".3%"), (outcome.recall, ".3f")]
+    values += [(outcome.weighted_recall, ".3f")] * bool(weight_column)
+    return ["-" if value is None else format(value, style) for value, style in values]
 
 
 def show_comparison(
@@ -94,16 +134,20 @@ def show_comparison(
     all_rows: AllRows = False,
     json_output: JsonOutput = False,
 ) -> None:
-    """Compare two models on the same rows, with a paired confidence interval."""
-    from fedauc.client.evaluation import compare_models
+    """Compare two models on the same rows, with a paired confidence interval.
+
+    One MODEL may be column:NAME, a column of TABLE with your own scores, higher for fraud.
+    """
+    from fedauc.client.evaluation import SCORE_COLUMN, compare_models
 
     logging.basicConfig(format="warning: %(message)s")
-    models = (
-        _resolve_model(first, operator, model_name),
-        _resolve_model(second, operator, model_name),
+    first_model, second_model = (
+        name if SCORE_COLUMN.fullmatch(name) else _resolve_model(name, operator, model_name)
+        for name in (first, second)
     )
     comparison = compare_models(
-        *models,
+        first_model,
+        second_model,
         table,
         allow_module or (),
         label=label,
@@ -117,7 +161,7 @@ def show_comparison(
         _print_metrics({"first": result.first, "second": result.second}, bool(result.all_rows))
         _print_difference(result)
         print()
-    _print_limits("" if comparison.all_rows else comparison.first.note)
+    _print_limits("" if comparison.all_rows else comparison.first.note, [first_model, second_model])
 
 
 def _print_difference(comparison: "Comparison") -> None:
@@ -140,10 +184,11 @@ def _resolve_model(name: str, operator: Path | None, model_name: str) -> "Traine
         return cluster.get_model(int(name), model_name)
 
 
-def _print_limits(selection_error: str) -> None:
+def _print_limits(selection_error: str, models: "list[TrainedModel | str]") -> None:
     if selection_error:
         print(f"Rows that the split rule never trains on: no result, because {selection_error}")
-    print(MEMBER_ROWS_WARNING)
+    has_reserved_rows = all(isinstance(m, str) or m.feature_spec.member_rule for m in models)
+    print(RESERVED_ROWS_WARNING if has_reserved_rows else MEMBER_ROWS_WARNING)
 
 
 def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> None:
@@ -159,7 +204,7 @@ def _print_metrics(evaluations: dict[str, "Evaluation"], is_untrained: bool) -> 
     rows: list[list[object]] = [
         [
             name,
-            evaluation.version,
+            "column" if evaluation.version is None else evaluation.version,
             f"{auc.value:.4f}",
             f"{auc.low:.4f}-{auc.high:.4f}",
             f"{metrics.recall_at_0_1_percent:.3f}",
