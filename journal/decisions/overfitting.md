@@ -25,6 +25,22 @@ A false alarm costs about .002 and a miss .016, so the threshold is low. The L1 
 
 A job that has overfitted prefers its newest version. Otherwise a lucky validation AUC in round 12 selected a version that was .006 worse.
 
+## Small held-out tables
+
+Validation labels were used only with 16 fraud rows, so a table with under about 128 fraud rows had no check at all. On loans, which has 134, jobs fell from .67 to
+between .59 and .67. The check needs far fewer rows, because the step rows' gain is then huge. It now runs with 4.
+
+| Report AUC at the end, three seeds | Before | From 4 validation rows | `regularization = 2` | 12 units |
+|---|---|---|---|---|
+| loans | .633, .665, .626 | .646, .645, .643 | .669, .673, .658 | .659, .621, .626 |
+| 40 columns, 8 linear, about 50 reference fraud rows | .779, .781, .773 | .811, .800, .808 | | |
+| The same with a weaker signal | .578, .599, .602 | .622, .599, .636 | | |
+| birds | .876, .875, .874 | No change | .862, .866, .863 | .876, .880, .873 |
+| covid | .756, .756, .754 | No change | .736, .739, .744 | .754, .767, .751 |
+
+A stronger constant regularization costs other tables as much as it gains here, and a smaller network changes little. With about 300 fraud rows at the members, some
+jobs still end 0.02 to 0.04 below their second version: the validation rows miss the overfitting by chance.
+
 ## Limits
 
 - A job without reference rows cannot detect it.
