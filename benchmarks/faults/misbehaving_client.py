@@ -16,7 +16,8 @@ from fedauc.transport.endpoints import MEMBER_CONNECTIONS_PER_SECOND
 
 _UPGRADE_REQUEST = (
     b"GET / HTTP/1.1\r\nHost: replica\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+    b"Fedauc-Protocols: client-5\r\n\r\n"
 )
 
 

@@ -15,6 +15,7 @@ from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import (
     Job,
     JobStatus,
+    MemberSummary,
     ModelSummary,
     Progress,
     Promotion,
@@ -37,6 +38,7 @@ __all__ = [
     "JobSpec",
     "JobStatus",
     "MemberOutcome",
+    "MemberSummary",
     "ModelSummary",
     "Predictor",
     "Progress",

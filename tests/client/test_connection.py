@@ -59,11 +59,7 @@ class StubCluster:
             elif not self.is_answering:
                 return
             encoded = msgspec.Raw(msgspec.msgpack.encode(body))
-            connection.send(
-                msgspec.msgpack.encode(
-                    api.Response(call.call_id, outcome, encoded, api.PROTOCOL_VERSION)
-                )
-            )
+            connection.send(msgspec.msgpack.encode(api.Response(call.call_id, outcome, encoded)))
 
         connection.on_message = answer_call
 

@@ -2,7 +2,6 @@ import asyncio
 from contextlib import ExitStack
 
 from fedauc.client.connection import CONTROL_LIMITS
-from fedauc.coordinator.peer_protocol import confirm_protocol
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.deployment.config import ReplicaAddress, load_replica_config
 from fedauc.deployment.provisioning import create_deployment
@@ -21,7 +20,6 @@ async def test_no_other_topic_shares_a_connection_with_log_entries(tmp_path):
     sender, connections = Peers(configs[0]), {}
 
     def accept_connection(connection):
-        confirm_protocol(connection)
         connection.on_message = lambda data: connections.update({data[0]: connection})
 
     def send_all_topics():

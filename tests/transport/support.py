@@ -116,7 +116,8 @@ class Network:
         client = await self.open_socket(context or self.member.get_client_context())
         client.writer.write(
             b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+            b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+            b"Fedauc-Protocols: client-5\r\n\r\n"
         )
         await client.reader.readuntil(b"\r\n\r\n")
         return client

@@ -8,6 +8,6 @@
 direction open, because 0.3.0 accepts any path. So a dialer sends nothing before the server's confirmation.
 A first attempt took any message as the confirmation, and a replica of 0.3.0 still stalled the job.
 
-**Test.** `tests/coordinator/test_peer_protocol.py`.
+**Test.** `tests/transport/test_protocol_headers.py`.
 
 **Cost.** One more message per connection. Time not measured.

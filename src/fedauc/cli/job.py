@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json
+from fedauc.errors import escape_text
 
 if TYPE_CHECKING:
     from fedauc.client.cluster import Cluster
@@ -178,6 +179,7 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
                 "member_problems": problems,
                 "table_findings": report.table_findings,
                 "margin": report.margin,
+                "certificate_warnings": report.certificate_warnings,
             }
         )
         return
@@ -185,6 +187,7 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
         *describe_job(status),
         *describe_table_findings(report.table_findings)[:MAX_LISTED_MEMBERS],
         *summarize_member_problems(report.members, f"`fedauc job report {job.job_id}`"),
+        *map(escape_text, report.certificate_warnings),
         *([report.margin] if job.state == "finished" else []),
         *describe_promotion(job),
         *([describe_version(summary)] if summary else []),

@@ -35,6 +35,7 @@ def print_job_report(report: JobReport) -> None:
     lines = describe_table_findings(report.table_findings)
     lines += [line for _, line in _describe_problems(report.members, ", ".join)]
     lines += _describe_data_findings(report.members, ", ".join, is_steady=True)
+    lines += report.certificate_warnings
     if lines:
         print("", *map(escape_text, lines), sep="\n")
 

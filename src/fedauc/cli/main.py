@@ -13,6 +13,7 @@ from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
+from fedauc.cli.members import show_members
 from fedauc.cli.promote import promote_version
 from fedauc.cli.reconfigure import reconfigure_replicas
 from fedauc.cli.recover import recover_replica
@@ -42,6 +43,7 @@ app.command("member")(member.run_member)
 app.command("allow")(update_consent)
 app.add_typer(job.app, name="job")
 app.command("status")(status.show_status)
+app.command("members")(show_members)
 app.command("history")(history.show_history)
 app.command("verify")(verify.verify_directory)
 app.command("export")(export.export_model)

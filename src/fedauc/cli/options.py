@@ -1,5 +1,6 @@
 """Options and output functions that several commands share."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -24,6 +25,10 @@ def open_cluster(operator_directory: Path) -> "Cluster":
     from fedauc.client.cluster import Cluster
 
     return Cluster(operator_directory)
+
+
+def format_time(timestamp: float | None) -> str:
+    return f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M}" if timestamp else ""
 
 
 def print_json(value: object) -> None:

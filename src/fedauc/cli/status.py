@@ -56,6 +56,10 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         ]
         print_table(["replica", "role", "term", "version", "members", "detail"], rows)
         print("", *_describe_generations(operator, generation, replicas), sep="\n")
+        statuses = [status for status in replicas if not isinstance(status, str)]
+        if source := max(statuses, key=lambda status: status.is_serving, default=None):
+            for warning in filter(None, (item.warning for item in source.certificate_expiries)):
+                print(escape_text(warning))
         host_rows: list[list[object]] = [
             [
                 escape_text(host.name),
@@ -64,8 +68,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
                 host.member_count,
                 escape_text(f"down: {host.failure}") if host.failure else "serving",
             ]
-            for status in replicas
-            if not isinstance(status, str)
+            for status in statuses
             for host in status.worker_hosts
         ]
         if host_rows:

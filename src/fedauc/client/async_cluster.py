@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from fedauc.client import key_changes
+from fedauc.client import key_changes, members
 from fedauc.client.connection import (
     ClusterConnection,
     RequestError,
@@ -56,6 +56,9 @@ class AsyncCluster:
     async def get_replica_statuses(self) -> list[api.ReplicaStatus | str]:
         """Return each replica's status, or why it did not answer."""
         return await self._connection.fetch_statuses()
+
+    async def list_members(self) -> list[api.MemberSummary]:
+        return await members.list_members(self._connection)
 
     async def publish_roster(self) -> None:
         directory = self._connection.config.directory
@@ -111,10 +114,12 @@ class AsyncCluster:
             await asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
             if request_id and (job := await self._find_repeated_job(spec, request_id)):
                 await enrollment
-                return job
-            if spec.model_name != DEFAULT_MODEL:
-                await enrollment  # It may create the model.
-            return await self._upload_job(spec, request_id or uuid.uuid4().hex, enrollment)
+            else:
+                if spec.model_name != DEFAULT_MODEL:
+                    await enrollment  # It may create the model.
+                job = await self._upload_job(spec, request_id or uuid.uuid4().hex, enrollment)
+            await members.renew_certificates(self._connection)
+            return job
         finally:
             enrollment.cancel()
             await asyncio.gather(enrollment, return_exceptions=True)

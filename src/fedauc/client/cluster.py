@@ -74,6 +74,10 @@ class Cluster:
         """Return the status of each of the generation's `replica_ids`, or why it did not answer."""
         return self._run_coroutine(self._cluster.get_replica_statuses())
 
+    def list_members(self) -> list[api.MemberSummary]:
+        """Return each member's release, last connection, refusal and expiry, by name."""
+        return self._run_coroutine(self._cluster.list_members())
+
     def revoke(self, serials: list[int]) -> None:
         """Return once the log has revoked `serials`: of certificates, or from `list_serials`."""
         self._run_coroutine(self._cluster.revoke(serials))

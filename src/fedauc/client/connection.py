@@ -17,11 +17,7 @@ import msgspec
 from fedauc.deployment.config import OperatorConfig
 from fedauc.errors import FedaucError
 from fedauc.protocol import operator_messages as api
-from fedauc.protocol.member_messages import (
-    PROTOCOL_VERSION,
-    ProtocolVersionError,
-    require_same_protocol,
-)
+from fedauc.protocol.stored_model import StoredModel
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.endpoints import (
     Connection,
@@ -30,6 +26,7 @@ from fedauc.transport.endpoints import (
     TransportError,
     connect,
 )
+from fedauc.wire import decode_strictly
 
 Result = TypeVar("Result")
 
@@ -69,7 +66,7 @@ def is_outcome_unknown(error: FedaucError) -> bool:
     """
     if isinstance(error, RequestError):
         return str(error).startswith(REVOKED_OPERATOR_MESSAGE)
-    return isinstance(error, UnavailableError | TransportError | ProtocolVersionError)
+    return isinstance(error, UnavailableError | TransportError)
 
 
 class ClusterConnection:
@@ -185,10 +182,10 @@ class ClusterConnection:
                         await self._require_leadership(replica_id)
                     is_leader, reasons[replica_id] = False, timeout_reasons[replica_id]
                     result = await call_and_watch(replica_id)
-                except (UnavailableError, TransportError, ProtocolVersionError) as error:
+                except (UnavailableError, TransportError) as error:
                     reasons[replica_id] = str(error)
                     leader_failed.set()
-                    if isinstance(error, CredentialsRejectedError | ProtocolVersionError):
+                    if isinstance(error, CredentialsRejectedError):
                         rejecting_replicas.add(replica_id)
                         if 2 * len(rejecting_replicas) > len(reasons):
                             raise
@@ -225,8 +222,9 @@ class ClusterConnection:
             response: api.Response = await future
         finally:
             del self._calls[call_id]
-        require_same_protocol("client", PROTOCOL_VERSION, response.protocol_version)
         if response.outcome == "ok":
+            if result_type is StoredModel:  # A part of a model would give wrong scores.
+                return decode_strictly(response.body, result_type)
             return msgspec.msgpack.decode(response.body, type=result_type)
         raise _ERROR_TYPES[response.outcome](msgspec.msgpack.decode(response.body, type=str))
 

@@ -9,14 +9,13 @@ import time
 from functools import partial
 
 from fedauc.coordinator.loop_thread import run_in_loop_thread
-from fedauc.coordinator.peer_protocol import PATH_PREFIX, accept_after_confirmation
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.replication.interface import HEARTBEATS_PER_TIMEOUT
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.credit import UNMETERED_BYTES
 from fedauc.transport.endpoints import Connection, Limits, maintain_connection
 
-HEARTBEAT_PATH = f"{PATH_PREFIX}/heartbeats"
+HEARTBEAT_PATH = "/heartbeats"
 _LIMITS = Limits(max_message_bytes=UNMETERED_BYTES, max_buffered_bytes=1 << 16)
 
 
@@ -49,7 +48,7 @@ class HeartbeatThread:
                 config.credentials,
                 _LIMITS,
                 peer_id,
-                partial(accept_after_confirmation, partial(self._connections.__setitem__, peer_id)),
+                partial(self._connections.__setitem__, peer_id),
                 path=HEARTBEAT_PATH,
             )
             for peer_id, address in self._addresses.items()

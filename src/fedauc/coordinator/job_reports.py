@@ -1,6 +1,7 @@
 """Builds job reports from the log, so the replicated state holds nothing per member and job."""
 
 import asyncio
+from collections.abc import Callable
 from functools import lru_cache
 
 import msgspec
@@ -77,6 +78,7 @@ class _JobReader:
 class JobReports:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator, self._state = coordinator, coordinator.state
+        self.list_certificate_warnings: Callable[[], list[str]] = list
         self._get_reader = lru_cache(CACHED_JOB_COUNT)(_JobReader)
 
     async def read_new_entries(self, job_id: int) -> _JobReader:
@@ -115,6 +117,7 @@ class JobReports:
             await asyncio.shield(reader.report),
             promoted_version=promoted_version,
             manual_promotions=manual_promotions,
+            certificate_warnings=self.list_certificate_warnings(),
         )
 
 

@@ -12,20 +12,15 @@ from collections.abc import Callable
 from functools import partial
 
 from fedauc.coordinator.heartbeats import HEARTBEAT_PATH
-from fedauc.coordinator.peer_protocol import (
-    PATH_PREFIX,
-    accept_after_confirmation,
-    confirm_protocol,
-)
 from fedauc.deployment.config import ReplicaConfig
 from fedauc.process import run_concurrently
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport.endpoints import Accept, Connection, Limits, RefusedError, maintain_connection
+from fedauc.transport.endpoints import Accept, Connection, Limits, maintain_connection
 from fedauc.transport.link import Link
 
 logger = logging.getLogger(__name__)
 
-LOG_PATH, MESSAGE_PATH = f"{PATH_PREFIX}/log", f"{PATH_PREFIX}/messages"
+LOG_PATH, MESSAGE_PATH = "/log", "/messages"
 
 
 class Topic(enum.IntEnum):
@@ -34,6 +29,8 @@ class Topic(enum.IntEnum):
     ROLES = 2
     STATUS = 3
     HOST_KEY = 4  # The `Identity` of a worker host of the sender whose key the log lacks.
+    CONTACTS = 5  # Those of all roles but members.
+    RENEWALS = 6  # Renewed certificates, by member name.
     FORWARDED_HEALTH = 7  # The author's replica ID in one byte, then its `HEALTH` report.
 
 
@@ -61,7 +58,7 @@ class Peers:
                     config.credentials,
                     limits,
                     peer_id,
-                    partial(accept_after_confirmation, accept),
+                    accept,
                     on_error=partial(self._log_error, peer_id),
                     link=link,
                     path=path,
@@ -70,15 +67,6 @@ class Peers:
                 for path in (LOG_PATH, MESSAGE_PATH)
             )
         )
-
-    def accept_connection(self, peer_id: int, connection: Connection) -> None:
-        """Add `connection`, or raise `RefusedError` if the peer has another protocol."""
-        try:
-            confirm_protocol(connection)
-        except RefusedError as error:
-            self._log_error(peer_id, str(error))
-            raise
-        self.add_connection(peer_id, connection)
 
     def add_connection(self, peer_id: int, connection: Connection) -> None:
         connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds

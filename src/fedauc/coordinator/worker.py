@@ -13,13 +13,17 @@ import time
 import msgspec
 
 from fedauc.coordinator.channel import Channel
+from fedauc.coordinator.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.deployment.config import ReplicaConfig, ServerConfig
 from fedauc.errors import describe_error
+from fedauc.pki.renewal import RenewalRequest
 from fedauc.process import run_service
 from fedauc.protocol.member_messages import (
     MAX_UPDATE_BYTES,
+    RenewedCertificate,
     ReplicaMessage,
+    RequestRenewal,
     decode_member_message,
     encode_message,
     parse_model_path,
@@ -33,6 +37,7 @@ from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
 from fedauc.transport.link import open_link
+from fedauc.transport.protocol_headers import read_release
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +50,7 @@ MEMBER_LIMITS = Limits(
     max_messages_per_second=2000,
 )
 
-_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage | DeliverRenewals).decode
 
 
 class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
@@ -54,6 +59,7 @@ class WorkerHeartbeat(msgspec.Struct, tag=True, frozen=True, array_like=True):
     member_count: int  # Of the members with a connection that is not stalled.
     member_bits: bytes  # Encoded `MemberBits`.
     other_generations: list[Generation] = []  # The newer or conflicting pins of members.
+    contacts: list[Contact] = []  # Since the previous heartbeat.
 
 
 class Worker:
@@ -66,6 +72,7 @@ class Worker:
         )
         self._loop = asyncio.get_running_loop()
         self._connections: set[Connection] = set()
+        self._contacts: dict[int, Contact] = {}  # By certificate serial.
         self._member_indexes: dict[str, int] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
 
@@ -74,7 +81,7 @@ class Worker:
         if generation:
             config.credentials.pin.observe_generation(generation)
         await self._channel.open_socket(channel_socket)
-        await serve(
+        server = await serve(
             config.listen_host,
             config.member_port,
             config.credentials,
@@ -84,8 +91,10 @@ class Worker:
             link=open_link(link_descriptor, config.get_worker_count(), serves_members=True),
             generation_digest=generation.digest if generation else INITIAL_DIGEST,
         )
+        server.on_refusal = self._report_contact
         while True:
             self._channel.send(encode_message(self._create_heartbeat()))
+            self._contacts.clear()
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
 
     def _create_heartbeat(self) -> WorkerHeartbeat:
@@ -106,7 +115,16 @@ class Worker:
             len(names),
             MemberBits(heard_bits, recent_bits, unlisted).encode_bits(),
             [generation for generation in generations if generation != self._generation],
+            list(self._contacts.values()),
         )
+
+    def _report_contact(
+        self, connection: Connection, refusal: str = "", request: RenewalRequest | None = None
+    ) -> None:
+        if (identity := connection.identity).role == "member":
+            release = read_release(connection.peer_headers)
+            contact = Contact(identity, 0.0 if refusal else time.time(), release, refusal, request)
+            self._contacts[identity.serial] = contact
 
     def _accept_connection(self, connection: Connection) -> None:
         identity = connection.identity
@@ -129,7 +147,10 @@ class Worker:
             raise RefusedError(str(error)) from error
 
         def handle_message(data: bytes) -> None:
-            self._ingest.handle_member_message(link, decode_member_message(data))
+            if isinstance(message := decode_member_message(data), RequestRenewal):
+                self._report_contact(connection, request=message.request)
+                return
+            self._ingest.handle_member_message(link, message)
             self._schedule_flush()
 
         def handle_close(reason: str) -> None:
@@ -137,11 +158,15 @@ class Worker:
             self._ingest.remove_link(link)
 
         self._connections.add(connection)
+        self._report_contact(connection)
         connection.on_message, connection.on_close = handle_message, handle_close
 
     def _handle_frames(self, frames: list[memoryview]) -> None:
         for frame in frames:
             message = _decode_coordinator_message(frame)
+            if isinstance(message, DeliverRenewals):
+                self._deliver_renewals(message.certificates)
+                continue
             try:
                 self._ingest.handle_coordinator_message(message)
             except Exception as error:
@@ -149,6 +174,11 @@ class Worker:
             if isinstance(message, SetRoster):
                 self._set_roster(message)
         self._schedule_flush()
+
+    def _deliver_renewals(self, certificates: dict[str, bytes]) -> None:
+        for connection in self._connections:
+            if certificate := certificates.get(connection.identity.name):
+                connection.send(encode_message(RenewedCertificate(certificate)))
 
     def _set_roster(self, message: SetRoster) -> None:
         self._member_indexes = {name: index for index, name in enumerate(message.names)}

@@ -20,6 +20,7 @@ import msgspec
 import psutil
 
 from fedauc.coordinator.channel import Channel
+from fedauc.coordinator.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.health import MemberBits, decode_member_bits
 from fedauc.coordinator.message_batcher import MessageBatcher
@@ -99,13 +100,16 @@ class WorkerPool:
     ) -> None:
         """Messages to a worker are dropped until `on_start` is called with its index."""
         self.pids: dict[int, int] = {}
+        self.on_contact: Callable[[Contact], None] = lambda contact: None
         self._fork_server, self._pin, self._generation = fork_server, pin, pin.generation
         self._slots = [_Slot() for _ in range(worker_count)]
         self._batcher = MessageBatcher(on_messages)
         self._on_start = on_start
         self._busy_timeout_seconds = BUSY_TIMEOUT_SECONDS
 
-    def send(self, worker_indexes: Sequence[int], message: CoordinatorMessage) -> None:
+    def send(
+        self, worker_indexes: Sequence[int], message: CoordinatorMessage | DeliverRenewals
+    ) -> None:
         frame = encode_message(message)
         for worker_index, slot in enumerate(self._slots):
             if slot.channel and worker_index in worker_indexes:
@@ -200,6 +204,8 @@ class WorkerPool:
                     slot.absence_time, slot.heartbeat = None, message
                     for generation in message.other_generations:
                         self._pin.observe_generation(generation)
+                    for contact in message.contacts:
+                        self.on_contact(contact)
                 else:
                     messages.append(message)
             self._batcher.add_messages(worker_index, messages)

@@ -149,7 +149,7 @@ def enroll_applicants(
             if address:
                 replica_changes.record_enrollment(roster, operator, issued.identity, address)
             outputs.append((config, files, encode_certificate(certificate)))
-            _record_certificate(roster, issued, models)
+            record_certificate(roster, issued, models)
         if any(item.role == "replica" for item in applicants):
             next_addresses = replica_changes.list_next_addresses(roster, operator)
             addresses = *operator.get_addresses().values(), *next_addresses.values()
@@ -197,7 +197,7 @@ def create_request(directory: Path) -> Path:
     return directory / REQUEST_FILE
 
 
-def _record_certificate(
+def record_certificate(
     roster: Roster, issued: IssuedCertificate, models: dict[str, RowCeilings]
 ) -> None:
     roster.certificates.append(issued)

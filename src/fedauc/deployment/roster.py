@@ -130,7 +130,15 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
 def mark_replaced(operator_directory: Path) -> None:
     """Record that each later key has connected. Only the lost end of a log could show otherwise."""
     with edit_roster(operator_directory) as roster:
-        later_keys = [key for key in roster.list_keys() if key.replaced_tokens]
+        # Not the keys of automatic renewals, whose certificates may be undelivered.
+        enrolled = {
+            item.identity.key_token
+            for item in roster.certificates
+            if not item.identity.first_serial
+        }
+        later_keys = [
+            key for key in roster.list_keys() if key.replaced_tokens and key.token in enrolled
+        ]
         roster.allowlist = roster.allowlist.apply_changes(later_keys)
 
 

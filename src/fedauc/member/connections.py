@@ -7,10 +7,12 @@ from functools import partial
 
 from fedauc.deployment.config import MemberConfig
 from fedauc.errors import escape_text
+from fedauc.member.renewal import CertificateRenewer
 from fedauc.member.routes import RouteSelector
 from fedauc.process import run_concurrently
 from fedauc.protocol.member_messages import (
     Leadership,
+    RenewedCertificate,
     ReplicaMessage,
     Unsubscribe,
     WorkerHost,
@@ -35,6 +37,7 @@ class ReplicaConnections:
         on_message: Callable[[int, ReplicaMessage], None],
         on_disconnect: Callable[[int], None],
         on_connection: Callable[[Connection], None],
+        is_idle: Callable[[], bool],
     ) -> None:
         self.routes = RouteSelector[Connection](
             on_message,
@@ -44,6 +47,7 @@ class ReplicaConnections:
         )
         self._config, self._on_connection = config, on_connection
         self._name = config.log_name
+        self._renewer = CertificateRenewer(config.credentials, is_idle)
         self._host_dialers: dict[int, asyncio.Task[None]] = {}
         self._logged_errors: dict[str, str] = {}
 
@@ -51,7 +55,8 @@ class ReplicaConnections:
         """Stay connected to the pinned generation's replicas until cancelled."""
         self._addresses = self._config.get_addresses()
         try:
-            await run_concurrently(*map(self._maintain_connection, self._addresses))
+            dialers = map(self._maintain_connection, self._addresses)
+            await run_concurrently(*dialers, self._renewer.run())
         finally:
             for dialer in self._host_dialers.values():
                 dialer.cancel()
@@ -81,7 +86,9 @@ class ReplicaConnections:
                 message = decode_replica_message(data)
                 if isinstance(message, Leadership):
                     set_silence_timeout(bool(host or message.helper_key))
-                if message:
+                if isinstance(message, RenewedCertificate):
+                    self._renewer.handle_certificate(message.certificate)
+                elif message:
                     routes.handle_message(replica_id, connection, message)
 
             def set_silence_timeout(has_fallback: bool) -> None:
@@ -95,6 +102,7 @@ class ReplicaConnections:
             set_silence_timeout(host is not None)
             routes.add_connection(replica_id, connection, is_direct=host is None)
             self._on_connection(connection)
+            self._renewer.add_connection(connection)
             if self._logged_errors.pop(server, None):
                 logger.info("%s: connected to %s", self._name, server)
 

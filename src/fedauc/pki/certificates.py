@@ -9,11 +9,12 @@
 
 import logging
 import os
+import re
 import secrets
 import ssl
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -39,6 +40,7 @@ from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
+NEXT_KEY_FILE = "next-key.pem"  # See `fedauc.member.renewal`.
 _NOT_YET_VALID = "its certificate is not yet valid by its clock"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000  # From OpenSSL's x509_vfy.h; `ssl` has no name for it.
 
@@ -164,8 +166,10 @@ class Credentials:
             raise CertificateError(
                 f"{CERTIFICATE_FILE} is from an unknown authority, not the one in {AUTHORITY_FILE}"
             )
-        check_private(self.directory / KEY_FILE)
-        key = decode_key((self.directory / KEY_FILE).read_bytes())
+        key = _read_key(self.directory / KEY_FILE)
+        if key.public_key() != certificate.public_key():
+            with suppress(FileNotFoundError):
+                key = _read_key(self.directory / NEXT_KEY_FILE)
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
         return _load_files(authority, certificate, key)
@@ -193,6 +197,15 @@ class EphemeralCredentials(Credentials):
 
     def _get_files(self) -> _LoadedFiles:
         return self._files
+
+
+def is_ephemeral(identity: Identity) -> bool:
+    return re.fullmatch("authority-[0-9a-f]{16}", identity.name) is not None
+
+
+def _read_key(path: Path) -> PrivateKey:
+    check_private(path)
+    return decode_key(path.read_bytes())
 
 
 def _load_files(

@@ -30,7 +30,7 @@ def is_certificate_listed(identity: Identity, serials: Set[int]) -> bool:
         return False
     if identity.serial in serials or identity.first_serial in serials:
         return True
-    if identity.replaced_tokens:  # The key is newer than every cutoff.
+    if 0 in identity.replaced_tokens:  # Only `enroll` lists it, for a key newer than every cutoff.
         return False
     name_hash = _hash_name(identity.role, identity.name)
     leaf = (1 << _TIME_BITS) + identity.issue_time_ms

@@ -61,3 +61,4 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     promoted_version: int | None  # The cluster's promoted version at the time of the report.
     manual_promotions: list[ManualPromotion]  # Of this job's versions.
     members: list[MemberOutcome]
+    certificate_warnings: list[str] = []  # At the time of the report.

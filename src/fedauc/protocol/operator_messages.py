@@ -16,12 +16,13 @@ from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
-from fedauc.protocol.member_messages import MAX_REASON_LENGTH, PROTOCOL_VERSION
+from fedauc.protocol.member_messages import MAX_REASON_LENGTH
 from fedauc.replication.interface import LogStatus
 
 MAX_MEMBER_COUNT = 20_000
 MAX_CHUNK_COUNT = 4096
 MAX_PAGE_SIZE = 64
+MAX_RENEWAL_COUNT = 1000  # Per submission.
 MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
 JobStateName = Literal["queued", "running", "finished", "failed", "cancelled"]
@@ -154,6 +155,26 @@ class WorkerHostStatus(msgspec.Struct, frozen=True):
     failure: str  # Why it has left, or "" while it serves.
 
 
+class MemberSummary(msgspec.Struct, frozen=True):
+    """Times are Unix times, and None if they are unknown."""
+
+    name: str
+    release: str = ""
+    is_connected: bool = False
+    last_connected_at: float | None = None
+    refusal: str = ""  # Why it cannot connect.
+    expires_at: float | None = None  # Of the certificate that it last presented.
+    renewal: str = ""  # "requested" or "signed", until it connects with its new key.
+
+
+class CertificateExpiry(msgspec.Struct, frozen=True):
+    """The first expiry among a role's certificates that are in use."""
+
+    role: str
+    expires_at: float
+    warning: str  # Names the holders, from 30 days before.
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True):
     replica_id: int
     log: LogStatus
@@ -165,6 +186,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     replicated_bytes: int = 0  # Of log entries, sent on the connections that are open.
     has_listening_workers: bool = True  # Whether every local worker accepts members.
     conflicting_generations: dict[str, int] = {}  # Their numbers by digest, from refused parties.
+    certificate_expiries: list[CertificateExpiry] = []
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -227,6 +249,20 @@ class Revoke(Request, frozen=True):
 
 class GetKeys(Request, frozen=True):
     """Returns `Keys`."""
+
+
+class ListMembers(Request, frozen=True):
+    """Returns `list[MemberSummary]`."""
+
+
+class ListRenewals(Request, frozen=True):
+    """Returns up to `MAX_RENEWAL_COUNT` of `RenewalRequest`, by member name."""
+
+
+class PutRenewals(Request, frozen=True):
+    """The leader passes each certificate to its member. It changes no replicated state."""
+
+    certificates: dict[str, bytes]
 
 
 class PutChunk(Request, frozen=True):
@@ -349,6 +385,9 @@ OperatorRequest = (
     | Enroll
     | Revoke
     | GetKeys
+    | ListMembers
+    | ListRenewals
+    | PutRenewals
     | PutChunk
     | AnnounceJob
     | PrepareJob
@@ -368,11 +407,9 @@ OperatorRequest = (
 class Call(msgspec.Struct, frozen=True):
     call_id: int
     request: OperatorRequest
-    protocol_version: int = PROTOCOL_VERSION
 
 
 class Response(msgspec.Struct, frozen=True):
     call_id: int
     outcome: Outcome
     body: msgspec.Raw  # The result, or the reason as a string.
-    protocol_version: int = 1  # A replica of protocol 1 does not send it.

@@ -3,6 +3,7 @@
 - Both sides present a certificate of the cluster's authority. The client checks the server's
   replica id, not its host name, so TCP proxies and replaced machines need no new trust.
 - Both sides refuse a certificate that an earlier release revoked. `accept` applies the allowlist.
+- Both sides require a common protocol. A refused member backs off exponentially.
 - Both sides exchange their pins, and connect only within one generation, to a replica whose key
   it names. So whoever has the newer generation moves the other's pin, and is then dialed again.
 - `accept` assigns a connection's callbacks before any message is delivered. The client's `accept`
@@ -29,8 +30,9 @@ from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import MAX_MODELS_PER_MEMBER, parse_replica_id
+from fedauc.replication.generation import Generation
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport import pin_headers
+from fedauc.transport import pin_headers, protocol_headers
 from fedauc.transport.connection import Connection, Limits
 from fedauc.transport.dialer import TLS_SHUTDOWN_TIMEOUT_SECONDS, format_address, open_tls_stream
 from fedauc.transport.handshake_watchdog import HandshakeWatchdog
@@ -60,6 +62,7 @@ MEMBER_CONNECTION_BURST = 30
 MIN_BACKOFF_SECONDS = 0.1
 BACKOFF_FACTOR = 1.2  # A client returns within about a fifth of the outage's duration.
 MAX_BACKOFF_SECONDS = 2.0
+MAX_REFUSAL_BACKOFF_SECONDS = 60.0
 
 _REFUSAL_PREFIX = "refused the connection: "
 _MISMATCH_PREFIX = "the generations differ: "
@@ -78,7 +81,7 @@ class HandshakeLostError(TransportError):
 
 
 class CredentialsRejectedError(TransportError):
-    """The client's certificate has expired, or the server's `accept` refused it."""
+    """The client's certificate has expired, the server refused it, or the protocols differ."""
 
 
 class RefusedError(FedaucError):
@@ -98,6 +101,7 @@ class Server:
         """The server belongs to one generation, by default the one that is pinned now."""
         self._generation_digest = generation_digest or credentials.pin.digest
         self.port: int = listening_socket.getsockname()[1]
+        self.on_refusal: Callable[[Connection, str], None] = lambda connection, reason: None
         self._credentials = credentials
         self._limits, self._link = limits, link
         self._accept = accept
@@ -147,17 +151,19 @@ class Server:
     def _create_headers(self, connection: Connection) -> Sequence[tuple[str, str]]:
         pin = self._credentials.pin
         has_record = pin_headers.read_digest(connection.peer_headers) != pin.digest
-        return pin_headers.encode_headers(pin.generation, has_record)
+        return _encode_headers(pin.generation, has_record)
 
     def _admit_connection(self, connection: Connection) -> None:
         identity = connection.identity
         if identity.role == "member":
             self._limit_connection_rate(identity.name)
-        _require_generation(self._credentials, self._generation_digest, connection)
         try:
+            _require_protocol(self._credentials, connection)
+            _require_generation(self._credentials, self._generation_digest, connection)
             _refuse_revoked_peer(self._credentials, connection)
             self._accept(connection)
         except RefusedError as error:
+            self.on_refusal(connection, str(error))
             connection.close(f"{_REFUSAL_PREFIX}{error}")
             return
         connection.confirm_acceptance()
@@ -232,7 +238,7 @@ async def connect(
         f"wss://{address}{path}",
     )
     sends_record |= path == pin_headers.GENERATION_PATH
-    connection.create_headers = partial(pin_headers.encode_headers, generation, sends_record)
+    connection.create_headers = partial(_encode_headers, generation, sends_record)
     connection.own_serial = credentials.identity.serial
     connection.closes_at_expiry = credentials.checks_peer_validity
     watchdog, watchdog_task = HandshakeWatchdog(host, port, proxy), None
@@ -261,7 +267,8 @@ async def connect(
     if failure is not None and failure.startswith(_REFUSAL_PREFIX):
         raise CredentialsRejectedError(f"{prefix} {failure}")
     if failure is not None:
-        raise TransportError(f"{prefix}: {failure}")
+        is_rejected = failure.startswith(protocol_headers.MISMATCH_PREFIX)
+        raise (CredentialsRejectedError if is_rejected else TransportError)(f"{prefix}: {failure}")
     return connection
 
 
@@ -299,9 +306,10 @@ async def maintain_connection(
             raise RefusedError("the previous connection has resumed")
         accept_replacement(connection)
 
-    backoff_seconds, may_probe = MIN_BACKOFF_SECONDS, False
+    backoff_seconds, refusal_seconds, may_probe = MIN_BACKOFF_SECONDS, 0.0, False
     try:
         while True:
+            identity = credentials.identity
             try:
                 await connect(
                     host,
@@ -316,7 +324,7 @@ async def maintain_connection(
                     path,
                     may_probe and current is not None and current.is_stalled,
                 )
-                may_probe = True
+                may_probe, refusal_seconds = True, 0.0
             except TransportError as error:
                 # Any other failure shows that the path works, and may precede a handshake storm.
                 may_probe &= isinstance(error.__cause__, TimeoutError)
@@ -324,6 +332,11 @@ async def maintain_connection(
                 may_probe &= not isinstance(error, HandshakeLostError)
                 if on_error is not None and not is_connected():
                     on_error(str(error))
+                # Only a person ends a member's refusal. A server's can end with the next entry.
+                if isinstance(error, CredentialsRejectedError) and identity.role == "member":
+                    refusal_seconds = min(2 * refusal_seconds + 1, MAX_REFUSAL_BACKOFF_SECONDS)
+                    seconds = refusal_seconds * random.uniform(0.5, 1)
+                    await _wait_for_new_certificate(credentials, identity.serial, seconds)
             start_time = time.monotonic()
             while is_connected():
                 changed.clear()
@@ -337,21 +350,38 @@ async def maintain_connection(
             current.close("the client is shutting down")
 
 
+async def _wait_for_new_certificate(credentials: Credentials, serial: int, seconds: float) -> None:
+    """Return after `seconds`, or earlier once `serial` is not the certificate in use."""
+    while seconds > 0 and credentials.identity.serial == serial:
+        await asyncio.sleep(min(seconds, MAX_BACKOFF_SECONDS))
+        seconds -= MAX_BACKOFF_SECONDS
+
+
+def _encode_headers(generation: Generation | None, has_record: bool) -> Sequence[tuple[str, str]]:
+    return [*protocol_headers.encode_headers(), *pin_headers.encode_headers(generation, has_record)]
+
+
+def _require_protocol(credentials: Credentials, connection: Connection) -> None:
+    roles = credentials.identity.role, connection.identity.role
+    if reason := protocol_headers.describe_mismatch(*roles, connection.peer_headers):
+        raise RefusedError(reason)
+
+
 def _refuse_revoked_peer(credentials: Credentials, connection: Connection) -> None:
     if credentials.is_peer_revoked(connection.identity):
         raise RefusedError(describe_revocation(connection.identity))
 
 
 def _require_generation(credentials: Credentials, digest: str, connection: Connection) -> None:
-    """Observe the peer's pin, then raise `RefusedError` unless both sides are in `digest`."""
+    """Observe the peer's pin, then raise `TransportError` unless both are in `digest`."""
     pin = credentials.pin
     pin_headers.observe_record(pin, connection.peer_headers)
     if connection.path == pin_headers.GENERATION_PATH:
         return
     if len(digests := {digest, pin.digest, pin_headers.read_digest(connection.peer_headers)}) > 1:
-        raise RefusedError(_MISMATCH_PREFIX + " and ".join(sorted(digests)))
+        raise TransportError(_MISMATCH_PREFIX + " and ".join(sorted(digests)))
     if reason := pin.describe_refusal(connection.identity):
-        raise RefusedError(reason)
+        raise TransportError(reason)
 
 
 def _verify_server(
@@ -362,6 +392,7 @@ def _verify_server(
     accept: Accept,
     connection: Connection,
 ) -> None:
+    _require_protocol(credentials, connection)
     _require_generation(credentials, generation_digest, connection)
     role, name = connection.identity.role, connection.identity.name
     if host_serial is not None:

@@ -43,6 +43,14 @@ class ReplicaMetrics:
             labels = {"host": host.name}
             yield "worker_host_up", "0 if the worker host has left.", not host.failure, labels
             yield "worker_host_members", "Members connected to it.", host.member_count, labels
+        for expiry in self.replica.certificate_expiries:
+            description = "Unix time at which the role's first certificate in use expires."
+            yield (
+                "first_expiry_timestamp_seconds",
+                description,
+                expiry.expires_at,
+                {"role": expiry.role},
+            )
         for model in self.models:
             # The default model's series are those of a cluster without named models.
             name = model.status.summary.name

@@ -83,6 +83,8 @@ function renderJobAlerts({ status, report, points, unknown_job: unknownJob, prom
     alerts.push(createAlert(hasFault ? "red" : "orange", `The held-out table has ${hasFault ? "a fault" : "findings"}`,
       ...limitLines(tableFindings.toSorted((a, b) => b.is_fault - a.is_fault).map((finding) => finding.text))));
   }
+  const expiries = report?.certificate_warnings ?? [];
+  if (expiries.length) alerts.push(createAlert("orange", "Certificates expire", ...expiries));
   if (points.some((point) => getScreeningMode(point).isReduced)) {
     alerts.push(createAlert("orange", "Some versions had reduced screening",
       "With only two replicas available, screening sees only large groups."));

@@ -1,0 +1,130 @@
+"""After a crash at any step of a renewal, the directory has a certificate with its key.
+
+The new key is durable in `NEXT_KEY_FILE` before it is requested. Replacing the certificate is the
+only step that changes the identity, because `Credentials` accepts the key from either file.
+"""
+
+import asyncio
+import logging
+import stat
+import time
+from collections.abc import Callable
+
+from cryptography import x509
+
+from fedauc.files import replace_file, write_private_file
+from fedauc.pki.authority import (
+    CertificateError,
+    PrivateKey,
+    decode_key,
+    encode_key,
+    generate_key,
+    is_issued_by,
+    read_identity,
+)
+from fedauc.pki.certificates import (
+    CERTIFICATE_FILE,
+    KEY_FILE,
+    NEXT_KEY_FILE,
+    Credentials,
+    read_certificate,
+)
+from fedauc.pki.renewal import RENEWAL_PERIOD, RenewalRequest, create_renewal_request
+from fedauc.protocol.member_messages import RequestRenewal, encode_message
+from fedauc.transport.endpoints import Connection
+
+CHECK_INTERVAL_SECONDS = 10.0
+REQUEST_INTERVAL_SECONDS = 3600.0
+
+logger = logging.getLogger(__name__)
+
+
+class CertificateRenewer:
+    """Requests a renewal that is due, and presents a new certificate once no job runs."""
+
+    def __init__(self, credentials: Credentials, is_idle: Callable[[], bool]) -> None:
+        self._credentials, self._is_idle = credentials, is_idle
+        self._request_times: dict[Connection, float] = {}  # When each gets the next request.
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            self._check_connections()
+
+    def add_connection(self, connection: Connection) -> None:
+        self._request_times[connection] = 0.0
+        connection.closed.add_done_callback(lambda _: self._request_times.pop(connection))
+        if connection.own_serial == self._credentials.identity.serial:
+            self._send_request(connection)
+
+    def handle_certificate(self, data: bytes) -> None:
+        try:
+            if install_certificate(self._credentials, data):
+                logger.info("renewed the key and certificate in %s", self._credentials.directory)
+        except (OSError, ValueError) as error:
+            logger.warning("cannot install the renewed certificate: %s", error)
+
+    def _check_connections(self) -> None:
+        serial = self._credentials.identity.serial
+        for connection, request_time in self._request_times.items():
+            if connection.own_serial == serial and request_time < time.monotonic():
+                self._send_request(connection)
+            elif connection.own_serial != serial and self._is_idle():
+                connection.close("the member's certificate was renewed")
+
+    def _send_request(self, connection: Connection) -> None:
+        self._request_times[connection] = time.monotonic() + REQUEST_INTERVAL_SECONDS
+        try:
+            if request := prepare_renewal(self._credentials):
+                connection.send(encode_message(RequestRenewal(request)))
+        except (OSError, CertificateError) as error:
+            logger.warning("the certificate expires soon, but cannot be renewed: %s", error)
+
+
+def prepare_renewal(credentials: Credentials) -> RenewalRequest | None:
+    """Return the request if a renewal is due. Raises `OSError` or `CertificateError`."""
+    directory = credentials.directory
+    if (directory / NEXT_KEY_FILE).exists():
+        _move_next_key(credentials)
+    if credentials.identity.expires_at > time.time() + RENEWAL_PERIOD.total_seconds():
+        return None
+    mode = (directory / KEY_FILE).lstat().st_mode
+    if stat.S_ISLNK(mode) or not mode & stat.S_IWUSR:
+        # Another system manages this key, and would restore it after its replacement.
+        raise CertificateError(f"{KEY_FILE} is read-only or a link; ask the operator to renew it")
+    if (key := _read_next_key(credentials)) is None:
+        key = generate_key()
+        write_private_file(directory / NEXT_KEY_FILE, encode_key(key), is_durable=True)
+    return create_renewal_request(credentials.get_pem_files(), key)
+
+
+def install_certificate(credentials: Credentials, data: bytes) -> bool:
+    """Return whether `data` answers the pending request, and is now in use. Raises `OSError`."""
+    certificate, key = x509.load_pem_x509_certificate(data), _read_next_key(credentials)
+    authority = x509.load_pem_x509_certificate(credentials.get_pem_files().authority)
+    if not (key and key.public_key() == certificate.public_key()):
+        return False
+    if not is_issued_by(certificate, authority):
+        return False
+    current, renewed = credentials.identity, read_identity(certificate)
+    is_valid = certificate.not_valid_before_utc.timestamp() <= time.time() < renewed.expires_at
+    if not is_valid or (renewed.role, renewed.name) != (current.role, current.name):
+        return False
+    with replace_file(credentials.directory / CERTIFICATE_FILE) as temporary_path:
+        temporary_path.write_bytes(data)
+    _move_next_key(credentials)
+    return True
+
+
+def _move_next_key(credentials: Credentials) -> None:
+    """Finish a renewal whose certificate is installed."""
+    directory, key = credentials.directory, _read_next_key(credentials)
+    if key and key.public_key() == read_certificate(directory / CERTIFICATE_FILE).public_key():
+        (directory / NEXT_KEY_FILE).replace(directory / KEY_FILE)
+
+
+def _read_next_key(credentials: Credentials) -> PrivateKey | None:
+    try:
+        return decode_key((credentials.directory / NEXT_KEY_FILE).read_bytes())
+    except (FileNotFoundError, ValueError):
+        return None
