@@ -6,6 +6,7 @@ from random import Random
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fedauc.data.errors import DataError
 from fedauc.training import holdout as parts
@@ -163,13 +164,31 @@ def shift_times(table, hours):
         ("id_column", TABLE[:1000], renumber_rows(TABLE[500:], 0)),
         ("id_column", WINDOW, scale_columns(shift_times(WINDOW, 5), NUMBER_COLUMNS)),
         ("id_column", WINDOW, renumber_rows(shift_times(WINDOW, 24), 10**6)),
-        ("split_column", table := renumber_rows(TABLE, 10_082_099), spell_as_java(table)),
+        ("split_column", TABLE, renumber_rows(TABLE, 10**6)),
     ],
-    ids=["rewritten", "restarting", "time_zone", "both_rewritten", "respelled"],
+    ids=["rewritten", "restarting", "time_zone", "both_rewritten", "rewritten_key"],
 )
 def test_false_declaration_starts_cold(tmp_path, key, old, new):
     spec = read_table(tmp_path, old, **{key: ID_COLUMN}).spec
     holdout = read_table(tmp_path, new, parent_spec=spec, **{key: ID_COLUMN})
+    assert "of the report's fraud rows" in holdout.warm_start_error
+
+
+@pytest.mark.parametrize("key", ["id_column", "split_column"])
+def test_java_spelling_of_a_key_moves_no_row(tmp_path, key):
+    table = renumber_rows(TABLE, 10_082_099)
+    expected, actual = (
+        read_table(tmp_path, item, **{key: ID_COLUMN}) for item in (table, spell_as_java(table))
+    )
+    np.testing.assert_array_equal(actual.row_hashes, expected.row_hashes)
+
+
+def test_rule_of_an_earlier_release_starts_cold_on_a_java_spelling(tmp_path):
+    table = renumber_rows(TABLE, 10_082_099)
+    spec = read_table(tmp_path, table, split_column=ID_COLUMN).spec
+    rules = (replace(spec.split.rules[0], expands_java_codes=False),)
+    spec = replace(spec, split=replace(spec.split, rules=rules))
+    holdout = read_table(tmp_path, spell_as_java(table), parent_spec=spec, split_column=ID_COLUMN)
     assert "of the report's fraud rows" in holdout.warm_start_error
 
 

@@ -33,6 +33,7 @@ def test_an_integer_id_has_one_hash_in_every_type(tmp_path, name):
         pa.array([*numbers, None], pa.float32()),
         pa.array([*map(float, numbers), float("nan")]),
         pa.array([*map(Decimal, numbers), None], pa.decimal128(20, 2)),
+        pa.array([*(f"{n / 10**7}E7" if n >= 10**7 else f"{n}.0" for n in numbers), ""]),
         pa.array([*map(str, numbers), "NULL"]).dictionary_encode(),
         pa.array([*(f" {number}.0" for number in numbers), ""], pa.large_string()),
     ):

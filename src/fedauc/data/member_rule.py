@@ -7,6 +7,8 @@ that trained an ancestor at a member. See journal/decisions/reserved-rows.md.
 import math
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from fedauc.data.batch import Batch
 from fedauc.data.errors import DataError
 from fedauc.data.row_hashes import Mask, hash_rows
@@ -23,7 +25,7 @@ def create_member_rule(rule: SplitRule) -> SplitRule:
             f"classes in a split by {rule.describe_key()}"
         )
     id_column = None if rule.time_column else rule.id_column
-    return SplitRule((), rule.split_column, rule.reference_fraction, id_column, rule.time_column)
+    return replace(rule, columns=(), id_column=id_column, constant_columns=(), constant_hash=0)
 
 
 class ReservedRowFilter:

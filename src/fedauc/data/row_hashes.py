@@ -16,7 +16,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.days import MISSING_DAY, read_days
 from fedauc.data.row_ids import hash_ids
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
+from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key, expand_java_code
 from fedauc.data.split import UNUSED_ROW_HASH, SplitRule
 
 MAX_COPY_COUNT = 32  # More equal rows than this are not copies of one transaction.
@@ -36,7 +36,8 @@ def hash_rows(batch: Batch, rule: SplitRule, table_columns: Collection[str]) -> 
     if rule.key_column and exclude_columns([rule.key_column], table_columns):
         return hashes
     if rule.split_column:
-        hashes = hash_split_values(batch, names[normalize_column_name(rule.split_column)])
+        column = names[normalize_column_name(rule.split_column)]
+        hashes = hash_split_values(batch, column, rule.expands_java_codes)
     if (is_missing := hashes == UNUSED_ROW_HASH).any():
         if rule.id_column and not exclude_columns([rule.id_column], table_columns):
             id_hashes = hash_ids(batch, names[normalize_column_name(rule.id_column)])
@@ -97,10 +98,11 @@ def divide_equal_rows(hashes: Hashes, labels: Mask, rule: SplitRule) -> Hashes:
     return hashes
 
 
-def hash_split_values(batch: Batch, column: str) -> Hashes:
+def hash_split_values(batch: Batch, column: str, expands_java_codes: bool = False) -> Hashes:
     """Return 0 for a row without a value."""
     spellings, indexes = batch.read_categories(column)
-    return np.fromiter(map(hash_text, spellings), np.uint64)[indexes]
+    texts = map(expand_java_code, spellings) if expands_java_codes else spellings
+    return np.fromiter(map(hash_text, texts), np.uint64)[indexes]
 
 
 def exclude_columns(columns: Iterable[str], table_columns: Iterable[str]) -> list[str]:

@@ -14,6 +14,7 @@ from xxhash import xxh3_64_intdigest
 
 from fedauc.data.batch import Batch, convert_to_plain_type
 from fedauc.data.errors import DataError
+from fedauc.data.spellings import JAVA_CODE, expand_java_code
 
 MISSING_ID_HASH = 0
 _MISSING_IDS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "?")
@@ -28,6 +29,9 @@ def hash_ids(batch: Batch, column: str) -> NDArray[np.uint64]:
     if pc.match_substring(texts, ".0").true_count:  # pandas writes `17.0` beside an empty cell.
         texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
     cells = texts.cast(pa.binary()).to_numpy(zero_copy_only=False)
+    if pc.match_substring(texts, "E").true_count:  # Spark writes a double as `1.0082099E7`.
+        rows = np.flatnonzero(pc.match_substring_regex(texts, f"^(?:{JAVA_CODE})$"))
+        cells[rows] = [expand_java_code(cell.decode()).encode() for cell in cells[rows]]
     hashes = np.fromiter(map(xxh3_64_intdigest, cells), np.uint64, len(cells))
     hashes[np.asarray(pc.is_in(pc.ascii_lower(texts), pa.array(_MISSING_IDS)))] = MISSING_ID_HASH
     return hashes

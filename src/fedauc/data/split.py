@@ -20,6 +20,7 @@ class SplitRule(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_fraction: float
     id_column: str | None = msgspec.field(default=None, name="declared_id_column")
     time_column: str | None = None
+    expands_java_codes: bool = False  # In `split_column`. Earlier releases hashed the spelling.
     # Only rules of earlier releases have the remaining fields.
     constant_columns: tuple[str, ...] = ()  # fedauc 0.2 also hashed the numbers in these.
     constant_hash: int = 0  # The hash of `constant_columns`, if 0.3 or 0.4 replaced them by it.

@@ -48,6 +48,7 @@ class SplitSettings:
             self.reference_fraction,
             self.id_column,
             self.time_column,
+            expands_java_codes=bool(self.split_column),
         )
 
 
