@@ -13,6 +13,9 @@ from fedauc.rounds.records import ChunkStored, compute_digest
 from fedauc.training.holdout import select_probe_rows
 from fedauc.training.holdout_chunks import encode_holdout_chunks
 from fedauc.training.optional_columns import list_needed_columns
+from fedauc.trees.columns import NumericColumn
+from fedauc.trees.ensemble import Ensemble, encode_ensemble
+from fedauc.trees.nodes import Nodes, pack_masks
 from testing.job_records import create_start_record
 from tests.rounds.harness import FEATURE_SPEC, System, generate_rows
 from tests.rounds.test_promotion import ROW_COUNTS, finish_with_promotion
@@ -121,6 +124,20 @@ def test_optional_columns_whose_effects_cancel_are_needed():
     rows = generator.standard_normal((len(LABELS), 2), np.float32)[:, [0, 1, 1]]
     weights, chunks = np.float32([1, 2, -2, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
     assert list_needed_columns(ModelSettings(hidden_sizes=()), spec, weights, chunks)
+
+
+def test_optional_column_is_measured_on_the_score_with_rules():
+    knots, settings = (-5.0, 5.0), ModelSettings(hidden_sizes=())
+    features = tuple(NumericFeature(name, knots, knots) for name in "ab")
+    spec = FeatureSpec(features, optional_columns=("b",))
+    rows = np.random.default_rng(0).standard_normal((len(LABELS), 2), np.float32)
+    arguments = np.float32([0, 1, 0]).tobytes(), [*encode_holdout_chunks(rows, LABELS)]
+    # The network reads only b, but the ensemble gives it no weight beside one rule on a.
+    column = NumericColumn(0, -1, np.float32([np.sort(rows[~LABELS, 0])[-51]]).tobytes())
+    nodes = Nodes.from_depths(np.array([1]), np.array([0]), pack_masks(np.arange(256) == 1))
+    ensemble = encode_ensemble(Ensemble(0.0, (column,), nodes, np.float32([5])))
+    assert list_needed_columns(settings, spec, *arguments) == ["b"]
+    assert list_needed_columns(settings, spec, *arguments, ensemble) == []
 
 
 def test_needed_optional_column_does_not_accept_the_others():

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from fedauc.data.spec import FeatureSpec
 from fedauc.training import masked_payload
+from fedauc.training.boosting.stages import count_boosting_rounds
 from fedauc.training.interface import MemberPlan
 
 # The features of this release's member, each with the condition under which a job requires it.
@@ -18,7 +19,7 @@ MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {
     "report_filter": lambda plan, spec: spec.report_filter,
     "member_rule": lambda plan, spec: spec.member_rule,
     "column_ranges": lambda plan, spec: spec.ranges,
-    "boosting": lambda plan, spec: plan.settings.boosting_rounds != 0,
+    "boosting": lambda plan, spec: count_boosting_rounds(plan.settings),
 }
 
 

@@ -49,6 +49,7 @@ class ModelFeed:
         self._directory = directory
         # The updates accepted since the last `Publish`, or None if no `Publish` is due.
         self._unpublished: list[UpdateRecord] | None = None
+        self._published_version = 0  # Every worker that has a publication has at least this one.
         self._staged: list[UpdateRecord] | None = None  # Set while every worker holds them.
         self._promoted: PromotedModel | None = None
         self._default_disconnect_time = -math.inf
@@ -117,24 +118,30 @@ class ModelFeed:
         if indexes := [index for index, worker in workers.items() if not worker.has_publication]:
             self._send_promotion()  # It precedes the first model of a subscription.
             accepted, self._staged = list(self._state.accepted.values()), None
-            publication = self._create_publication(accepted, leader)
+            publication = self._create_publication(accepted, leader, has_parent=False)
             for message in (publication, *(leader.list_epoch_messages() if leader else [])):
                 environment.send(indexes, message)
             for index in indexes:
                 workers[index].has_publication = True
         if self._unpublished is not None:
             updates = None if self._unpublished == self._staged else self._unpublished
-            environment.broadcast_message(self._create_publication(updates, leader))
+            has_parent = self._state.version <= self._published_version + 1
+            environment.broadcast_message(self._create_publication(updates, leader, has_parent))
             self._unpublished = self._staged = None
+            self._published_version = self._state.version
         self._send_promotion()
 
-    def create_model(self, snapshot_index: int) -> RoundModel | None:
+    def create_model(self, snapshot_index: int, has_parent: bool = False) -> RoundModel | None:
+        """`has_parent` means that the receivers hold the previous version's increments."""
         state = self._state
         if not state.is_newest_job_loadable():
             return None
         job, snapshot = state.jobs[-1], None
         if state.get_running_job():
             snapshot = self._archive.read_snapshot(snapshot_index)
+        increments = snapshot.increments[-1:] if snapshot else ()
+        if snapshot and not has_parent:
+            increments = self._archive.read_increments(state.version, snapshot)
         return RoundModel(
             job.job_id,
             state.version,
@@ -143,7 +150,7 @@ class ModelFeed:
             snapshot.broadcast if snapshot else None,
             snapshot.gradient_norms if snapshot else (1.0, 1.0),
             increment_count=snapshot.increment_count if snapshot else 0,
-            increments=self._archive.read_increments(state.version, snapshot) if snapshot else (),
+            increments=increments,
             job_order=len(state.jobs),
         )
 
@@ -196,11 +203,11 @@ class ModelFeed:
             )
 
     def _create_publication(
-        self, accepted: list[UpdateRecord] | None, leader: JobLeader | None
+        self, accepted: list[UpdateRecord] | None, leader: JobLeader | None, has_parent: bool
     ) -> Publish:
         state = self._state
         return Publish(
-            self.create_model(state.job_state.snapshot_index),
+            self.create_model(state.job_state.snapshot_index, has_parent),
             accepted,
             leader.participation.list_deferred_members() if leader else set(),
             state.list_newly_ended_jobs(),

@@ -54,6 +54,7 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.scored_version import SCORED_VERSION_COUNT, list_scored_versions
 from fedauc.training.evaluator import collect_report_scores
+from fedauc.training.interface import Snapshot
 from fedauc.training.optional_columns import list_needed_columns
 
 # The interval covers the sampling of rows. This covers the difference between two clean training
@@ -89,14 +90,15 @@ def decide_promotion(
     job: JobStarted,
     chunks: Mapping[bytes, bytes],
     is_interface_unchanged: bool,
-    weights: bytes,
+    snapshot: Snapshot,
     shard_scores: list[bytes],
     auc: float,
 ) -> Promotion:
     """The last three arguments belong to the job's last version. It may run in another thread."""
     promotion = _compare_models(job, chunks, is_interface_unchanged, shard_scores, auc)
     spec, sample = job.feature_spec, [chunks[digest] for digest in _sample_chunks(job)]
-    needed = list_needed_columns(job.model_settings, spec, weights, sample) if sample else []
+    arguments = job.model_settings, spec, snapshot.weights, sample, snapshot.ensemble
+    needed = list_needed_columns(*arguments) if sample else []
     unneeded = [column for column in spec.optional_columns if column not in needed]
     return msgspec.structs.replace(
         promotion,

@@ -140,7 +140,7 @@ class TrainingDriver:
         job, archive, digests = self._job, self._archive, list_promotion_chunks(self._job)
         chunks = yield from archive.read_chunks(job.chunk_indexes[digest] for digest in digests)
         stored = dict(zip(digests, chunks, strict=True)), has_same_interface(job, archive)
-        task = partial(decide_promotion, job, *stored, snapshot.weights, shard_scores, auc)
+        task = partial(decide_promotion, job, *stored, snapshot, shard_scores, auc)
         return (yield from run_task(self._environment, task))
 
     def _gather_metrics(

@@ -46,6 +46,8 @@ from fedauc.simulation.scenario import MemberBehavior, assign_behaviors, load_sc
 from fedauc.simulation.simulated_member import HostContext, HostSummary, MemberSupervisor
 from fedauc.simulation.sizing import compute_member_process_count
 from fedauc.simulation.version_gate import VersionGate
+from fedauc.training.boosting.stages import count_boosting_rounds
+from fedauc.trees.loading import load_kernels
 
 # One member in this many passes the version gate, so that a fault meets updates in flight.
 UNGATED_INTERVAL = 3
@@ -131,6 +133,8 @@ def host_members(
 
 def _run_processes(plan: _HostPlan, groups: list[list[str]], part_paths: list[Path]) -> None:
     threadpool_limits(1)
+    if plan.expected_job and count_boosting_rounds(plan.expected_job):
+        load_kernels()  # As a real member has after its first job. The processes share them.
     gc.freeze()
     context = multiprocessing.get_context("fork")
     processes = [

@@ -11,13 +11,18 @@ from fedauc.algorithms.thresholds import ALERT_RATE, MAX_ALERT_RATE_FACTOR
 from fedauc.data.spec import FeatureSpec
 from fedauc.training.holdout_chunks import Part, decode_part
 from fedauc.training.imputation import list_optional_inputs
+from fedauc.trees.ensemble import decode_ensemble
 
 MAX_SUBSET_COUNT = 16  # Bounds the scoring passes: further optional columns share a subset.
 MIN_ALERT_COUNT = 50  # A third of this count is over four standard errors below it.
 
 
 def list_needed_columns(
-    settings: ModelSettings, spec: FeatureSpec, weights: bytes, chunks: Sequence[bytes]
+    settings: ModelSettings,
+    spec: FeatureSpec,
+    weights: bytes,
+    chunks: Sequence[bytes],
+    ensemble: bytes = b"",
 ) -> list[str]:
     """Return the optional columns that the alert rate of the legitimate rows depends on."""
     rows = np.concatenate([decode_part(chunks, part, spec.input_width)[1] for part in Part])
@@ -25,14 +30,19 @@ def list_needed_columns(
     if len(rows) < 2 * alert_count:
         return []
     model, vector = create_spec_model(settings, spec), np.frombuffer(weights, np.float32)
-    scores = compute_precise_scores(model, vector, rows)
+    rules = decode_ensemble(ensemble) if ensemble else None
+
+    def compute_scores(inputs: FloatArray) -> FloatArray:
+        network_scores = compute_precise_scores(model, vector, inputs)
+        return rules.compute_scores(inputs, network_scores) if rules else network_scores
+
+    scores = compute_scores(rows)
     threshold = np.sort(scores)[-alert_count]
 
     def changes_alert_rate(subset: tuple[str, ...]) -> bool:
         clear_optional_inputs(replace(spec, optional_columns=subset), cleared := rows.copy())
         low, high = sorted(
-            int((values >= threshold).sum())
-            for values in (scores, compute_precise_scores(model, vector, cleared))
+            int((values >= threshold).sum()) for values in (scores, compute_scores(cleared))
         )
         return high >= MAX_ALERT_RATE_FACTOR * low
 

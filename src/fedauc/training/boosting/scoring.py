@@ -1,7 +1,7 @@
 """Rows whose scores follow a job's increments, at the cost of only the new rules."""
 
 from collections.abc import Iterable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 
 import msgspec
 import numpy as np
@@ -21,11 +21,13 @@ def get_network_weights(increments: EncodedIncrements) -> bytes:
 
 
 def join_increments(increments: EncodedIncrements) -> Ensemble:
-    """The members of one process share a single increment's decoded arrays."""
-    parts = [
-        decode_ensemble(decode_strictly(bytes(item), Increment).ensemble) for item in increments
-    ]
+    parts = [_decode_increment(bytes(data)) for data in increments]
     return parts[0] if len(parts) == 1 else join_ensembles(parts)
+
+
+@lru_cache(maxsize=2)  # The members of one process share the decoded arrays.
+def _decode_increment(data: bytes) -> Ensemble:
+    return decode_ensemble(decode_strictly(data, Increment).ensemble)
 
 
 def assemble_model(snapshot: Snapshot, increments: Increments) -> tuple[bytes, bytes]:

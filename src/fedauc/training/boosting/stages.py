@@ -40,8 +40,21 @@ def find_skip_reason(settings: TrainingSettings, has_reference_rows: bool) -> st
     return None
 
 
+def count_boosting_rounds(settings: TrainingSettings, has_reference_rows: bool = True) -> int:
+    """Return the most rounds that the job's boosting stage can have."""
+    if settings.boosting_rounds is not None:
+        return settings.boosting_rounds
+    if find_skip_reason(settings, has_reference_rows):
+        return 0
+    if settings.rounds is None:
+        return AUTOMATIC_BOOSTING_ROUND_LIMIT
+    spare_count = min(settings.rounds - USEFUL_NETWORK_ROUND_COUNT, MAX_BOOSTING_ROUNDS)
+    return spare_count if spare_count >= MIN_USEFUL_BOOSTING_ROUND_COUNT else 0
+
+
 def divide_rounds(settings: TrainingSettings, has_reference_rows: bool) -> Stages:
-    round_count, boosting_count = settings.rounds, settings.boosting_rounds
+    round_count = settings.rounds
+    boosting_count = count_boosting_rounds(settings, has_reference_rows)
     if boosting_count and not has_reference_rows:
         reason = find_skip_reason(settings, has_reference_rows)
         raise TrainingError(f"boosting_rounds is {boosting_count}, but {reason}")
@@ -49,15 +62,7 @@ def divide_rounds(settings: TrainingSettings, has_reference_rows: bool) -> Stage
         raise TrainingError(
             f"boosting_rounds={boosting_count} leaves the network none of rounds={round_count}"
         )
-    is_fixed = round_count is not None or boosting_count is not None
-    if boosting_count is None:
-        if find_skip_reason(settings, has_reference_rows):
-            boosting_count = 0
-        elif round_count is None:
-            boosting_count = AUTOMATIC_BOOSTING_ROUND_LIMIT
-        else:
-            boosting_count = min(round_count - USEFUL_NETWORK_ROUND_COUNT, MAX_BOOSTING_ROUNDS)
-            boosting_count *= boosting_count >= MIN_USEFUL_BOOSTING_ROUND_COUNT
+    is_fixed = round_count is not None or settings.boosting_rounds is not None
     network_settings = replace(
         settings,
         rounds=round_count and round_count - boosting_count,
