@@ -69,7 +69,8 @@ class Population:
 
 
 def measure_job(column_count: int, pattern: str, is_warm_start: bool, seed: int) -> list[float]:
-    population, settings = Population(column_count, pattern, seed), TrainingSettings(seed=seed)
+    population = Population(column_count, pattern, seed)
+    settings = TrainingSettings(seed=seed, boosting_rounds=0)  # It measures the network's terms.
     weights = None
     for holder_count in [0] * is_warm_start + [HOLDER_COUNT]:
         consortium = population.create_consortium(holder_count)

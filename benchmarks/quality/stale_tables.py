@@ -96,7 +96,7 @@ def main() -> None:
     parser.add_argument("--slow", action="store_true", help="10%% of members are slow")
     parser.add_argument("--seed", type=int, default=101)
     arguments = parser.parse_args()
-    settings = TrainingSettings(seed=arguments.seed)
+    settings = TrainingSettings(seed=arguments.seed, boosting_rounds=0)
     errors = measure_errors(
         load_consortium(arguments.data_directory, settings), settings, arguments.slow
     )

@@ -38,7 +38,7 @@ def run_days(days: list[Path], is_warm: bool, seed: int) -> list[tuple[int, floa
             weights = result.snapshot.weights
         table = read_holdout(find_holdout(next_day), "label", FeatureSettings(), spec)
         model = create_spec_model(settings.model, spec)
-        scores = model.compute_scores(np.frombuffer(weights, np.float32), table.features)
+        scores = result.compute_scores(model, table.features)
         metrics = compute_metrics(scores[table.labels], scores[~table.labels])
         results.append((result.version, metrics.auc, metrics.recall_at_0_1_percent))
     return results

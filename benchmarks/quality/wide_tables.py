@@ -27,7 +27,8 @@ def measure_jobs(warm_start_count: int, seed: int) -> list[tuple[float, int, int
     """Return `FIELD_FORMATS` for a cold start, and for each warm start from the job before it."""
     weights, measurements = None, []
     for job_index in range(1 + warm_start_count):
-        settings, coordinate_count = TrainingSettings(seed=seed + 1000 * job_index), 0
+        settings = TrainingSettings(seed=seed + 1000 * job_index, boosting_rounds=0)
+        coordinate_count = 0
         for result in run_rounds(
             consortium, settings, initial_weights=weights, evaluation_interval=sys.maxsize
         ):

@@ -30,7 +30,7 @@ FUNCTION_NAMES = {
 
 
 def measure_rounds(directory: str) -> dict[str, float]:
-    settings, seconds, rounds = TrainingSettings(), Counter(), []
+    settings, seconds, rounds = TrainingSettings(boosting_rounds=0), Counter(), []
     consortium = load_consortium(directory, settings)
 
     def add_timer(function):

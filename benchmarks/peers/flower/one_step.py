@@ -32,7 +32,7 @@ from fedauc.training.payload import HEADER, admit_header
 from fedauc.training.settings import TrainingSettings
 
 CORES = os.sched_getaffinity(0)  # Before the server pins itself to one.
-DEFAULT_OVERRIDES = {"screening": {"enabled": False}}
+DEFAULT_OVERRIDES = {"screening": {"enabled": False}, "boosting_rounds": 0}
 
 
 class OneStep:

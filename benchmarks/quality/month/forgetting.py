@@ -73,8 +73,7 @@ def measure_seed(seed: int) -> list[dict]:
             evaluation_interval=settings.get_round_limit(),
         )
         test = read_holdout(test_path, "label", FeatureSettings(), spec)
-        weights = np.frombuffer(final.snapshot.weights, np.float32)
-        scores = create_spec_model(settings.model, spec).compute_scores(weights, test.features)
+        scores = final.compute_scores(create_spec_model(settings.model, spec), test.features)
         results.append({"case": case, "rounds": final.version} | measure_scores(test_path, scores))
         if day == 38:
             is_false = ~test.labels & (test.features[:, input_index] >= threshold)

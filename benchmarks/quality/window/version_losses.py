@@ -65,8 +65,7 @@ def run_job(seed: int, scores_every_version: bool) -> JobResult:
     model = create_spec_model(settings.model, loaded_consortium.spec)
     for result in run_rounds(loaded_consortium, settings, evaluation_interval=sys.maxsize):
         if scores_every_version or result.snapshot.is_final:
-            weights = np.frombuffer(result.snapshot.weights, np.float32)
-            versions.append(tuple(model.compute_scores(weights, rows) for rows in loaded_rows))
+            versions.append(tuple(result.compute_scores(model, rows) for rows in loaded_rows))
     curve = [compute_metrics(*scores) for scores in versions]
     peak_indexes = np.argmax([(item.auc, item.recall_at_0_1_percent) for item in curve], axis=0)
     compared = [versions[index] for index in (*peak_indexes, -1)]
