@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedauc.coordinator.boosting_outcome import BoostingTracker
 from fedauc.coordinator.job_reports import JobReports
 from fedauc.data.rows import MemberRows
 from fedauc.pki.identity import Enrollment
@@ -241,6 +242,27 @@ def test_slow_member_is_named_if_the_job_keeps_weights_from_before_its_rounds(
     assert [item.status for item in outcomes.list_outcomes(False)] == ["participated"] * 5 + [
         status
     ]
+
+
+@pytest.mark.parametrize(("rule_count", "status"), [(0, "discarded"), (9, "participated")])
+def test_job_that_keeps_the_network_alone_discards_the_boosting_rounds(rule_count, status):
+    system, tracker = System(), BoostingTracker()
+    system.start_job(rounds=8)
+    finish_job(system, range(6))
+    outcomes = MemberOutcomes(system.list_records(JobStarted)[0], start_version=0)
+    for record in system.list_records():
+        version, count = record.version, 5 if 1 < record.version < 5 else 6
+        snapshot = replace(
+            record.snapshot,
+            validation=Validation(4 if version == 8 and not rule_count else version, 100),
+            coefficients=record.snapshot.coefficients[: 8 * count],
+            rule_count=None if version <= 4 else 9 if version < 8 else rule_count,
+        )
+        outcomes.add_version(replace(record, snapshot=snapshot, updates=record.updates[:count]))
+        tracker.add_version(replace(record, snapshot=snapshot))
+    assert [item.status for item in outcomes.list_outcomes(False)][4:] == ["participated", status]
+    assert tracker.outcome.is_network_alone == ("alone" in tracker.outcome.description)
+    assert tracker.outcome.is_network_alone == (not rule_count)
 
 
 @pytest.mark.parametrize("jump_seconds", [-1e6, 1e6])

@@ -34,9 +34,9 @@ def show_history(
             f"{summary.participant_count}/{summary.member_count}",
             sum(finding.action == "excluded" for finding in summary.findings),
             summary.digest[:12],
+            f"{summary.rule_count:,}" if summary.stage == "boosting" else "-",
         ]
         for summary in versions
     ]
-    print_table(
-        ["version", "AUC", "recall@0.1%", "recall@1%", "members", "excluded", "digest"], rows
-    )
+    headings = ["version", "AUC", "recall@0.1%", "recall@1%", "members", "excluded", "digest"]
+    print_table([*headings, "rules"], rows)

@@ -179,6 +179,7 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
                 "member_problems": problems,
                 "table_findings": report.table_findings,
                 "margin": report.margin,
+                "boosting": report.boosting,
                 "certificate_warnings": report.certificate_warnings,
             }
         )
@@ -188,6 +189,7 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
         *describe_table_findings(report.table_findings)[:MAX_LISTED_MEMBERS],
         *summarize_member_problems(report.members, f"`fedauc job report {job.job_id}`"),
         *map(escape_text, report.certificate_warnings),
+        *([report.boosting.description] if report.boosting else []),
         *([report.margin] if job.state == "finished" else []),
         *describe_promotion(job),
         *([describe_version(summary)] if summary else []),

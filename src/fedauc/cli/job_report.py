@@ -106,6 +106,8 @@ def _describe_lineage(report: JobReport) -> Iterator[str]:
     yield f"promoted version now: {report.promoted_version or 'none'}"
     if job.holdout_auc is not None:
         yield f"held-out AUC: {job.holdout_auc:.4f}"
+    if report.boosting:
+        yield f"boosting: {report.boosting.description}"
     yield f"submitted: {_format_time(job.submitted_at)}, request ID {job.request_id}"
     yield f"software: fedauc {report.software_version}"
     yield f"warm start: {f'version {job.parent_version}' if job.parent_version else 'none'}"

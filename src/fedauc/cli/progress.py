@@ -62,6 +62,8 @@ class JobProgress:
         for summary in progress.versions:
             round_number = summary.version - job.start_version
             description = describe_version(summary)
+            if summary.stage == "boosting":
+                self._print_once(f"boosting from version {summary.version}", key="boosting")
             if summary.is_screened_by_helper:
                 self._print_once(describe_two_replica_screening(summary), key="two replicas")
             total = None if job.may_stop_early else job.round_count
@@ -107,9 +109,11 @@ def describe_promotion(job: Job) -> list[str]:
 
 
 def describe_version(summary: VersionSummary) -> str:
+    rules = f"  rules {summary.rule_count:,}" if summary.stage == "boosting" else ""
     return (
         f"version {summary.version}  AUC {summary.metrics.auc:.4f}  "
         f"members {summary.participant_count}/{summary.member_count}  pool {summary.pool_size:,}"
+        + rules
     )
 
 

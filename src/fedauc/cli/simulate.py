@@ -95,6 +95,8 @@ def run_and_summarize(settings: SimulationSettings) -> None:
         if (unlisted_count := len(problems) - MAX_LISTED_PROBLEMS) > 0:
             problems[MAX_LISTED_PROBLEMS:] = [f"and {unlisted_count} more in report.json"]
         raise SimulationError("; ".join(problems))
+    if report.boosting:
+        print(report.boosting.description)
     last = report.versions[-1]
     print(
         f"Committed {len(report.versions)} versions in {last.seconds:.1f} s with "

@@ -6,7 +6,8 @@ from functools import lru_cache
 
 import msgspec
 
-from fedauc.algorithms.factory import list_used_columns
+from fedauc.client.used_columns import list_used_columns
+from fedauc.coordinator.boosting_outcome import BoostingTracker
 from fedauc.coordinator.job_margin import describe_margin
 from fedauc.protocol.data_report import MAX_FINDING_COUNT
 from fedauc.protocol.job_report import JobReport, MemberOutcome
@@ -14,7 +15,14 @@ from fedauc.protocol.operator_messages import MAX_CONTROL_MESSAGE_BYTES, Job
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.member_outcomes import MemberOutcomes
-from fedauc.rounds.records import JobAborted, MembersReported, RoundRepeated, VersionRecord
+from fedauc.rounds.records import (
+    JobAborted,
+    MembersReported,
+    RoundRepeated,
+    VersionCommitted,
+    VersionRecord,
+)
+from fedauc.trees.ensemble import decode_ensemble
 
 CACHED_JOB_COUNT = 16
 MAX_OUTCOME_BYTES = MAX_CONTROL_MESSAGE_BYTES // 2  # Of all members together.
@@ -29,6 +37,7 @@ class _JobReader:
         self._archive, self.index = archive, start_index
         self.description = archive.read_description(job)
         self.outcomes = MemberOutcomes(self.description, job.start_version)
+        self.boosting = BoostingTracker()
         self.reference_fraud_row_count = 0
         self.used_columns: list[str] = []
         self.report: asyncio.Future[JobReport] | None = None  # The newest `create_report`.
@@ -47,9 +56,15 @@ class _JobReader:
             self.outcomes.add_abort(record)
         elif isinstance(record, VersionRecord):
             self.outcomes.add_version(record)
+            ensemble = b""
+            if isinstance(record, VersionCommitted):
+                self.boosting.add_version(record)
+                ensemble = record.snapshot.ensemble
             if record.snapshot.is_final:
-                job, weights = self.description, record.snapshot.weights
-                self.used_columns = list_used_columns(job.model_settings, job.feature_spec, weights)
+                job, rules = self.description, decode_ensemble(ensemble) if ensemble else None
+                self.used_columns = list_used_columns(
+                    job.model_settings, job.feature_spec, record.snapshot.weights, rules
+                )
             if validation := record.snapshot.validation:
                 self.reference_fraud_row_count = validation.reference_positive_count
 
@@ -69,6 +84,7 @@ class _JobReader:
             table_findings=description.table_findings + self.outcomes.list_table_findings(),
             reference_fraud_row_count=self.reference_fraud_row_count,
             margin=margin,
+            boosting=self.boosting.outcome,
             promoted_version=None,
             manual_promotions=[],
             members=_limit_data_findings(outcomes),

@@ -49,6 +49,18 @@ class MemberOutcome(msgspec.Struct, frozen=True, kw_only=True):
     needs_attention: bool = False  # Every output names exactly these members.
 
 
+class BoostingOutcome(msgspec.Struct, frozen=True, kw_only=True):
+    """The job's newest version against the network's last one, on the report rows."""
+
+    network_version: int
+    round_count: int
+    rule_count: int
+    auc_gain: float
+    recall_gain: float  # At 0.1% false positives.
+    is_network_alone: bool  # True if the job's last version discarded the rules.
+    description: str
+
+
 class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     job: Job
     software_version: str  # Of the leader that started the job.
@@ -61,4 +73,5 @@ class JobReport(msgspec.Struct, frozen=True, kw_only=True):
     promoted_version: int | None  # The cluster's promoted version at the time of the report.
     manual_promotions: list[ManualPromotion]  # Of this job's versions.
     members: list[MemberOutcome]
+    boosting: BoostingOutcome | None = None  # None until the job's first boosting round.
     certificate_warnings: list[str] = []  # At the time of the report.

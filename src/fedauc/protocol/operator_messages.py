@@ -123,6 +123,9 @@ class MemberFinding(msgspec.Struct, frozen=True):
     reason: str
 
 
+Stage = Literal["network", "boosting"]
+
+
 class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     job_id: int
@@ -140,6 +143,8 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     # Replica IDs; None for a version of fedauc 0.1.0. They are equal if fewer than three were live.
     helper: int | None = None
     screener: int | None = None
+    stage: Stage = "network"  # Of the round that produced it.
+    rule_count: int = 0
 
     @property
     def is_screened_by_helper(self) -> bool:

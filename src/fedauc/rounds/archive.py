@@ -164,6 +164,7 @@ class Archive:
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
         roster, snapshot, masking = self._state.roster, record.snapshot, record.masking
+        rule_count = record.snapshot.rule_count if isinstance(record, VersionCommitted) else None
         return VersionSummary(
             version=record.version,
             job_id=record.job_id,
@@ -184,6 +185,8 @@ class Archive:
             phase_seconds=record.phase_seconds,
             helper=masking.helper if masking else None,
             screener=masking.screener if masking else None,
+            stage="network" if rule_count is None else "boosting",
+            rule_count=rule_count or 0,
         )
 
     def _read_typed_record(self, index: int, record_type: type[RecordType]) -> RecordType:

@@ -15,6 +15,7 @@ from fedauc.rounds.records import (
     JobDescription,
     MembersReported,
     RoundRepeated,
+    VersionCommitted,
     VersionRecord,
 )
 
@@ -30,6 +31,7 @@ class _MemberHistory:
     declared_row_counts: tuple[int, int] | None = None  # Of the newest update.
     update_count: int = 0
     kept_update_count: int = 0  # Those up to the version whose weights the job ends with.
+    network_update_count: int = 0  # `kept_update_count` at the end of the network stage.
     last_version: int = 0  # The newest version with an update of this member.
     exclusion_version: int = 0  # The newest version at the time of its newest exclusion.
     findings: dict[str, ScreeningFinding] = field(default_factory=dict)  # By action.
@@ -78,11 +80,20 @@ class MemberOutcomes:
             member.last_version, member.decline_reason = version, None
             member.declared_row_counts = update.row_counts
         self._is_finished = snapshot.is_final
-        if snapshot.validation is None or snapshot.validation.selected_version == version:
-            self._kept_version = version
+        is_boosting = (
+            isinstance(record, VersionCommitted) and record.snapshot.rule_count is not None
+        )
+        selected_version = snapshot.validation.selected_version if snapshot.validation else version
+        if selected_version == version or is_boosting:
+            self._kept_version = selected_version
             for member in self._members.values():
-                member.kept_update_count = member.update_count
-        elif snapshot.validation.selected_version == 0:  # The job's initial weights.
+                if not is_boosting:
+                    member.network_update_count = member.update_count
+                is_kept = selected_version == version  # Otherwise the network is kept alone.
+                member.kept_update_count = (
+                    member.update_count if is_kept else member.network_update_count
+                )
+        if selected_version == 0:  # The job's initial weights.
             self._kept_version = self._first_version - 1
         coefficients = np.frombuffer(snapshot.coefficients, np.float32).reshape(-1, 2)
         self._weight_sums[[update.member_index for update in record.updates]] += coefficients

@@ -12,8 +12,8 @@ from typing import Literal
 import msgspec
 
 from fedauc.protocol.data_report import DataFinding
-from fedauc.protocol.job_report import MemberOutcome
-from fedauc.protocol.operator_messages import Promotion, VersionSummary
+from fedauc.protocol.job_report import BoostingOutcome, MemberOutcome
+from fedauc.protocol.operator_messages import Promotion, Stage, VersionSummary
 from fedauc.simulation.scenario import Scenario
 from fedauc.simulation.simulated_member import HostSummary, MemberFaultStart
 
@@ -45,6 +45,8 @@ class VersionRecord(msgspec.Struct, frozen=True, kw_only=True):
     clipped_count: int
     excluded_count: int
     phase_seconds: dict[str, float]
+    stage: Stage = "network"
+    rule_count: int = 0
 
 
 class Exclusion(msgspec.Struct):
@@ -72,6 +74,7 @@ class Report(msgspec.Struct, kw_only=True):
     declined_members: dict[str, str]
     missing_members: list[str] = []
     margin: str = ""
+    boosting: BoostingOutcome | None = None
     promotion: Promotion | None = None
     table_findings: list[DataFinding] = []
     faults: list[FaultRecord]
@@ -131,6 +134,8 @@ def create_version_records(
                 clipped_count=actions.count("clipped"),
                 excluded_count=actions.count("excluded"),
                 phase_seconds=summary.phase_seconds,
+                stage=summary.stage,
+                rule_count=summary.rule_count,
             )
         )
     return records[::-1]

@@ -324,6 +324,7 @@ class _Simulation:
             promotion=observer.status.job.promotion,
             table_findings=observer.report.table_findings,
             margin=observer.report.margin,
+            boosting=observer.report.boosting,
             members=observer.report.members,
             faults=sorted(faults, key=lambda record: record.seconds),
             missed_faults=[

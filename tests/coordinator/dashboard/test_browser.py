@@ -7,6 +7,7 @@ from playwright.async_api import async_playwright, expect
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard.report import write_report_page
+from fedauc.protocol.job_report import BoostingOutcome
 from fedauc.protocol.operator_messages import JobStatus, ManualPromotion, Promotion
 from tests.coordinator.dashboard.support import (
     MARKUP,
@@ -232,6 +233,24 @@ async def test_report_file_is_self_contained_and_keeps_markup_as_text(tmp_path):
         await expect(page.locator("#members td")).to_have_text(
             ["bank_0999", "participated", "1,200 / 1,200,000", "25% / 12.5%", "3", "cd" * 6, ""]
         )
+
+
+@run_in_loop
+async def test_boosting_stage_is_marked_and_described(tmp_path):
+    job, path = create_job(4), tmp_path / "report.html"
+    versions = list(map(create_summary, range(1, 5)))
+    versions[2:] = [replace(item, stage="boosting", rule_count=1234) for item in versions[2:]]
+    gains = {"auc_gain": 0.01, "recall_gain": 0.1, "is_network_alone": False}
+    boosting = BoostingOutcome(
+        network_version=2, round_count=2, rule_count=1234, description="Rules gained.", **gains
+    )
+    report = replace(create_report(job), boosting=boosting)
+    write_report_page(path, JobStatus(job), versions, [], report)
+    async with open_page(path.as_uri()) as page:
+        await expect(page.locator("#tiles")).to_contain_text("Stageboosting1,234 rules")
+        await expect(page.locator("#auc .marker")).to_have_count(1)
+        await expect(page.locator("#auc svg[role=img]")).to_contain_text("boosting")
+        await expect(page.locator("#lineage")).to_contain_text("BoostingRules gained.")
 
 
 @run_in_loop

@@ -12,6 +12,7 @@ from fedauc.protocol.operator_messages import (
     ManualPromotion,
     ModelSummary,
     ReplicaStatus,
+    Stage,
     VersionSummary,
 )
 
@@ -38,6 +39,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     participant_count: int
     excluded_count: int
     pool_mean_age: float
+    stage: Stage
 
 
 class ModelView(msgspec.Struct, frozen=True):
@@ -101,4 +103,5 @@ def create_point(summary: VersionSummary) -> Point:
         participant_count=summary.participant_count,
         excluded_count=count_excluded_members(summary),
         pool_mean_age=summary.pool_mean_age,
+        stage=summary.stage,
     )

@@ -17,6 +17,7 @@ function renderTiles({ status, newest, promoted_version: promotedVersion }) {
     ["Version", String(newest.version), promotedVersion ? `version ${promotedVersion} is promoted` : "no version is promoted"],
     ["Rounds", formatCount(newest.version - job.start_version), `of at most ${formatCount(job.round_count)}, in ${elapsedSeconds} s`],
     ["Participants", formatCount(newest.participant_count), `of ${formatCount(newest.member_count)} members`],
+    ["Stage", newest.stage, newest.rule_count ? `${formatCount(newest.rule_count)} rules` : "no rules"],
     ["Score pool", formatCount(newest.pool_size), `mean age ${newest.pool_mean_age.toFixed(1)} versions`],
   ];
   setContent("tiles", ...tiles.map(([label, value, note]) =>
@@ -60,9 +61,11 @@ function renderCharts({ status, newest, points }) {
   const common = {
     xValues: points.map((point) => point.version),
     formatX: (version) => `at version ${version}`,
-    markers: points
-      .filter((point, index) => index && point.leader !== points[index - 1].leader)
-      .map((point) => ({ x: point.version, label: `leader ${point.leader}` })),
+    markers: points.slice(1).flatMap((point, index) => {
+      const { leader, stage } = points[index];
+      const labels = [point.stage !== stage && point.stage, point.leader !== leader && `leader ${point.leader}`].filter(Boolean);
+      return labels.length ? [{ x: point.version, label: labels.join(", ") }] : [];
+    }),
   };
   const createSeries = (label, color, field) => ({ label, color, values: points.map((point) => point[field]) });
   const setChart = (id, options) => renderChart(id, { ...common, ...options });

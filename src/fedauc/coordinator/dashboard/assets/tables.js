@@ -179,6 +179,7 @@ function renderLineage({ status, newest, report }) {
     ["Held-out table", job.table_digests.holdout],
     ["Reference table", job.table_digests.reference],
     ["Software", report?.software_version],
+    ["Boosting", report?.boosting?.description],
     ["Margin", report?.margin],
     ["Manual promotions", manualPromotions.length && createLines(manualPromotions)],
     ["Feature columns", report?.feature_columns.join(", ")],
