@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.member.routes import RouteSelector
-from fedauc.pki.identity import Identity
+from fedauc.pki.identity import DEFAULT_MODEL, Identity
 from fedauc.protocol.member_messages import (
     Assignment,
     HelperUpload,
@@ -51,7 +51,10 @@ class Connection:
             member.process, partial(member.routes.handle_message, replica_id, self), delay_seconds
         )
         self._link = MemberLink(
-            Identity("member", member.name, member.serial, 0), self.inbound.send, self.close
+            Identity("member", member.name, member.serial, 0),
+            self.inbound.send,
+            self.close,
+            member.model_name,
         )
         self.outbound = Channel(
             worker, partial(worker.handle_member_message, self._link), delay_seconds
@@ -86,8 +89,9 @@ class MemberHost:
         compute_update: Callable[[Assignment, RoundModel], payload.LocalUpdate],
         privacy_checker: PrivacyChecker,
         counts: Counter[str],
+        model_name: str = DEFAULT_MODEL,
     ) -> None:
-        self.name = name
+        self.name, self.model_name = name, model_name
         self.serial = serial
         self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))

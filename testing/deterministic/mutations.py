@@ -17,12 +17,13 @@ from fedauc.replication.store import LogStore
 from fedauc.rounds import training_driver
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
+from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.masked_sum import MaskedSum
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.promotion_delivery import PromotionDelivery
 from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.relay import Relay
-from fedauc.rounds.roles import _Epoch
+from fedauc.rounds.roles import ReplicaRoles, _Epoch
 from fedauc.rounds.subscriptions import Subscriptions
 from fedauc.training import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
@@ -138,8 +139,21 @@ def _promote_every_job(original: Any, *arguments: object) -> object:
     return msgspec.structs.replace(original(*arguments), is_promoted=True)
 
 
+def _admit_every_member(original: Any, ingest: Ingest, link: Any) -> object:
+    return original(ingest, link)[0], link.model_name in ingest.models
+
+
+def _share_helper_epoch(original: Any, roles: Any, sender_id: int, message: Any) -> None:
+    original(roles, sender_id, msgspec.structs.replace(message, model_name="default"))
+
+
 MUTATIONS = {
     **GENERATION_MUTATIONS,
+    "model-for-outsider": Mutation("models", Ingest, "_find_membership", _admit_every_member),
+    "shared-helper-epoch": Mutation("models", ReplicaRoles, "handle_request", _share_helper_epoch),
+    "trial-before-daily-job": Mutation(
+        "models", ModelState, "list_queued_jobs", lambda original, state: list(state.queue.values())
+    ),
     "no-promotion-order": Mutation(
         "system", PromotionFollower, "handle_promotion", _accept_any_promotion
     ),

@@ -1,5 +1,6 @@
 """The operator's promotions and rollbacks, and the final inspection of members' model files."""
 
+from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import ManualPromotion
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.model_state import ModelState
@@ -16,15 +17,22 @@ MAX_CHECK_COUNT = 60  # Until the files are inspected although they differ.
 
 
 class PromotionWorkload:
-    def __init__(self, scheduler: Scheduler, recorder: Recorder, members: list[MemberHost]) -> None:
-        self.is_active = True
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        recorder: Recorder,
+        members: list[MemberHost],
+        model_name: str = DEFAULT_MODEL,
+    ) -> None:
+        self.is_active, self._model_name = True, model_name
         self._scheduler, self._recorder, self._members = scheduler, recorder, members
         self._probability = scheduler.random.choice(PROMOTION_PROBABILITIES)
         self._requests: list[ManualPromotion] = []
 
     def run_operator_step(self, coordinator: Coordinator) -> None:
         """Read the promoted version, and sometimes promote any version or repeat a request."""
-        state, scheduler, requests = coordinator.get_model().state, self._scheduler, self._requests
+        state = coordinator.state.get_model(self._model_name)
+        scheduler, requests = self._scheduler, self._requests
         self._recorder.emit(
             PromotionObserved(
                 scheduler.now, coordinator.state.applied_index, state.promoted_version
@@ -38,7 +46,7 @@ class PromotionWorkload:
             version = scheduler.random.randint(1, state.version)
             request = ManualPromotion(version, "admin", scheduler.now, str(len(requests)))
             requests.append(request)
-        coordinator.propose_record(VersionPromoted(request))
+        coordinator.propose_record(VersionPromoted(request, state.name))
 
     def return_members_to_replica(self, replica_id: int) -> None:
         """Once another leader has had time to promote, close the members' other connections."""

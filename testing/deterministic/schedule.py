@@ -10,6 +10,7 @@ from testing.deterministic.generation_jobs import GenerationJobSchedule
 from testing.deterministic.generation_schedule import ARCHIVE_URL_LISTS, GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
+from testing.deterministic.named_models import NamedModelsWorkload
 from testing.deterministic.operator import Operator
 from testing.deterministic.scheduler import Scheduler
 from testing.deterministic.system_workload import SystemWorkload
@@ -18,6 +19,7 @@ from testing.deterministic.system_workload import SystemWorkload
 # "boosting" is "training" with reference rows, and a boosting stage in every job.
 # "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
+# "models" is "system" with several named models and their queues.
 # "generation-jobs" is "system" with the commands and faults of "generations".
 WorkloadName = Literal[
     "log",
@@ -28,6 +30,7 @@ WorkloadName = Literal[
     "system",
     "training",
     "boosting",
+    "models",
 ]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
@@ -67,6 +70,8 @@ def _run_fault_schedule(
     workload = (
         LogWorkload(cluster)
         if workload_name in ("log", "files", "generation-files")
+        else NamedModelsWorkload(cluster, uses_real_engine)
+        if workload_name == "models"
         else SystemWorkload(cluster, uses_real_engine, workload_name == "boosting")
     )
     operator = Operator(cluster)

@@ -25,6 +25,13 @@ def test_file_faults_in_a_later_generation_cause_no_violation(seed):
     assert run_schedule(seed, "generation-files").counts["committed entry"] > 0
 
 
+@pytest.mark.parametrize("first_seed", range(0, 12, 4))
+def test_each_named_model_keeps_the_promises(first_seed):
+    results = [run_schedule(seed, "models") for seed in range(first_seed, first_seed + 4)]
+    for name in "concurrent job", "queued job", "overtaken trial":
+        assert any(result.counts[name] for result in results), name
+
+
 @pytest.mark.parametrize("first_seed", range(0, 20, 5))
 def test_jobs_run_through_changes_of_generation(first_seed):
     results = [run_schedule(seed, "generation-jobs") for seed in range(first_seed, first_seed + 5)]
@@ -98,6 +105,9 @@ def test_removal_of_crash_vectors_is_detected():
 @pytest.mark.parametrize(
     ("name", "expected_message", "first_seed"),
     [
+        ("model-for-outsider", "isolation", 0),
+        ("shared-helper-epoch", "liveness", 0),
+        ("trial-before-daily-job", "version-chain", 0),
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
         ("no-recovery-rule", "lacks committed entry", 27),

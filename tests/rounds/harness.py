@@ -31,6 +31,7 @@ from fedauc.rounds.records import (
     decode_record,
 )
 from fedauc.rounds.roles import ReplicaRoles
+from fedauc.rounds.submission import create_queue_record
 from fedauc.rounds.worker_messages import SetRoster
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.holdout import select_probe_rows
@@ -84,7 +85,8 @@ class MemoryLog:
 class ManualMember:
     """Answers a model only when the test calls `send_update`."""
 
-    def __init__(self, system, index, row_counts):
+    def __init__(self, system, index, row_counts, model_name="default"):
+        self.model_name = model_name
         self.system, self.index, self.name = system, index, f"bank_{index}"
         positive, negative = (
             generate_rows(index, row_counts[0], 1),
@@ -106,6 +108,7 @@ class ManualMember:
             Identity("member", self.name, self.index + 1, 0),
             lambda message: self.system.queue.append(lambda: self.receive_message(link, message)),
             lambda reason: setattr(self, "close_reason", reason),
+            self.model_name,
         )
         self.ingest.add_link(link)
         self.system.run_until_idle()
@@ -288,22 +291,31 @@ class System:
             ):
                 return
 
-    def start_job(self, hidden_sizes=(4,), **settings):
-        features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
-        chunks = encode_holdout_chunks(features, np.arange(250) < 50)
-        for chunk in chunks:
-            self.coordinator.propose_record(ChunkStored(chunk))
-        self.run_until_idle()
+    def create_request(self, hidden_sizes=(4,), reference_chunks=(), **settings):
+        """Store the job's chunks, and return its request."""
         spec = JobSpec(model=ModelSettings(hidden_sizes=hidden_sizes), **settings)
+        features = np.concatenate([generate_rows(7, 50, 1), generate_rows(8, 200, 0)])
+        chunks = [*reference_chunks, *encode_holdout_chunks(features, np.arange(250) < 50)]
+        for chunk in chunks:
+            self.coordinator.propose_record(ChunkStored(chunk, spec.model_name))
+        self.run_until_idle()
         digests = [compute_digest(chunk) for chunk in chunks]
-        request = SubmitJob(
+        return SubmitJob(
             "request",
             spec,
             FEATURE_SPEC,
             select_probe_rows(features.__getitem__, len(features)),
             digests,
         )
-        coordinator = self.coordinator
+
+    def queue_job(self, **settings):
+        request, state = self.create_request(**settings), self.coordinator.state
+        model = state.get_model(request.spec.model_name)
+        self.coordinator.propose_record(create_queue_record(request, state.next_job_id, model, 0.0))
+        self.run_until_idle()
+
+    def start_job(self, *arguments, **settings):
+        request, coordinator = self.create_request(*arguments, **settings), self.coordinator
         coordinator.propose_record(create_start_record(request, coordinator, self.engine, 0.0))
         self.run_until_idle()
 

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from fedauc.coordinator.dashboard.metrics import ModelMetrics, ReplicaMetrics
 from fedauc.coordinator.dashboard.peer_status import ModelStatus
-from fedauc.protocol.operator_messages import WorkerHostStatus
+from fedauc.protocol.operator_messages import ModelSummary, WorkerHostStatus
 from fedauc.replication.generation import create_initial_generation
 from fedauc.replication.interface import LogStatus
 from tests.coordinator.dashboard.support import ControlledSource, create_summary
@@ -39,6 +39,23 @@ def test_generation_and_archive_are_reported():
         "fedauc_conflicting_generations 1.0",
         "fedauc_archive_enabled 1.0",
         "fedauc_archive_failing 1.0",
+    }
+
+
+def test_only_a_named_model_has_a_label():
+    replica = ControlledSource(0, []).get_status()
+    models = [
+        ModelMetrics(
+            ModelStatus(ModelSummary(name, 3, version, 1, 1, None, queue), None), None, None
+        )
+        for name, version, queue in [("default", 5, []), ("mule", 2, [7, 8])]
+    ]
+    lines = ReplicaMetrics(replica, models, 0.0, 0, True, GENERATION).encode_text().splitlines()
+    assert lines.count(b"# TYPE fedauc_version gauge") == 1
+    assert set(lines) >= {
+        b"fedauc_version 5.0",
+        b'fedauc_version{model="mule"} 2.0',
+        b'fedauc_queued_jobs{model="mule"} 2.0',
     }
 
 

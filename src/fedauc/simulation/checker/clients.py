@@ -3,7 +3,6 @@
 import hashlib
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -15,8 +14,8 @@ from fedauc.simulation.checker.events import (
     HelperUploadSent,
     HistoryError,
     LeadershipReceived,
-    MajorityLost,
     MemberStarted,
+    ModelFileWritten,
     ModelReceived,
     PayloadLocation,
     Position,
@@ -70,18 +69,18 @@ class MemberHistory:
 
 
 class ClientHistory:
-    def __init__(self, events: Iterable[Event], violations: Violations) -> None:
+    """Takes the events of one named model."""
+
+    def __init__(self, violations: Violations) -> None:
         self.members: dict[str, MemberHistory] = defaultdict(MemberHistory)
         self.deliveries: dict[tuple[ModelKey, tuple[int, int, int]], ModelReceived] = {}
         self.models: dict[ModelKey, ModelReceived] = {}  # The first delivery of each.
         self.observations: list[VersionObserved] = []
         self.promotion_events: list[PromotionEvent] = []
-        self.outages: list[MajorityLost] = []
+        self.informed_members: set[str] = set()  # Those that got a version or a model file.
         self.first_reads: list[tuple[float, ModelReceived]] = []  # With the member's start time.
         self.replica_ids: set[int] = set()  # Those that a member has heard from.
         self._violations = violations
-        for event in events:
-            self._add_event(event)
 
     def compute_report_times(self) -> dict[int, float]:
         """Return when any client first learned of each version."""
@@ -91,7 +90,9 @@ class ClientHistory:
             times[report.version] = min(report.time, times.get(report.version, math.inf))
         return times
 
-    def _add_event(self, event: Event) -> None:
+    def add_event(self, event: Event) -> None:
+        if isinstance(event, ModelReceived | ModelFileWritten):
+            self.informed_members.add(event.member)
         if isinstance(event, UpdateSent):
             self._add_update(event)
         elif isinstance(event, HelperUploadSent):
@@ -110,8 +111,6 @@ class ClientHistory:
             self.observations.append(event)
         elif isinstance(event, PromotionEvent):
             self.promotion_events.append(event)
-        elif isinstance(event, MajorityLost):
-            self.outages.append(event)
         elif isinstance(event, RecordingStarted) and event.format_version > HISTORY_FORMAT_VERSION:
             raise HistoryError(f"history format_version={event.format_version} is not supported")
 
@@ -166,7 +165,7 @@ class ClientHistory:
         if key not in self.models or event.time < self.models[key].time:
             self.models[key] = event
         self.deliveries.setdefault((key, event.increments), event)
-        position = event.job_id, event.version, event.broadcast_crc32 is None
+        position = event.job_order or event.job_id, event.version, event.broadcast_crc32 is None
 
         subscription = member.subscriptions.get(event.replica)
         if subscription is None:

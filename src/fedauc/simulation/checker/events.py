@@ -13,11 +13,12 @@ from pathlib import Path
 import msgspec
 
 from fedauc.errors import FedaucError
+from fedauc.simulation.checker.records import DEFAULT_MODEL
 
 HISTORY_FORMAT_VERSION = 2  # Version 2 only adds events.
 READ_SIZE_BYTES = 1 << 20
 
-Position = tuple[int, int, bool]  # (job_id, version, whether the job has ended)
+Position = tuple[int, int, bool]  # (job_order, version, whether the job has ended)
 PayloadLocation = tuple[str, int, int]  # (file name beside the history, offset, length)
 
 
@@ -25,9 +26,11 @@ class HistoryError(FedaucError):
     """A history file cannot be decoded."""
 
 
-class BaseEvent(
-    msgspec.Struct, tag=True, tag_field="event", frozen=True, gc=False, omit_defaults=True
-):
+class _ModelEvent(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, kw_only=True):
+    model: str = DEFAULT_MODEL  # A member has a separate session for each named model.
+
+
+class BaseEvent(_ModelEvent, tag=True, tag_field="event", frozen=True):
     time: float
 
 
@@ -99,6 +102,7 @@ class ModelReceived(BaseEvent, frozen=True):
     is_discarded: bool = False  # The member's session did not pass the model on to training.
     # The range of the job's increments that the message held, and `join_crc32s` of them.
     increments: tuple[int, int, int] = (0, 0, 0)
+    job_order: int = 0  # The job's rank among its model's started jobs, if that is not `job_id`.
 
 
 class VersionObserved(BaseEvent, frozen=True):

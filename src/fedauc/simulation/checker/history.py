@@ -1,4 +1,4 @@
-"""Checks a recorded history against the system's promises.
+"""Checks a recorded history against the system's promises, for each named model.
 
 The checker judges only what clients sent and received, and the committed records. It shares no
 code with the coordinator, so one bug cannot both cause a violation and hide it. Log entries and
@@ -10,11 +10,14 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
 
+import msgspec
 import numpy as np
 
 from fedauc.simulation.checker.clients import ClientHistory, UpdateKey
-from fedauc.simulation.checker.events import Event
+from fedauc.simulation.checker.events import Event, MajorityLost
+from fedauc.simulation.checker.jobs import JobTable
 from fedauc.simulation.checker.log import LogChecker, PayloadReader
+from fedauc.simulation.checker.records import MembershipRecord, decode_record
 from fedauc.simulation.checker.violations import Violations
 
 
@@ -30,25 +33,64 @@ def check_history(
     `read_payload`, each version is recomputed from the logged payloads. `clock_error_seconds`
     bounds the difference between the clocks of any two recording processes.
     """
-    violations = Violations()
-    clients = ClientHistory(events, violations)
-    log = LogChecker(clients, read_payload, violations)
-    for entry in entries:
-        log.check_entry(entry)
-    _check_reported_versions(clients, log, violations)
-    log.increments.check_deliveries(clients.deliveries.values())
-    log.promotions.check_events(clients.promotion_events)
-    _check_receipts(clients, violations)
-    _check_first_reads(clients, clock_error_seconds, violations)
-    _check_outages(clients, log, clock_error_seconds, violations)
+    violations, outages = Violations(), []
+    histories: defaultdict[str, ClientHistory] = defaultdict(lambda: ClientHistory(violations))
+    for event in events:
+        if isinstance(event, MajorityLost):
+            outages.append(event)
+        else:
+            histories[event.model].add_event(event)
+    for name, log in _check_log(entries, histories, read_payload, violations).items():
+        clients = histories[name]
+        _check_reported_versions(clients, log, violations)
+        log.increments.check_deliveries(clients.deliveries.values())
+        log.promotions.check_events(clients.promotion_events)
+        _check_receipts(clients, violations)
+        _check_first_reads(clients, clock_error_seconds, violations)
+        _check_outages(outages, clients, log, clock_error_seconds, violations)
+        if outsiders := set(filter(log.is_outsider, clients.informed_members)):
+            detail = f"{min(outsiders)} received a version of {name!r}, which it has not joined"
+            violations.add_violation("model-isolation", detail)
     return violations.list_messages()
+
+
+def _check_log(
+    entries: Iterable[bytes],
+    histories: defaultdict[str, ClientHistory],
+    read_payload: PayloadReader | None,
+    violations: Violations,
+) -> dict[str, LogChecker]:
+    """Return the checker of each model that has a record or an event."""
+    logs: dict[str, LogChecker] = {}
+    jobs, membership_records = JobTable(), list[MembershipRecord]()
+
+    def get_log(name: str) -> LogChecker:
+        if name not in logs:
+            logs[name] = LogChecker(name, histories[name], read_payload, violations)
+            for record in membership_records:
+                logs[name].check_record(0, record, b"", {})
+        return logs[name]
+
+    for index, entry in enumerate(entries, 1):
+        try:
+            record = decode_record(entry) if entry else None
+        except msgspec.DecodeError as error:
+            violations.add_violation("record-format", f"entry {index}: {error}")
+            continue
+        if isinstance(record, MembershipRecord):
+            membership_records.append(record)
+            for log in logs.values():
+                log.check_record(index, record, entry, {})
+        elif record and (name := jobs.route_record(index, record)) is not None:
+            get_log(name).check_record(index, record, entry, jobs.submit_indexes)
+    return {name: get_log(name) for name in list(histories)}
 
 
 def _check_reported_versions(
     clients: ClientHistory, log: LogChecker, violations: Violations
 ) -> None:
     for key, event in clients.models.items():
-        if key not in log.models:
+        if key not in log.models or log.job_orders[key[0]] != (event.job_order or key[0]):
             violations.add_violation("durability", f"the log does not hold {event}")
     for observed in clients.observations:
         version = log.versions.get(observed.version)
@@ -79,7 +121,7 @@ def _is_status_true(
             return not is_logged and key[:2] in logged_ids
         case "superseded":
             # It answers a replay too, whose first copy may have been applied before the newer ID.
-            return any(update_id > key[:2] for update_id in logged_ids)
+            return any(base_version > key[1] for _, base_version in logged_ids)
         case _:
             return not is_logged
 
@@ -99,10 +141,14 @@ def _check_first_reads(
 
 
 def _check_outages(
-    clients: ClientHistory, log: LogChecker, clock_error_seconds: float, violations: Violations
+    outages: list[MajorityLost],
+    clients: ClientHistory,
+    log: LogChecker,
+    clock_error_seconds: float,
+    violations: Violations,
 ) -> None:
     """Nothing is both sent to and confirmed by a replica while it has no majority."""
-    if not clients.outages:
+    if not outages:
         return
     report_times = clients.compute_report_times()
     spans = defaultdict(list)  # By replica: (send time, confirmation time, version or -1).
@@ -115,7 +161,7 @@ def _check_outages(
             spans[update.accept_replica].append((update.first_send_time, update.accept_time, -1))
     for replica_id, rows in spans.items():
         send_times, confirmation_times, numbers = np.array(rows).T
-        for outage in (outage for outage in clients.outages if replica_id in outage.replicas):
+        for outage in (outage for outage in outages if replica_id in outage.replicas):
             is_inside = (send_times > outage.time + clock_error_seconds) & (
                 confirmation_times < outage.end_time - clock_error_seconds
             )

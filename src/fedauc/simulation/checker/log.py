@@ -1,9 +1,9 @@
-"""Checks the committed log, one entry at a time, against what the members sent."""
+"""Checks one model's committed records, one at a time, against what its members sent."""
 
 import hashlib
 import math
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -15,6 +15,7 @@ from fedauc.simulation.checker.increments import IncrementChecker
 from fedauc.simulation.checker.payloads import PayloadChecker
 from fedauc.simulation.checker.promotions import PromotionChecker
 from fedauc.simulation.checker.records import (
+    DEFAULT_MODEL,
     GENESIS_DIGEST,
     CertificatesRevoked,
     Enrollment,
@@ -23,12 +24,12 @@ from fedauc.simulation.checker.records import (
     JobStarted,
     KeyChanged,
     MembersEnrolled,
+    Record,
     RoundRepeated,
     Snapshot,
     Update,
     VersionCommitted,
     VersionPromoted,
-    decode_record,
 )
 from fedauc.simulation.checker.violations import Violations
 from fedauc.simulation.checker.weights import ClassWeights
@@ -48,7 +49,7 @@ class Version:
 @dataclass
 class _Job:
     spec: JobSpec
-    start_index: int
+    submit_index: int
     start_version: int
     member_names: dict[int, str]
     class_weights: ClassWeights
@@ -61,33 +62,36 @@ class _Job:
 
 class LogChecker:
     def __init__(
-        self, clients: ClientHistory, read_payload: PayloadReader | None, violations: Violations
+        self,
+        name: str,
+        clients: ClientHistory,
+        read_payload: PayloadReader | None,
+        violations: Violations,
     ) -> None:
         self.versions: dict[int, Version] = {}
         self.models: set[ModelKey] = set()  # Every model that a member may receive.
+        self.job_orders: dict[int, int] = {}  # By job ID.
+        self._roster: dict[str, Enrollment] = {}  # All that have ever joined, with their ceilings.
         self.promotions = PromotionChecker(violations)
         self.increments = IncrementChecker(violations)
-        self._clients = clients
+        self._name, self._clients = name, clients
         self._read_payload = read_payload
         self._violations = violations
-        self._roster: dict[str, Enrollment] = {}
+        self._former_members: set[str] = set()
         self._revoked_serials: set[int] = set()
         self._revocation_tokens: dict[str, set[int]] = {}  # By member name.
         self._job: _Job | None = None
         self._index = self._job_id = self._version = 0
         self._digest = GENESIS_DIGEST
 
-    def check_entry(self, entry: bytes) -> None:
-        self._index += 1
-        try:
-            record = decode_record(entry) if entry else None
-        except msgspec.DecodeError as error:
-            self._violations.add_violation("record-format", f"entry {self._index}: {error}")
-            return
-        job = self._job
+    def check_record(
+        self, index: int, record: Record, entry: bytes, submit_indexes: Mapping[int, int]
+    ) -> None:
+        """`record` is a `MembershipRecord`, or `JobTable` has routed it to this model."""
+        self._index, job = index, self._job
         match record:
             case MembersEnrolled():
-                self._roster.update({member.name: member for member in record.enrollments})
+                self._enroll_members(record.enrollments)
                 self._update_membership()
             case CertificatesRevoked():
                 self._revoked_serials.update(record.serials)
@@ -97,12 +101,12 @@ class LogChecker:
                     if change.role == "member" and not change.replaced_tokens:
                         self._revocation_tokens.setdefault(change.name, set()).add(change.token)
                 self._update_membership()
-            case JobStarted() if job is None and record.job_id == self._job_id + 1:
-                self._start_job(record)
+            case JobStarted():
+                self._start_job(record, submit_indexes[record.job_id])
             case VersionCommitted() if job and record.job_id == self._job_id:
                 self._check_version(job, record, hashlib.sha256(entry).digest())
                 crc32 = self.increments.check_version(record)
-                self.promotions.add_version(self._index, record, crc32, job.spec, job.start_index)
+                self.promotions.add_version(self._index, record, crc32, job.spec, job.submit_index)
             case RoundRepeated() if job and record.attempt.job_id == self._job_id:
                 self._check_attempt(job, record.attempt)
             case VersionPromoted():
@@ -113,12 +117,33 @@ class LogChecker:
                 detail = f"{type(record).__name__} does not belong to a running job"
                 self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
 
-    def _start_job(self, record: JobStarted) -> None:
-        self._job_id = record.job_id
+    def is_outsider(self, name: str) -> bool:
+        """Return whether it has never joined. A name that the log lacks is in the default model."""
+        return name not in self._roster and (
+            self._name != DEFAULT_MODEL or name in self._former_members
+        )
+
+    def _enroll_members(self, enrollments: list[Enrollment]) -> None:
+        for member in enrollments:
+            models = (
+                {DEFAULT_MODEL: member.row_ceilings} if member.models is None else member.models
+            )
+            self._former_members.add(member.name)
+            if self._name in models:
+                self._former_members.remove(member.name)
+                self._roster[member.name] = msgspec.structs.replace(
+                    member, row_ceilings=models[self._name]
+                )
+
+    def _start_job(self, record: JobStarted, submit_index: int) -> None:
+        self._job_id, self.job_orders[record.job_id] = record.job_id, len(self.job_orders) + 1
+        if outsiders := record.members.keys() - (self._roster.keys() - self._former_members):
+            detail = f"job {record.job_id} has {min(outsiders)}, which is not in {self._name!r}"
+            self._violations.add_violation("model-isolation", detail)
         row_ceilings = [member.row_ceilings for member in self._roster.values()]
         self._job = _Job(
             record.spec,
-            self._index,
+            submit_index,
             self._version,
             {index: name for name, index in record.members.items()},
             ClassWeights(row_ceilings),
@@ -130,7 +155,11 @@ class LogChecker:
 
     def _update_membership(self) -> None:
         if job := self._job:
-            members = {index: self._roster[name] for index, name in job.member_names.items()}
+            members = {
+                index: self._roster[name]
+                for index, name in job.member_names.items()
+                if name in self._roster and name not in self._former_members
+            }
             job.active_members = {
                 index
                 for index, member in members.items()

@@ -3,6 +3,7 @@
 import msgspec
 
 RECORD_FORMAT_VERSION = 4
+DEFAULT_MODEL = "default"
 GENESIS_DIGEST = bytes(32)
 
 
@@ -20,6 +21,7 @@ class Enrollment(msgspec.Struct):
     row_ceilings: tuple[int, int] | None
     first_serial: int | None = None
     replaced_tokens: frozenset[int] = frozenset()
+    models: dict[str, tuple[int, int] | None] | None = None  # Their ceilings.
 
 
 class KeyChange(msgspec.Struct):
@@ -51,6 +53,7 @@ class Snapshot(msgspec.Struct):
     multipliers: bytes = b""
     validation: dict[str, object] | None = None
     ensemble: bytes = b""
+    rule_count: int | None = None
     increment_count: int = 0
     increments: list[bytes] = []
 
@@ -66,6 +69,7 @@ class JobSpec(msgspec.Struct):
     negative_batch_rows: int
     max_score_age: int
     pool_capacity: int
+    model_name: str = DEFAULT_MODEL
 
 
 class Masking(msgspec.Struct):
@@ -124,6 +128,12 @@ class MembersReported(BaseRecord):
 
 class VersionPromoted(BaseRecord):
     promotion: ManualPromotion
+    model_name: str = DEFAULT_MODEL
+
+
+class JobQueued(BaseRecord):
+    job_id: int
+    spec: JobSpec
 
 
 class JobStarted(BaseRecord):
@@ -153,11 +163,13 @@ class JobAborted(BaseRecord):
     job_id: int
 
 
+MembershipRecord = MembersEnrolled | CertificatesRevoked | KeyChanged
 Record = (
     MembersEnrolled
     | CertificatesRevoked
     | KeyChanged
     | ChunkStored
+    | JobQueued
     | JobStarted
     | VersionCommitted
     | RoundRepeated

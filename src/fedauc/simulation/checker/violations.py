@@ -24,6 +24,7 @@ Rule = Literal[
     "sum-noise",
     "score-pool",
     "role-separation",
+    "model-isolation",
     "promotion-evidence",
     "promotion-read",
     "model-file-origin",
