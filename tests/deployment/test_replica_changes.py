@@ -4,10 +4,16 @@ import pytest
 
 from fedauc.deployment import replica_changes
 from fedauc.deployment.applicants import Applicant, ProvisioningError, get_output_directory
-from fedauc.deployment.config import ReplicaAddress, load_operator_config, load_replica_config
+from fedauc.deployment.config import (
+    ConfigError,
+    ReplicaAddress,
+    load_operator_config,
+    load_replica_config,
+)
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.generation_pin import format_key_digest
+from fedauc.replication.generation import Voter
 
 ADDRESSES = [ReplicaAddress(f"127.0.0.{index + 1}", 1, 2, 3) for index in range(5)]
 
@@ -36,6 +42,13 @@ def list_changes(deployment):
         replica_id: voter and (operator.get_address(voter), voter.key_digest)
         for replica_id, voter in load_roster(operator.directory).replica_changes.items()
     }
+
+
+def test_voter_whose_address_was_deleted_from_the_configuration_is_named(deployment):
+    config = load_operator_config(deployment / "operator")
+    del config.replicas[0]
+    with pytest.raises(ConfigError, match=r"operator\.toml has no address of replica 2"):
+        config.get_address(Voter(2, "voter"))
 
 
 def test_renewal_neither_records_nor_undoes_a_change(deployment):

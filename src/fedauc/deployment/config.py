@@ -67,6 +67,11 @@ class Config(msgspec.Struct, kw_only=True, dict=True, forbid_unknown_fields=True
         """A record has an address only for a replica that was added or moved."""
         if voter.address:
             return msgspec.convert(voter.address, ReplicaAddress)
+        if voter.replica_id >= len(self.replicas):
+            raise ConfigError(
+                f"{self.directory / self.role}.toml has no address of replica {voter.replica_id}. "
+                "`replicas` must keep every entry from `fedauc init`, also of a removed replica"
+            )
         return self.replicas[voter.replica_id]
 
     def get_addresses(self) -> dict[int, ReplicaAddress]:
