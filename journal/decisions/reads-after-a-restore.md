@@ -31,8 +31,16 @@ copies report nothing and a forced generation returns the entry (10 of 10 seeds)
 
 ## Jobs in the simulator
 
-The workload `generation-jobs` runs coordinators, workers and members through the commands and faults of `generations`. It found no violation.
-Of five mutations tried, it detected four within 60 seeds. It missed `no-read-fence`, which has a scripted schedule.
+The workload `generation-jobs` runs coordinators, workers and members through the commands and faults of `generations`. It found no fault of the product
+in 900 schedules. Seeds 1077 and 1341 failed in the harness, which had not expected a pending record to commit during its final steps; both pass since.
+Of five mutations tried, it detected four within 60 seeds. It missed `no-read-fence`, and so did 400 schedules of `generations`, probably because their
+leaders are rarely idle. A scripted schedule detects that mutation. With the stricter check of reads, 600 schedules of `generations` had no violation.
+
+## Regression scripts
+
+All 13 scripts for the log and 11 for replacements, restores and enrollment ran again. `torn_entry_with_one_replica_down` shows the documented wait, and the
+others pass. Eight needed a change of their steps: `reconfigure` after `recover` or a replacement, a leader's new status, and the new files. `operator_trusts_revoked_replica` found an
+`IndexError` for a TOML file from which replicas had been deleted, which is now an error that names the replica.
 
 ## Commit gaps with 300 members
 

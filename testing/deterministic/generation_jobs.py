@@ -5,10 +5,11 @@ the history checker judges. Members know only their pin, and learn the next one 
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from fedauc.protocol.member_messages import WorkerHost
-from fedauc.replication.generation import Generation
+from fedauc.replication.generation import Generation, GenerationError
 from testing.deterministic.cluster import Cluster, list_machines
 from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProcess
 from testing.deterministic.generation_faults import GenerationFaults
@@ -120,6 +121,9 @@ class GenerationJobSchedule(GenerationSchedule):
         history = self._cluster.checker.get_history(generation)
         index = len(history)
         self._scheduler.run_for(0.1)
+        leader = self._cluster.find_leader(generation)
+        if leader is None or leader.log.get_status().role != "leader":
+            return False  # The record of an abandoned command may still commit.
         return any(
             entry.generation.digest == generation.digest and self._workload.is_progress(entry.data)
             for entry in history[index:]
@@ -128,8 +132,12 @@ class GenerationJobSchedule(GenerationSchedule):
     def _force_newest_log(self, operator: Operator) -> Command:
         """Restore three new machines from the archive, which a lost quorum implies."""
         assert self._archive_url, "liveness: a quorum was lost without a lost disk"
-        self._exchange_pins()
-        operator.pin = self._pins[-1]
         indexes = list(map(self._cluster.add_machine, range(3)))
         self._cluster.start_all_replicas()
-        yield from operator.force_generation(indexes, self._archive_url)
+        while True:
+            self._exchange_pins()
+            operator.pin = self._pins[-1]
+            with suppress(GenerationError):  # The remaining voters can extend the archive.
+                yield from operator.force_generation(indexes, self._archive_url)
+                return
+            yield "repeat"
