@@ -48,7 +48,10 @@ def test_seed_reproduces_the_schedule(workload_name):
 
 
 @pytest.mark.parametrize("first_seed", range(0, 16, 4))
-def test_boosting_stages_survive_faults(first_seed):
+def test_boosting_stages_survive_faults(first_seed, monkeypatch):
+    """The limits are lowered so that these small models, too, are evaluated in several steps."""
+    monkeypatch.setattr("fedauc.rounds.training_driver.MAX_STEP_INCREMENT_BYTES", 500)
+    monkeypatch.setattr("fedauc.training.boosting.scoring.PART_RULE_COUNT", 3)
     seeds = range(first_seed, first_seed + 4)
     counts = sum((run_schedule(seed, "boosting").counts for seed in seeds), Counter())
     assert counts["version with rules"] and counts["boosting round of a new leader or helper"]

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.algorithms.metrics import compute_metrics
+from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.local import create_local_trainer
 from fedauc.trees.ensemble import decode_ensemble
@@ -143,6 +144,8 @@ def test_warm_start_replaces_the_rules(consortium, results):
 
 
 def test_rules_learn_a_pattern_that_only_a_slow_member_holds():
+    """The reference lacks the pattern, so screening would also decide about it."""
+
     def draw_pattern_rows(row_count, seed):
         rows = draw_rule_rows(row_count, False, seed)
         rows[:, [0, 3]] = np.random.default_rng(seed).uniform(1, 1.4, (row_count, 2)) * [-1, 1]
@@ -153,6 +156,7 @@ def test_rules_learn_a_pattern_that_only_a_slow_member_holds():
     for index in slow_members:
         consortium.members[index].positive[:] = draw_pattern_rows(150, index)
     settings = replace(SETTINGS, rounds=NETWORK_ROUND_COUNT + 72, boosting_rounds=72)
+    settings = replace(settings, screening=ScreeningSettings(enabled=False))
     results = list(
         run_rounds(consortium, settings, slow_members=slow_members, evaluation_interval=100)
     )

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedauc.protocol.member_messages import RoundModel
-from fedauc.training.increments import extend_increments, select_stored_increments
+from fedauc.training.increments import extend_increments, group_increments, select_stored_increments
 
 START_VERSION = 7  # The network's last version, which has the first increment.
 
@@ -14,7 +14,8 @@ START_VERSION = 7  # The network's last version, which has the first increment.
 def create_model(count, job_id=1):
     increments = tuple(b"%d-%d" % (job_id, index) for index in range(count))
     version = START_VERSION + count - 1
-    return RoundModel(job_id, version, b"", b"", b"", increment_count=count, increments=increments)
+    model = RoundModel(job_id, version, b"", b"", b"", job_order=job_id)
+    return replace(model, increment_count=count, increments=increments)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -47,3 +48,14 @@ def test_stored_increments_of_few_versions_form_each_version():
             increments = select_stored_increments(expected[: count - len(increments)]) + increments
             read_count += 1
         assert increments == expected and read_count == count.bit_count()
+
+
+def test_groups_keep_the_order_and_the_byte_limit():
+    random = Random(0)
+    for _ in range(200):
+        increments = tuple(
+            random.randbytes(random.randint(1, 30)) for _ in range(random.randrange(9))
+        )
+        groups = list(group_increments(increments, 20))
+        assert sum(groups, ()) == increments and all(groups)
+        assert all(len(group) == 1 or len(b"".join(group)) <= 20 for group in groups)

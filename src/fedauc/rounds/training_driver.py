@@ -34,8 +34,11 @@ from fedauc.rounds.worker_messages import (
     ShardScores,
 )
 from fedauc.training.holdout_chunks import Part, get_chunk_part
-from fedauc.training.increments import Increments
+from fedauc.training.increments import Increments, group_increments
 from fedauc.training.interface import OpenedSum, ScreeningPlan, Snapshot, Trainer
+
+# About 2,000 rules. A step with all rules of a job could make a worker seem to hang.
+MAX_STEP_INCREMENT_BYTES = 32 << 10
 
 
 class BaseVersion(NamedTuple):
@@ -146,19 +149,27 @@ class TrainingDriver:
     def _gather_metrics(
         self, weights: bytes, increments: Increments = ()
     ) -> Steps[tuple[list[bytes], Metrics]]:
-        environment, shard_scores, count = self._environment, [], len(increments)
         previous, self._scored_increments = self._scored_increments, increments
-        if increments:
-            weights = b""
-            increments = increments[-1:] if increments[:-1] == previous else increments
+        if not increments:
+            shard_scores = yield from self._score_shards(weights, 0, ())
+        start = len(previous) if increments[:-1] == previous else 0
+        for group in group_increments(increments[start:], MAX_STEP_INCREMENT_BYTES):
+            start += len(group)
+            shard_scores = yield from self._score_shards(b"", start, group)
+        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
+        task = partial(self._environment.engine.compute_metrics, shard_scores, keeps_threshold)
+        return shard_scores, (yield from run_task(self._environment, task))
+
+    def _score_shards(
+        self, weights: bytes, increment_count: int, increments: Increments
+    ) -> Steps[list[bytes]]:
+        environment, shard_scores = self._environment, []
         for batch_index in range(environment.count_chunk_batches(len(self._job.chunk_digests))):
             request_id = self._open_request()
-            message = Evaluate(request_id, weights, batch_index, count, increments)
+            message = Evaluate(request_id, weights, batch_index, increment_count, increments)
             environment.send_to_local_workers(message)
             shard_scores += yield from self._gather_results(request_id, environment.worker_count)
-        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
-        task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
-        return shard_scores, (yield from run_task(environment, task))
+        return shard_scores
 
     def _open_request(self) -> int:
         self._results[request_id := next(self._request_ids)] = {}

@@ -1,6 +1,7 @@
 """Scores the report rows. No other module decodes them, and the trainer never sees the result."""
 
 from collections.abc import Sequence
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -37,17 +38,14 @@ class HoldoutEvaluator:
         return msgspec.msgpack.encode(list(map(score_chunk, self._chunks)))
 
     def score_increments(self, increments: Increments, increment_count: int) -> bytes:
-        blocks = [rows for class_rows in self._chunks.values() for rows in class_rows]
-        if not blocks:
-            return msgspec.msgpack.encode([])
         if len(increments) == increment_count:
-            self._boosted = IncrementalScores(self._model, [np.concatenate(blocks)], increments)
+            blocks = chain.from_iterable(self._chunks.values())
+            self._boosted = IncrementalScores(self._model, blocks, increments)
         else:
             assert self._boosted
             assert self._boosted.increment_count + len(increments) == increment_count
             self._boosted.add_increments(increments)
-        ends = np.cumsum(list(map(len, blocks)))
-        parts = [part.tobytes() for part in np.split(self._boosted.get_scores()[0], ends[:-1])]
+        parts = [scores.tobytes() for scores in self._boosted.get_scores()]
         return msgspec.msgpack.encode(list(zip(self._chunks, parts[::2], parts[1::2], strict=True)))
 
 

@@ -4,6 +4,8 @@ A sender passes on only the newest increments, and their total count. So a broad
 do not grow with the model, and whoever has missed increments gets exactly those.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 Increments = tuple[bytes, ...]  # Each is an encoded `Increment`.
@@ -35,6 +37,18 @@ def extend_increments(held: Increments, newest: Increments, count: int) -> Incre
     if (start := count - len(newest)) > len(held):
         raise ValueError(f"increments {len(held)} to {start - 1} of {count} are missing")
     return held[:start] + newest
+
+
+def group_increments(increments: Increments, max_bytes: int) -> Iterator[Increments]:
+    """Yield consecutive groups. Only a group of one increment can exceed `max_bytes`."""
+    start = byte_count = 0
+    for index, increment in enumerate(increments):
+        if index > start and byte_count + len(increment) > max_bytes:
+            yield increments[start:index]
+            start, byte_count = index, 0
+        byte_count += len(increment)
+    if increments:
+        yield increments[start:]
 
 
 def join_broadcast(broadcast: bytes, increments: Increments) -> bytes:

@@ -13,6 +13,8 @@ from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble, jo
 from fedauc.trees.rows import ScoredRows
 from fedauc.wire import decode_strictly
 
+PART_RULE_COUNT = 2048
+
 EncodedIncrements = Sequence[bytes | memoryview]
 
 
@@ -28,6 +30,20 @@ def join_increments(increments: EncodedIncrements) -> Ensemble:
 @lru_cache(maxsize=2)  # The members of one process share the decoded arrays.
 def _decode_increment(data: bytes) -> Ensemble:
     return decode_ensemble(decode_strictly(data, Increment).ensemble)
+
+
+def split_model(weights: bytes, ensemble: Ensemble) -> Increments:
+    """Return increments of a bounded size, whose sum is the given model."""
+    parts = [
+        Increment(encode_ensemble(Ensemble(ensemble.network_weight, ensemble.columns)), weights)
+    ]
+    for start in range(0, len(ensemble.values), PART_RULE_COUNT):
+        indexes = np.arange(start, min(start + PART_RULE_COUNT, len(ensemble.values)))
+        rules = Ensemble(
+            nodes=ensemble.nodes.select_nodes(indexes), values=ensemble.values[indexes]
+        )
+        parts.append(Increment(encode_ensemble(rules)))
+    return tuple(map(msgspec.msgpack.encode, parts))
 
 
 def assemble_model(snapshot: Snapshot, increments: Increments) -> tuple[bytes, bytes]:

@@ -29,6 +29,7 @@ from fedauc.training.boosting.scoring import (
     IncrementalScores,
     get_network_weights,
     join_increments,
+    split_model,
 )
 from fedauc.training.increments import Increment, Increments, select_stored_increments
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan, Validation
@@ -166,9 +167,8 @@ class BoostingTrainer:
         state.rule_count = len(ensemble.values)
         if not state.rule_count:
             return BoostingStep(screened, self._weights, (), b"")
-        increment = Increment(encode_ensemble(ensemble), self._weights)
-        increments = (msgspec.msgpack.encode(increment),)
-        return BoostingStep(screened, self._weights, increments, increment.ensemble)
+        increments = split_model(self._weights, ensemble)
+        return BoostingStep(screened, self._weights, increments, encode_ensemble(ensemble))
 
     def create_snapshot(self, step: BoostingStep) -> Snapshot:
         screened, pool = step.screened, self._tables.pool
