@@ -112,7 +112,7 @@ class IncrementChecker:
         """Return the checksum of the version's whole model."""
         snapshot, stage = record.snapshot, self._stages[record.job_id]
         stage.counts[record.version] = snapshot.increment_count
-        is_last = bool(stage.crc32s) and snapshot.is_final
+        is_last, summary = bool(stage.crc32s) and snapshot.is_final, stage.summary
         try:
             if snapshot.increment_count or snapshot.increments or (stage.crc32s and not is_last):
                 stage.add_increment(snapshot)
@@ -123,10 +123,13 @@ class IncrementChecker:
             if snapshot.ensemble and not is_last:
                 raise ValueError("it has an ensemble, but does not end a boosting stage")
             if snapshot.weights:
-                return summarize_weights(snapshot.weights, snapshot.ensemble).compute_crc32()
+                summary = summarize_weights(snapshot.weights, snapshot.ensemble)
+            expected_count = summary.rule_count if is_last or not snapshot.weights else None
+            if snapshot.rule_count != expected_count:
+                raise ValueError(f"rule_count is {snapshot.rule_count}; expected {expected_count}")
         except (ValueError, msgspec.DecodeError) as error:
             self._violations.add_violation("increments", f"version {record.version}: {error}")
-        return stage.summary.compute_crc32()
+        return summary.compute_crc32()
 
     def check_attempt(self, attempt: Snapshot, parent: Snapshot) -> None:
         expected = parent.increment_count, parent.increments, b""
