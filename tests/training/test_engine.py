@@ -69,10 +69,12 @@ def test_default_batches_grow_with_the_fraud_row_count(fraud_row_count, fields, 
 
 def test_row_limits_follow_the_ceilings_and_bound_the_total_memory():
     ceilings = [(100, 10**7)] * 99 + [(0, 100), None]
-    engine, plan = TrainingEngine(), create_plan(500, ceilings)
+    engine, plan = TrainingEngine(), create_plan(1500, ceilings)
     *large, small, unenrolled = (engine.create_member_plan(plan, i).row_limits for i in range(101))
     assert all(positive >= 100 for positive, _ in large)
-    assert sum(negative for _, negative in large) * 500 * 4 == pytest.approx(MAX_SAMPLE_BYTES, 1e-3)
+    assert sum(negative for _, negative in large) * 1500 * 4 == pytest.approx(
+        MAX_SAMPLE_BYTES, 1e-3
+    )
     assert small == (MIN_ROW_LIMIT, MIN_ROW_LIMIT)
     assert unenrolled == (262_144, 262_144)
 
