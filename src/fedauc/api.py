@@ -10,6 +10,7 @@ from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
 from fedauc.member.consent import extend_consent
+from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.job_report import JobReport, MemberOutcome
 from fedauc.protocol.operator_messages import (
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from fedauc.client.onnx_export import export_onnx
 
 __all__ = [
+    "AuditEvent",
     "Cluster",
     "Comparison",
     "CsvSettings",

@@ -109,6 +109,8 @@ def _describe_lineage(report: JobReport) -> Iterator[str]:
     if report.boosting:
         yield f"boosting: {report.boosting.description}"
     yield f"submitted: {_format_time(job.submitted_at)}, request ID {job.request_id}"
+    if job.author:
+        yield f"submitted by: {job.author.role} {job.author.name}"
     yield f"software: fedauc {report.software_version}"
     yield f"warm start: {f'version {job.parent_version}' if job.parent_version else 'none'}"
     for key, digest in job.table_digests.items():

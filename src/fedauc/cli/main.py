@@ -9,6 +9,7 @@ import typer
 from fedauc import __version__
 from fedauc.cli import coordinator, export, history, job, member, predict, status, synth, verify
 from fedauc.cli.allow import update_consent
+from fedauc.cli.audit import show_audit
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.evaluate import show_comparison, show_evaluation
@@ -45,6 +46,7 @@ app.add_typer(job.app, name="job")
 app.command("status")(status.show_status)
 app.command("members")(show_members)
 app.command("history")(history.show_history)
+app.command("audit")(show_audit)
 app.command("verify")(verify.verify_directory)
 app.command("export")(export.export_model)
 app.command("promote")(promote_version)

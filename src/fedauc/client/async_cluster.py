@@ -6,6 +6,7 @@ import logging
 import sys
 import uuid
 from collections.abc import AsyncIterator
+from datetime import UTC, datetime
 from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -24,8 +25,9 @@ from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
 from fedauc.deployment.roster import load_roster
 from fedauc.pki.allowlist import Allowlist, create_revocation
-from fedauc.pki.identity import DEFAULT_MODEL, Role, validate_name
+from fedauc.pki.identity import DEFAULT_MODEL, OPERATOR_ROLES, Role, validate_name
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec, validate_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.stored_model import StoredModel, create_member_spec
@@ -60,6 +62,10 @@ class AsyncCluster:
     async def list_members(self) -> list[api.MemberSummary]:
         return await members.list_members(self._connection)
 
+    async def list_audit_events(self, since: datetime | None = None) -> list[AuditEvent]:
+        timestamp = since.replace(tzinfo=since.tzinfo or UTC).timestamp() if since else None
+        return await self._call_leader(api.ListAuditEvents(timestamp), list[AuditEvent])
+
     async def publish_roster(self) -> None:
         directory = self._connection.config.directory
         if (request := key_changes.create_roster_request(directory)) != api.Revoke():
@@ -93,10 +99,10 @@ class AsyncCluster:
         await key_changes.store_allowlist(self._connection.config.directory, keys.allowlist)
 
     async def list_serials(self, role: Role, name: str) -> list[int]:
-        if role not in ("member", "operator", "worker"):
+        if role not in ("member", "worker", *OPERATOR_ROLES):
             raise RequestError(
-                f"role must be 'member', 'operator' or 'worker', got {role!r}; "
-                "`fedauc revoke --role replica` removes a replica"
+                f"role must be 'member', 'operator', 'analyst', 'auditor' or 'worker', got "
+                f"{role!r}; `fedauc revoke --role replica` removes a replica"
             )
         validate_name(name)
         return [key_changes.encode_revocation(create_revocation(role, name))]

@@ -10,6 +10,7 @@ import asyncio
 import sys
 import threading
 from collections.abc import Callable, Coroutine
+from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -19,6 +20,7 @@ from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL, Role
 from fedauc.protocol import operator_messages as api
+from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec, load_job_spec
 from fedauc.protocol.job_report import JobReport
 from fedauc.replication.generation import Generation
@@ -77,6 +79,10 @@ class Cluster:
     def list_members(self) -> list[api.MemberSummary]:
         """Return each member's release, last connection, refusal and expiry, by name."""
         return self._run_coroutine(self._cluster.list_members())
+
+    def list_audit_events(self, since: datetime | None = None) -> list[AuditEvent]:
+        """Return who requested each change, oldest first. A `since` without a zone is UTC."""
+        return self._run_coroutine(self._cluster.list_audit_events(since))
 
     def revoke(self, serials: list[int]) -> None:
         """Return once the log has revoked `serials`: of certificates, or from `list_serials`."""

@@ -6,7 +6,7 @@ import msgspec
 
 from fedauc.coordinator.peers import Peers, Topic
 from fedauc.pki.allowlist import Allowlist
-from fedauc.pki.identity import Identity, parse_replica_id
+from fedauc.pki.identity import OPERATOR_ROLES, Identity, parse_replica_id
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.transport.endpoints import Connection, RefusedError
 
@@ -66,6 +66,6 @@ class ControlPortFilter:
     def _describe_refusal(self, identity: Identity) -> str:
         # `OperatorApi` refuses an operator's requests from the append on. The connection stays
         # open until the commit, so that an operator who revokes itself gets the confirmation.
-        if identity.role == "operator":
+        if identity.role in OPERATOR_ROLES:
             return self._coordinator.admission.get_committed_allowlist().describe_refusal(identity)
         return self._coordinator.admission.get_allowlist().describe_refusal(identity)

@@ -40,7 +40,7 @@ from fedauc.pki.certificates import (
     read_certificate,
 )
 from fedauc.pki.generation_pin import PIN_FILE
-from fedauc.pki.identity import Identity, Role
+from fedauc.pki.identity import OPERATOR_ROLES, Identity, Role
 from fedauc.pki.legacy_revocations import REVOCATION_FILE, has_cutoff
 
 MAX_REPLACED_TOKEN_COUNT = 1000  # Such a certificate has 20 kB.
@@ -173,10 +173,11 @@ class KeySelector:
     ) -> None:
         """Require an empty directory, or one that an interrupted enrollment has left."""
         directory = key_path.parent
+        config_role = "operator" if applicant.role in OPERATOR_ROLES else applicant.role
         # An interrupted command leaves only the key, or an enrolled key without its configuration.
         is_lone_key = list_files(directory) == [key_path]
         is_unfinished = (is_lone_key and not key_path.lstat().st_mode & 0o077) or (
-            is_own and not (directory / f"{applicant.role}.toml").exists()
+            is_own and not (directory / f"{config_role}.toml").exists()
         )
         if applicant.public_key is not None and not key_path.exists():
             is_unfinished = _is_unfinished_output(

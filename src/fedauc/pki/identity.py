@@ -7,7 +7,9 @@ import msgspec
 
 from fedauc.errors import FedaucError
 
-Role = Literal["member", "operator", "replica", "worker"]
+Role = Literal["member", "operator", "analyst", "auditor", "replica", "worker"]
+# These use an operator's directory and client. See `fedauc.coordinator.permissions`.
+OPERATOR_ROLES = "operator", "analyst", "auditor"
 
 MAX_NAME_BYTES = 200
 DEFAULT_MODEL = "default"

@@ -14,6 +14,7 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
+from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding
 from fedauc.protocol.job import JobSpec, Name
 from fedauc.protocol.member_messages import MAX_REASON_LENGTH
@@ -74,6 +75,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     start_version: int
     last_version: int
     submitted_at: float
+    author: Author | None = None  # Of the submission. Releases before 0.5.0 did not record it.
     ignored_columns: dict[str, str] = {}  # Why each of these columns is not a feature.
     may_stop_early: bool = False
     format_version: int = 1  # Of the record that started the job.
@@ -378,6 +380,12 @@ class PromoteVersion(ConditionalRequest, frozen=True):
     model_name: str = DEFAULT_MODEL
 
 
+class ListAuditEvents(Request, frozen=True):
+    """Returns `list[AuditEvent]`, in the order of the log."""
+
+    since: float | None = None  # Unix time. It omits the events without a time.
+
+
 class GetRecords(Request, frozen=True):
     """Returns `list[bytes]`: some committed log entries from `first_index`, empty at the end."""
 
@@ -405,6 +413,7 @@ OperatorRequest = (
     | GetJobReport
     | GetPromotedVersion
     | PromoteVersion
+    | ListAuditEvents
     | GetRecords
 )
 

@@ -9,7 +9,10 @@ import logging
 import math
 from collections.abc import Callable, Iterator
 
+from msgspec import UNSET, UnsetType
+
 from fedauc.pki.identity import DEFAULT_MODEL
+from fedauc.protocol.audit import Author
 from fedauc.protocol.member_messages import WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
@@ -123,13 +126,15 @@ class Coordinator:
         if self.is_serving() and not model.state.is_busy():
             model.announce_job(request, self.state.next_job_id)
 
-    def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:
+    def abort_job(
+        self, job_id: int, state: AbortState, reason: str, author: Author | UnsetType = UNSET
+    ) -> None:
         """No change may be pending if the job is queued, because that could start or end it."""
         job = self.state.get_job(job_id)
         if job.state == "queued":
-            self.propose_record(JobAborted(job_id, state, reason))
+            self.propose_record(JobAborted(job_id, state, reason, author=author))
         else:
-            self._models[job.model_name].abort_job(job_id, state, reason)
+            self._models[job.model_name].abort_job(job_id, state, reason, author)
 
     def handle_worker_restart(self, worker_index: int) -> None:
         self._end_epochs()

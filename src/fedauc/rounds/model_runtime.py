@@ -10,7 +10,10 @@ import math
 from collections.abc import Callable, Iterator
 from typing import Literal, Protocol
 
+from msgspec import UNSET, UnsetType
+
 from fedauc.errors import FedaucError, describe_error
+from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
@@ -112,12 +115,14 @@ class ModelRuntime:
         if len(self._environment.replica_ids) > 1:
             self._start_epoch(job_id)
 
-    def abort_job(self, job_id: int, state: AbortState, reason: str) -> None:
+    def abort_job(
+        self, job_id: int, state: AbortState, reason: str, author: Author | UnsetType = UNSET
+    ) -> None:
         """Has no effect unless the job is running."""
         job = self.state.get_running_job()
         if job and job.job_id == job_id and not self.has_pending_abort():
             missing_members = self.get_job_status(job).missing_members
-            self._abort = JobAborted(job_id, state, reason, missing_members)
+            self._abort = JobAborted(job_id, state, reason, missing_members, author=author)
             self.stop_rounds()
 
     def handle_new_worker_host(self) -> None:

@@ -171,7 +171,9 @@ class ModelState(msgspec.Struct):
             case JobStarted() if not running_job and self._is_next_job(record.job_id):
                 queued = self.queue.pop(record.job_id)
                 job = replace(self._create_job(record), submit_index=queued.submit_index)
-                self._start_job(replace(job, submitted_at=queued.submitted_at))
+                self._start_job(
+                    replace(job, submitted_at=queued.submitted_at, author=queued.author)
+                )
             case MembersReported() if running_job and running_job.job_id == record.job_id:
                 job_state.members_with_new_data.update(
                     name for name, report in record.reports.items() if report.has_new_data
@@ -220,6 +222,7 @@ class ModelState(msgspec.Struct):
             start_version=self.version,
             last_version=self.version,
             submitted_at=record.submitted_at,
+            author=record.author or None,
             format_version=record.format_version,
             attempt_id=record.attempt_id,
             request_digest=record.request_digest,

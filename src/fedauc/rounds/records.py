@@ -18,6 +18,7 @@ from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
+from fedauc.protocol.audit import Author
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job import JobSpec
 from fedauc.protocol.operator_messages import Baseline, ManualPromotion, Promotion
@@ -54,6 +55,7 @@ class Masking(msgspec.Struct, frozen=True):
 
 class BaseRecord(msgspec.Struct, tag=True, frozen=True, kw_only=True):
     format_version: int = RECORD_FORMAT_VERSION
+    author: Author | msgspec.UnsetType = msgspec.UNSET  # Of the request that caused the record.
 
 
 class MembersEnrolled(BaseRecord, frozen=True):
@@ -67,7 +69,6 @@ class CertificatesRevoked(BaseRecord, frozen=True):
 
 class KeyChanged(BaseRecord, frozen=True):
     changes: list[KeyChange]
-    operator: str = ""  # The author of revocations. A new key has none.
 
 
 class ChunkStored(BaseRecord, frozen=True):

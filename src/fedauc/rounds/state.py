@@ -10,7 +10,9 @@ import msgspec
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
+from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.operator_messages import Job, ModelSummary
+from fedauc.rounds.audit import create_audit_event
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import (
     AllowlistRecord,
@@ -70,6 +72,7 @@ class ClusterState(msgspec.Struct):
         default_factory=lambda: {DEFAULT_MODEL: ModelState(DEFAULT_MODEL)}
     )
     job_model_names: list[str] = []  # In the order of the job IDs, which count from 1.
+    audit_events: list[AuditEvent] = []
 
     @property
     def next_job_id(self) -> int:
@@ -142,6 +145,8 @@ class ClusterState(msgspec.Struct):
         self.applied_index += 1
         if is_change_record(record):
             self.change_index = self.applied_index
+        if record and (event := create_audit_event(record, self.applied_index, self.next_job_id)):
+            self.audit_events.append(event)
         if isinstance(record, MembersEnrolled):
             self._enroll_members(record)
         elif isinstance(record, AllowlistRecord):

@@ -29,7 +29,7 @@ from functools import partial
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import describe_revocation
 from fedauc.pki.certificates import Credentials
-from fedauc.pki.identity import MAX_MODELS_PER_MEMBER, parse_replica_id
+from fedauc.pki.identity import MAX_MODELS_PER_MEMBER, OPERATOR_ROLES, parse_replica_id
 from fedauc.replication.generation import Generation
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import pin_headers, protocol_headers
@@ -56,7 +56,11 @@ __all__ = [
 MAX_PENDING_HANDSHAKES = 1024
 STORM_HANDSHAKE_COUNT = 8  # Handshakes need no credit, so this many can overflow a slow link.
 # Each connection can hold an unfinished message. A member needs one, and one for `member --check`.
-MAX_CONNECTIONS_PER_IDENTITY = {"member": 2, "replica": 64, "operator": 64, "worker": 2}
+MAX_CONNECTIONS_PER_IDENTITY = {
+    "member": 2,
+    "worker": 2,
+    **dict.fromkeys(["replica", *OPERATOR_ROLES], 64),
+}
 MEMBER_CONNECTIONS_PER_SECOND = 2.0
 MEMBER_CONNECTION_BURST = 30
 MIN_BACKOFF_SECONDS = 0.1

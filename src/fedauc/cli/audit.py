@@ -1,0 +1,48 @@
+"""`fedauc audit`."""
+
+from datetime import datetime
+from typing import Annotated
+
+import typer
+
+from fedauc.cli.options import (
+    JsonOutput,
+    OperatorDirectory,
+    format_time,
+    open_cluster,
+    print_json,
+    print_table,
+)
+
+
+def show_audit(
+    operator: OperatorDirectory,
+    since: Annotated[
+        datetime | None,
+        typer.Option(
+            parser=datetime.fromisoformat,
+            metavar="DATE",
+            help="An ISO 8601 date or time. UTC, unless it has an offset.",
+        ),
+    ] = None,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """List who made each enrollment, revocation, submission, cancellation and promotion."""
+    from fedauc.rounds.quorum import join_names
+
+    with open_cluster(operator) as cluster:
+        events = cluster.list_audit_events(since)
+    if is_json_output:
+        print_json(events)
+        return
+    rows: list[list[object]] = [
+        [
+            event.log_index,
+            format_time(event.time),
+            f"{event.role} {event.name}" if event.name else "not recorded",
+            event.action,
+            join_names(event.subjects),
+        ]
+        for event in events
+    ]
+    print_table(["entry", "time (UTC)", "author", "action", "subjects"], rows)
