@@ -1,0 +1,81 @@
+"""Separates the bias of recorded figures from the sampling error of one held-out table.
+
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.quality.table_draws [--seeds S...] [--overlap]
+
+Each seed draws all tables of `bank_pilot` anew, and runs one job in process. It prints the recorded
+minus the test figure, for the last version without trees and for the last version. The last lines
+have the mean over the seeds, which estimates the bias, and the deviation of one table.
+"""
+
+import argparse
+import dataclasses
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from fedauc.algorithms.factory import create_spec_model
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.loading import list_member_files, load_member_rows
+from fedauc.data.synthetic.window.writing import create_default_settings, write_window
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import load_consortium, run_rounds
+
+
+def add_held_out_rows(directory: Path) -> None:
+    paths = list(list_member_files(directory).values())
+    holdout = pq.read_table(directory / "holdout.parquet")
+    for index, path in enumerate(paths):
+        copies = holdout.take(np.arange(index, len(holdout), len(paths)))
+        pq.write_table(pa.concat_tables([pq.read_table(path), copies]), path)
+
+
+def measure_optimism(directory: Path, seed: int) -> list[float]:
+    settings = TrainingSettings(seed=seed, boosting_rounds=None)
+    consortium = load_consortium(
+        directory, settings, id_column="transaction_id", filters_legitimate_rows=True
+    )
+    assert consortium.spec is not None
+    spec, report = (
+        replace(consortium.spec, report_filter=None),
+        consortium.split_holdout(settings)[0],
+    )
+    test = load_member_rows(directory / "test.parquet", spec, "label", (1 << 22, 1 << 22), 0)
+    tables = [report.features[report.labels], report.features[~report.labels]], test[:2]
+    for result in run_rounds(consortium, settings, evaluation_interval=1 << 30):
+        if result.snapshot.weights:
+            network_result = result
+    network, differences = create_spec_model(settings.model, spec), []
+    for version in network_result, result:
+        recorded, expected = (
+            compute_metrics(*(version.compute_scores(network, rows) for rows in classes))
+            for classes in tables
+        )
+        differences.append(recorded.auc - expected.auc)
+        differences.append(recorded.recall_at_0_1_percent - expected.recall_at_0_1_percent)
+    return differences
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(101, 125))
+    parser.add_argument("--overlap", action="store_true", help="Members hold the held-out rows.")
+    arguments, results = parser.parse_args(), []
+    print("seed; network: AUC, recall; last version: AUC, recall")
+    for seed in arguments.seeds:
+        with tempfile.TemporaryDirectory() as name:
+            settings = dataclasses.replace(create_default_settings("bank_pilot"), seed=seed)
+            write_window(directory := Path(name, "data"), settings)
+            if arguments.overlap:
+                add_held_out_rows(directory)
+            results.append(measure_optimism(directory, seed))
+        print(seed, *(f"{value:+.4f}" for value in results[-1]), flush=True)
+    for name, values in ("mean", np.mean(results, 0)), ("deviation", np.std(results, 0, ddof=1)):
+        print(name, *(f"{value:+.4f}" for value in values))
+
+
+if __name__ == "__main__":
+    main()
