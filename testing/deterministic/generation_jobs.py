@@ -15,6 +15,7 @@ from testing.deterministic.coordinator_host import CoordinatorHost, WorkerProces
 from testing.deterministic.generation_faults import GenerationFaults
 from testing.deterministic.generation_schedule import REPLICA_IDS, GenerationSchedule
 from testing.deterministic.member_host import MemberHost
+from testing.deterministic.named_models import NamedModelsWorkload
 from testing.deterministic.operator import Command, Operator
 from testing.deterministic.system_workload import SystemWorkload
 
@@ -26,9 +27,9 @@ class GenerationWorkload(SystemWorkload):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster, uses_real_engine=False)
         # By member: its pin, and the generation of its connections and its session.
-        self._pins = dict.fromkeys(self._members, cluster.initial_generation)
+        self._pins = dict.fromkeys(self.list_members(), cluster.initial_generation)
         self._joined_generations = dict(self._pins)
-        for member in self._members:
+        for member in self._pins:
             member.replica_count = len(REPLICA_IDS)
             member.find_worker = partial(self._connect_member, member)
             member.crash()
@@ -84,12 +85,18 @@ class GenerationWorkload(SystemWorkload):
         return host.generation.digest == pin.digest
 
 
+class GenerationModelsWorkload(GenerationWorkload, NamedModelsWorkload):
+    pass
+
+
 class GenerationJobSchedule(GenerationSchedule):
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(
+        self, cluster: Cluster, workload_type: type[GenerationWorkload] = GenerationWorkload
+    ) -> None:
         self._archive_url = _ARCHIVE_URL if cluster.scheduler.draw_boolean(0.7) else ""
         faults = GenerationFaults(cluster, may_lose_disks=bool(self._archive_url))
         super().__init__(cluster, faults, [self._archive_url])
-        self._workload = GenerationWorkload(cluster)
+        self._workload = workload_type(cluster)
 
     def run_steps(self) -> None:
         cluster, scheduler, workload = self._cluster, self._scheduler, self._workload

@@ -7,7 +7,7 @@ joined, and may receive nothing about them.
 
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise, product
+from itertools import chain, pairwise, product
 
 from msgspec.structs import replace
 
@@ -53,10 +53,14 @@ class NamedModelsWorkload(SystemWorkload):
         self._model_promotions = {DEFAULT_MODEL: self._promotions}
         for name in list(FIRST_MEMBER_NUMBERS)[1:]:
             self._add_model(name)
-        for name in "mule", "unknown":
-            self._create_member(Outsider, "mule", 0, name)
+        self._outsiders = [
+            self._create_member(Outsider, "mule", 0, name) for name in ("mule", "unknown")
+        ]
         others = self._model_members["mule"] + self._model_members["scam"]
         self.faults["crash of a named model's member"] = lambda: self._random.choice(others).crash()
+
+    def list_members(self) -> list[MemberHost]:
+        return [*chain(*self._model_members.values()), *self._outsiders]
 
     def stop_faults(self) -> None:
         super().stop_faults()

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.generation_faults import GenerationFaults
-from testing.deterministic.generation_jobs import GenerationJobSchedule
+from testing.deterministic.generation_jobs import GenerationJobSchedule, GenerationModelsWorkload
 from testing.deterministic.generation_schedule import ARCHIVE_URL_LISTS, GenerationSchedule
 from testing.deterministic.liveness import check_liveness
 from testing.deterministic.log_workload import LogWorkload
@@ -21,12 +21,14 @@ from testing.deterministic.system_workload import SystemWorkload
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
 # "models" is "system" with several named models and their queues.
 # "generation-jobs" is "system" with the commands and faults of "generations".
+# "generation-models" is the same for "models".
 WorkloadName = Literal[
     "log",
     "files",
     "generation-files",
     "generations",
     "generation-jobs",
+    "generation-models",
     "system",
     "training",
     "boosting",
@@ -51,6 +53,8 @@ def run_schedule(seed: int, workload_name: WorkloadName) -> ScheduleResult:
         GenerationSchedule(cluster, GenerationFaults(cluster), archive_urls).run_steps()
     elif workload_name == "generation-jobs":
         GenerationJobSchedule(cluster).run_steps()
+    elif workload_name == "generation-models":
+        GenerationJobSchedule(cluster, GenerationModelsWorkload).run_steps()
     else:
         uses_real_engine = (
             workload_name in ("training", "boosting") or seed % REAL_ENGINE_PERIOD == 0

@@ -82,6 +82,9 @@ class SystemWorkload:
         cluster.create_application = self._create_host
         scheduler.call_later(0, self._poll_replicas)
 
+    def list_members(self) -> list[MemberHost]:
+        return self._members
+
     def stop_faults(self) -> None:
         self._promotions.is_active = False
         for member in self._members:

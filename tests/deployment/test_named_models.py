@@ -5,8 +5,9 @@ import pytest
 from fedauc.deployment.applicants import Applicant
 from fedauc.deployment.config import ConfigError, ReplicaAddress, load_member_config
 from fedauc.deployment.provisioning import create_deployment, enroll_applicants
-from fedauc.deployment.roster import load_roster
+from fedauc.deployment.roster import load_roster, mark_revoked
 from fedauc.errors import FedaucError
+from fedauc.member.consent import extend_consent, load_consent
 
 
 @pytest.fixture
@@ -48,7 +49,15 @@ def test_invalid_change_leaves_the_roster_unchanged(directory, fields, message):
     assert load_roster(directory / "operator") == roster
 
 
-def test_each_model_has_its_own_data_and_directory(directory):
+def test_revoked_member_does_not_return_into_the_default_model(directory):
+    enroll_bank(directory, model_name="mule")
+    mark_revoked(directory / "operator", "member", "bank")
+    with pytest.raises(FedaucError, match="name its model with --model"):
+        enroll_bank(directory)
+    assert enroll_bank(directory, model_name="mule") == {"mule": None}
+
+
+def test_each_model_has_its_own_data_and_consent(directory):
     enroll_bank(directory)
     member_directory = directory / "members" / "bank"
     with (member_directory / "member.toml").open("a") as file:
@@ -63,3 +72,8 @@ def test_each_model_has_its_own_data_and_directory(directory):
     ]
     with pytest.raises(ConfigError, match="has no model 'scam'; its models are default, mule"):
         config.select_model("scam")
+    with pytest.raises(FedaucError, match="name one of default, mule with --model"):
+        extend_consent(member_directory, findings=["scale"])
+    extend_consent(member_directory, findings=["scale"], model_name="mule")
+    assert load_consent(member_directory / "models" / "mule").allowed_findings == ["scale"]
+    assert load_consent(member_directory).allowed_findings == []

@@ -25,9 +25,10 @@ def test_file_faults_in_a_later_generation_cause_no_violation(seed):
     assert run_schedule(seed, "generation-files").counts["committed entry"] > 0
 
 
-@pytest.mark.parametrize("first_seed", range(0, 12, 4))
-def test_each_named_model_keeps_the_promises(first_seed):
-    results = [run_schedule(seed, "models") for seed in range(first_seed, first_seed + 4)]
+@pytest.mark.parametrize("first_seed", [0, 4])
+@pytest.mark.parametrize("workload_name", ["models", "generation-models"])
+def test_each_named_model_keeps_the_promises(workload_name, first_seed):
+    results = [run_schedule(seed, workload_name) for seed in range(first_seed, first_seed + 4)]
     for name in "concurrent job", "queued job", "overtaken trial":
         assert any(result.counts[name] for result in results), name
 

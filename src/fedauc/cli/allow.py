@@ -19,7 +19,7 @@ def update_consent(
         typer.Option(help="Use partitions despite this finding, as in `scale:amount`. Repeatable."),
     ] = None,
     model: Annotated[
-        str | None, typer.Option(help="The named model. Default: the first in member.toml.")
+        str | None, typer.Option(help="The named model. Required if member.toml has several.")
     ] = None,
 ) -> None:
     """Show or extend what a member consents to. A running member needs no restart."""

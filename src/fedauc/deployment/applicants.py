@@ -39,8 +39,12 @@ class Applicant(msgspec.Struct, frozen=True):
     former_model_name: str | None = None  # For a member to leave.
 
 
-def select_models(applicant: Applicant, enrolled: Enrollment | None) -> dict[str, RowCeilings]:
+def select_models(
+    applicant: Applicant, enrolled: Enrollment | None, lacked_default_model: bool
+) -> dict[str, RowCeilings]:
     """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models."""
+    if applicant.role != "member":
+        return {}
     models, name = dict(enrolled.list_models()) if enrolled else {}, applicant.model_name
     if (former_name := applicant.former_model_name) is not None:
         if former_name not in models:
@@ -48,6 +52,11 @@ def select_models(applicant: Applicant, enrolled: Enrollment | None) -> dict[str
                 f"{applicant.name!r} is not enrolled for the model {former_name!r}"
             )
         del models[former_name]
+    elif name is None and enrolled is None and lacked_default_model:
+        raise ProvisioningError(
+            f"{applicant.name!r} was not in the model {DEFAULT_MODEL!r} before its revocation; "
+            "name its model with --model"
+        )
     elif name is None and (enrolled is None or DEFAULT_MODEL in models):
         name = DEFAULT_MODEL
     if name is not None:

@@ -156,9 +156,12 @@ def extend_consent(
     findings: Sequence[str] = (),
     model_name: str | None = None,
 ) -> Consent:
-    """Add to the labels, columns and waived findings of a model, by default the first."""
+    """Add to the labels, columns and waived findings of one model."""
     config = load_member_config(Path(directory))
-    config = config.select_model(model_name or config.list_model_names()[0])
+    if config.models and model_name is None:
+        names = ", ".join(dict.fromkeys([config.model_name, *config.models]))
+        raise ConsentError(f"each model has its own consent; name one of {names} with --model")
+    config = config.select_model(model_name or config.model_name)
     columns, findings = list_names(columns), list_names(findings)
     for finding in findings:
         if finding.partition(":")[0] not in WAIVABLE_KINDS:

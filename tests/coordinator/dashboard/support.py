@@ -148,14 +148,18 @@ class ControlledSource:
 
     def get_summary(self, model_name, version):
         self.read_count += 1
-        return create_summary(version)
+        return create_summary(version + 10 * (model_name != "default"))
 
     def list_models(self):
-        version, job_id = self.get_status().version, len(self.jobs) or None
-        return [ModelSummary("default", 12, version, self.promoted_version, job_id, None, [])]
+        models = {"default": ModelSummary("default", 12, 0, self.promoted_version, None, None, [])}
+        for job in self.jobs:
+            promoted_version = self.promoted_version if job.model_name == "default" else None
+            fields = 12, job.last_version, promoted_version, job.job_id, None, []
+            models[job.model_name] = ModelSummary(job.model_name, *fields)
+        return list(models.values())
 
     def list_manual_promotions(self, model_name):
-        return self.manual_promotions
+        return self.manual_promotions if model_name == "default" else []
 
     async def get_report(self, job_id):
         return create_report(self.jobs[job_id - 1])

@@ -270,3 +270,22 @@ async def test_auc_axis_shows_a_change_of_0_003(tmp_path):
         assert await measure_last_step() > 15
         await page.locator("#full-auc-range").check()
         assert await measure_last_step() < 2
+
+
+@run_in_loop
+async def test_each_model_has_its_own_versions_and_promotion(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs += [create_job(3), create_job(3, job_id=2, model_name="mule")]
+    dashboards.sources[1].promoted_version = 3
+    async with open_page(dashboards.url) as page:
+        await expect(page.locator("#title")).to_contain_text("Job 2 of model mule")
+        await expect(page.locator("#tiles")).to_contain_text("no version is promoted")
+        await expect(page.locator("#tiles")).to_contain_text(
+            f"{create_summary(13).metrics.auc:.4f}"
+        )
+        await expect(page.locator("#jobs").get_by_text("version 3 is promoted")).to_have_count(1)
+        for job_id in 1, 2:
+            await expect(page.locator("#alerts")).to_contain_text(f"Job {job_id} is waiting")
+        await page.locator("#models").get_by_role("link", name="job 1").click()
+        await expect(page.locator("#tiles")).to_contain_text("version 3 is promoted")
+        await expect(page.locator("#tiles")).to_contain_text(f"{create_summary(3).metrics.auc:.4f}")
