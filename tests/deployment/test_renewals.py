@@ -18,7 +18,6 @@ from fedauc.deployment.roster import edit_roster, load_roster, mark_replaced, ma
 from fedauc.member.renewal import install_certificate, prepare_renewal
 from fedauc.pki.allowlist import Allowlist, create_key_change, create_revocation
 from fedauc.pki.authority import (
-    CertificateError,
     decode_key,
     encode_certificate,
     encode_key,
@@ -167,9 +166,8 @@ def test_authority_signs_no_forged_expired_revoked_or_superseded_request(operato
     for directory in operator, operator.parent / "replicas" / "0":
         files = Credentials(directory).get_pem_files()
         assert "no valid member" in get_refusal(create_renewal_request(files, generate_key()))
-    for holder in bank, other:
-        key = decode_key(holder.get_pem_files().key)
-        assert "not new" in get_refusal(create_renewal_request(bank.get_pem_files(), key))
+    key = decode_key(other.get_pem_files().key)
+    assert "not new" in get_refusal(create_renewal_request(bank.get_pem_files(), key))
     expired = enroll_bank(operator, -0.01, name="expired")
     assert "no valid member" in get_refusal(prepare_renewal(expired))
     enroll_bank(operator, output_directory=operator.parent / "replacement")
@@ -203,13 +201,27 @@ def test_member_installs_only_a_certificate_of_its_name_and_next_key(operator):
         assert not install_certificate(credentials, encode_certificate(certificate))
 
 
-def test_member_does_not_replace_a_key_that_another_system_manages(operator):
-    credentials = enroll_bank(operator)
-    key_path = credentials.directory / "key.pem"
-    key_path.chmod(0o440)
-    with pytest.raises(CertificateError, match="read-only or a link"):
-        prepare_renewal(credentials)
-    key_path.chmod(0o600)
-    key_path.symlink_to(key_path.rename(operator.parent / "secret"))
-    with pytest.raises(CertificateError, match="read-only or a link"):
-        prepare_renewal(credentials)
+@pytest.mark.parametrize("kind", ["mode", "link", "state_directory"])
+def test_member_keeps_a_key_that_another_system_manages(operator, kind):
+    directory = enroll_bank(operator).directory
+    key_path = directory / "key.pem"
+    if kind == "mode":
+        key_path.chmod(0o440)
+    elif kind == "link":
+        key_path.symlink_to(key_path.rename(operator.parent / "secret"))
+    arguments = directory, operator.parent / "state" if kind == "state_directory" else None
+    credentials, files = Credentials(*arguments), {p: p.read_bytes() for p in directory.iterdir()}
+    old = credentials.identity
+    for day_count in 0, 40:
+        with shift_wall_clock(day_count * DAY_SECONDS):
+            assert renew_member(operator, credentials)
+            assert prepare_renewal(credentials) is None
+    new = Credentials(*arguments).identity
+    assert (new.key_token, new.replaced_tokens) == (old.key_token, old.replaced_tokens)
+    assert new.expires_at > old.expires_at + 109 * DAY_SECONDS
+    assert files == {path: path.read_bytes() for path in files}
+    replacement = enroll_bank(operator, 1, output_directory=operator.parent / "replacement")
+    assert (
+        Credentials(replacement.directory, credentials.state_directory).identity
+        == replacement.identity
+    )

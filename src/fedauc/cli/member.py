@@ -1,9 +1,12 @@
 """`fedauc member`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+if TYPE_CHECKING:
+    from fedauc.deployment.config import MemberConfig
 
 
 def run_member(
@@ -29,8 +32,8 @@ def run_member(
     from fedauc.errors import FedaucError
     from fedauc.files import hold_directory_lock
     from fedauc.member.check import check_member
-    from fedauc.member.member import Member
-    from fedauc.process import disable_core_dumps, run_concurrently, run_service
+    from fedauc.member.consent import require_moved_consent
+    from fedauc.process import disable_core_dumps, run_service
 
     disable_core_dumps()  # `--check` reads the rows too, but is no service.
     if label is not None and not check:
@@ -43,13 +46,29 @@ def run_member(
     if data is not None:
         config.data = str(Path(data).absolute())
     configs = list(map(config.select_model, [model] if model else config.list_model_names()))
+    for item in configs:
+        require_moved_consent(item)
     if check:
         for item in configs:
             if len(configs) > 1:
                 print(f"model {item.model_name}:")
             uvloop.run(check_member(item, label, print))
     else:
-        error = FedaucError(f"{directory} is locked by a running member; stop it first")
-        with hold_directory_lock(directory, error):
-            members = list(map(Member, configs))
-            run_service(run_concurrently(*(member.run() for member in members)))
+        error = FedaucError(f"{config.state_root} is locked by a running member; stop it first")
+        config.state_root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with hold_directory_lock(config.state_root, error):
+            run_service(_run_members(configs))
+
+
+async def _run_members(configs: "list[MemberConfig]") -> None:
+    from fedauc.member.member import Member
+    from fedauc.process import run_concurrently
+
+    members, config = list(map(Member, configs)), configs[0]
+    services = [member.run() for member in members]
+    if config.health_port:
+        from fedauc.member.health import HealthServer
+
+        host = config.health_host or "127.0.0.1"
+        services.append(HealthServer(members).run(host, config.health_port))
+    await run_concurrently(*services)

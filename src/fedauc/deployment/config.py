@@ -22,6 +22,7 @@ from fedauc.files import write_private_file
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN, Enrollment, Role
 from fedauc.replication.generation import Generation, Voter, create_initial_generation
+from fedauc.transport.proxy_variables import find_environment_proxy
 
 REPLICA_COUNTS = (1, 3, 5)  # Of a new cluster.
 MAX_REPLICA_ID = 9
@@ -167,18 +168,34 @@ class MemberConfig(ClientConfig, kw_only=True):
     cache: Literal["disk", "memory", "off"] = "disk"
     job_minimums: JobMinimums | None = None  # None selects the defaults.
     models: dict[ModelName, ModelSource] = {}  # The other models that this member joins.
+    # Receives every file that the member writes, so that `directory` can be read-only.
+    state_path: str | None = msgspec.field(default=None, name="state_directory")
+    health_host: Host | None = None  # None selects 127.0.0.1.
+    health_port: Port | None = None  # None opens no port.
+
+    @cached_property
+    def credentials(self) -> Credentials:
+        return Credentials(self.directory, self.state_root)
+
+    @property
+    def state_root(self) -> Path:
+        return self.directory / (self.state_path or "")
 
     @property
     def state_directory(self) -> Path:
         """The directory of the model's consent, data history, cache, records and promoted file."""
         if self.model_name == DEFAULT_MODEL:
-            return self.directory
-        return self.directory / "models" / self.model_name
+            return self.state_root
+        return self.state_root / "models" / self.model_name
 
     @property
     def log_name(self) -> str:
         name = self.credentials.identity.name
         return name if self.model_name == DEFAULT_MODEL else f"{name} ({self.model_name})"
+
+    def select_proxy(self, host: str) -> str | None:
+        """Return `proxy`, or else the environment's proxy for `host`."""
+        return self.proxy or find_environment_proxy(host)
 
     def list_model_names(self) -> list[str]:
         """`model_name` is left out if only the other models have data."""

@@ -64,7 +64,10 @@ def _check_requester(identity: Identity, roster: Roster, by_serial: dict[int, Id
 
 
 def _check_new_key(requester: Identity, certificates: list[Identity]) -> None:
-    """`certificates` are those of the requested key. Only a lost renewal is signed again."""
+    """`certificates` are the requested key's, which must be the requester's key or replace it."""
     for item in certificates:
-        if item.name != requester.name or requester.key_token not in item.replaced_tokens:
+        if item.name != requester.name or requester.key_token not in (
+            item.key_token,
+            *item.replaced_tokens,
+        ):
             raise CertificateError("the requested key is not new")

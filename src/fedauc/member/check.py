@@ -109,7 +109,7 @@ async def _fetch_schema(config: MemberConfig, replica_id: int) -> Schema | str:
                 REPLICA_LIMITS,
                 replica_id,
                 accept_connection,
-                config.proxy,
+                config.select_proxy(address.host),
                 path=format_model_path(config.model_name),
             )
             result = await results.get()

@@ -113,7 +113,7 @@ class ReplicaConnections:
             REPLICA_LIMITS,
             replica_id,
             accept_connection,
-            config.proxy,
+            config.select_proxy(address.host),
             partial(self._log_error, server),
             host_serial=host.serial if host else None,
             path=format_model_path(config.model_name),

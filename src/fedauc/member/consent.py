@@ -110,6 +110,14 @@ def check_job_settings(settings: TrainingSettings, config: MemberConfig) -> None
             )
 
 
+def require_moved_consent(config: MemberConfig) -> None:
+    """A new `state_directory` must not let the next job pin other columns."""
+    path = config.state_directory / CONSENT_FILE
+    original = config.directory / path.relative_to(config.state_root)
+    if original.exists() and not path.exists():
+        raise ConsentError(f"member.toml sets state_directory, so copy {original} to {path}")
+
+
 def load_consent(directory: Path) -> Consent:
     """After the first job, or in an empty file, an absent `label` or `columns` allows none."""
     is_pinned = (directory / HISTORY_FILE).exists()  # It is written after the pins.
@@ -162,6 +170,7 @@ def extend_consent(
         names = ", ".join(dict.fromkeys([config.model_name, *config.models]))
         raise ConsentError(f"each model has its own consent; name one of {names} with --model")
     config = config.select_model(model_name or config.model_name)
+    require_moved_consent(config)
     columns, findings = list_names(columns), list_names(findings)
     for finding in findings:
         if finding.partition(":")[0] not in WAIVABLE_KINDS:

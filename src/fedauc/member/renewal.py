@@ -2,6 +2,9 @@
 
 The new key is durable in `NEXT_KEY_FILE` before it is requested. Replacing the certificate is the
 only step that changes the identity, because `Credentials` accepts the key from either file.
+
+A key that another system manages would return after its replacement, so it is certified again. That
+certificate is in `RENEWED_CERTIFICATE_FILE`, which `Credentials` prefers if it expires later.
 """
 
 import asyncio
@@ -26,6 +29,7 @@ from fedauc.pki.certificates import (
     CERTIFICATE_FILE,
     KEY_FILE,
     NEXT_KEY_FILE,
+    RENEWED_CERTIFICATE_FILE,
     Credentials,
     read_certificate,
 )
@@ -60,7 +64,7 @@ class CertificateRenewer:
     def handle_certificate(self, data: bytes) -> None:
         try:
             if install_certificate(self._credentials, data):
-                logger.info("renewed the key and certificate in %s", self._credentials.directory)
+                logger.info("renewed the certificate of %s", self._credentials.identity.name)
         except (OSError, ValueError) as error:
             logger.warning("cannot install the renewed certificate: %s", error)
 
@@ -82,17 +86,13 @@ class CertificateRenewer:
 
 
 def prepare_renewal(credentials: Credentials) -> RenewalRequest | None:
-    """Return the request if a renewal is due. Raises `OSError` or `CertificateError`."""
+    """Return the request if a renewal is due. Raises `OSError`."""
     directory = credentials.directory
     if (directory / NEXT_KEY_FILE).exists():
         _move_next_key(credentials)
     if credentials.identity.expires_at > time.time() + RENEWAL_PERIOD.total_seconds():
         return None
-    mode = (directory / KEY_FILE).lstat().st_mode
-    if stat.S_ISLNK(mode) or not mode & stat.S_IWUSR:
-        # Another system manages this key, and would restore it after its replacement.
-        raise CertificateError(f"{KEY_FILE} is read-only or a link; ask the operator to renew it")
-    if (key := _read_next_key(credentials)) is None:
+    if (key := _find_requested_key(credentials)) is None:
         key = generate_key()
         write_private_file(directory / NEXT_KEY_FILE, encode_key(key), is_durable=True)
     return create_renewal_request(credentials.get_pem_files(), key)
@@ -100,7 +100,7 @@ def prepare_renewal(credentials: Credentials) -> RenewalRequest | None:
 
 def install_certificate(credentials: Credentials, data: bytes) -> bool:
     """Return whether `data` answers the pending request, and is now in use. Raises `OSError`."""
-    certificate, key = x509.load_pem_x509_certificate(data), _read_next_key(credentials)
+    certificate, key = x509.load_pem_x509_certificate(data), _find_requested_key(credentials)
     authority = x509.load_pem_x509_certificate(credentials.get_pem_files().authority)
     if not (key and key.public_key() == certificate.public_key()):
         return False
@@ -110,10 +110,23 @@ def install_certificate(credentials: Credentials, data: bytes) -> bool:
     is_valid = certificate.not_valid_before_utc.timestamp() <= time.time() < renewed.expires_at
     if not is_valid or (renewed.role, renewed.name) != (current.role, current.name):
         return False
-    with replace_file(credentials.directory / CERTIFICATE_FILE) as temporary_path:
+    if renewed.expires_at <= current.expires_at:  # Each replica delivers it.
+        return False
+    path = credentials.directory / CERTIFICATE_FILE
+    if renewed.key_token == current.key_token:
+        path = credentials.state_directory / RENEWED_CERTIFICATE_FILE
+    with replace_file(path) as temporary_path:
         temporary_path.write_bytes(data)
     _move_next_key(credentials)
     return True
+
+
+def _find_requested_key(credentials: Credentials) -> PrivateKey | None:
+    mode = (credentials.directory / KEY_FILE).lstat().st_mode
+    is_writable = credentials.state_directory == credentials.directory and mode & stat.S_IWUSR
+    if is_writable and not stat.S_ISLNK(mode):
+        return _read_next_key(credentials)
+    return decode_key(credentials.get_pem_files().key)
 
 
 def _move_next_key(credentials: Credentials) -> None:

@@ -40,7 +40,8 @@ from fedauc.pki.legacy_revocations import is_certificate_listed, read_serials
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
-NEXT_KEY_FILE = "next-key.pem"  # See `fedauc.member.renewal`.
+# See `fedauc.member.renewal`.
+NEXT_KEY_FILE, RENEWED_CERTIFICATE_FILE = "next-key.pem", "renewed-certificate.pem"
 _NOT_YET_VALID = "its certificate is not yet valid by its clock"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000  # From OpenSSL's x509_vfy.h; `ssl` has no name for it.
 
@@ -72,12 +73,15 @@ class _LoadedFiles(NamedTuple):
 class Credentials:
     checks_peer_validity = True  # Whether this machine's clock must be in a peer's validity period.
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = Path(directory)
+    def __init__(self, directory: Path, state_directory: Path | None = None) -> None:
+        """`state_directory` holds the files that change, if `directory` is read-only."""
+        self.directory, self.state_directory = Path(directory), Path(state_directory or directory)
         self._cached: tuple[object, _LoadedFiles | None] = None, None  # With the files' stamp.
         self._logged_error = ""
         self.legacy_serials = read_serials(self.directory)
-        self.pin = GenerationPin(self.directory, lambda: self._get_files().authority)
+        self.pin = GenerationPin(
+            self.state_directory, lambda: self._get_files().authority, self.directory
+        )
 
     @property
     def identity(self) -> Identity:
@@ -142,6 +146,9 @@ class Credentials:
                 for name in (AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
                 for status in [(self.directory / name).stat()]
             ]
+            with suppress(OSError):
+                status = (self.state_directory / RENEWED_CERTIFICATE_FILE).stat()
+                stamp.append((status.st_ino, status.st_ctime_ns))
             if previous and stamp == cached_stamp:
                 return previous
             files = self._read_files()
@@ -172,6 +179,14 @@ class Credentials:
                 key = _read_key(self.directory / NEXT_KEY_FILE)
         if key.public_key() != certificate.public_key():
             raise CertificateError(f"{KEY_FILE} is not the key of {CERTIFICATE_FILE}")
+        with suppress(OSError, CertificateError):
+            renewed = read_certificate(self.state_directory / RENEWED_CERTIFICATE_FILE)
+            is_same = (renewed.subject, renewed.public_key()) == (
+                certificate.subject,
+                key.public_key(),
+            )
+            if is_same and is_issued_by(renewed, authority):
+                certificate = max(certificate, renewed, key=lambda item: item.not_valid_after_utc)
         return _load_files(authority, certificate, key)
 
 

@@ -37,8 +37,16 @@ class _StoredPin(msgspec.Struct, kw_only=True):
 
 
 class GenerationPin:
-    def __init__(self, directory: Path, get_authority: Callable[[], x509.Certificate]) -> None:
-        self.generation = read_pin(directory)  # None in generation 0.
+    def __init__(
+        self,
+        directory: Path,
+        get_authority: Callable[[], x509.Certificate],
+        read_only_directory: Path | None = None,
+    ) -> None:
+        """`read_only_directory` may also hold a pin, but only `directory` receives a newer one."""
+        self._directories = list(dict.fromkeys([directory, read_only_directory or directory]))
+        # None in generation 0.
+        self.generation = next(filter(None, map(read_pin, self._directories)), None)
         # By digest: the generations that neither supersede the pin nor are superseded by it.
         self.conflicts: dict[str, Generation] = {}
         self._directory, self._get_authority = directory, get_authority
@@ -85,7 +93,7 @@ class GenerationPin:
     def observe_file(self) -> None:
         """Follow a pin that another process or an administrator has stored."""
         try:
-            if generation := read_pin(self._directory):
+            for generation in filter(None, map(read_pin, self._directories)):
                 self.observe_generation(generation)
         except GenerationError as error:
             logger.debug("%s", error)  # The pin in memory stays valid.

@@ -20,6 +20,7 @@ from fedauc.pki.authority import (
     CertificateError,
     PrivateKey,
     PublicKey,
+    compute_key_token,
     decode_key,
     decode_public_key,
     encode_public_key,
@@ -39,7 +40,7 @@ _ShortBytes = Annotated[bytes, msgspec.Meta(max_length=128)]
 
 class RenewalRequest(msgspec.Struct, frozen=True):
     certificate: Annotated[bytes, msgspec.Meta(max_length=30_000)]  # The current one, as PEM.
-    public_key: _ShortBytes  # The new one.
+    public_key: _ShortBytes  # The new one, or the current one if the member keeps it.
     signature: _ShortBytes  # By the current key.
     new_key_signature: _ShortBytes
 
@@ -77,8 +78,8 @@ def verify_renewal_request(request: RenewalRequest, authority: Authority) -> Ver
 
 
 def issue_renewal(request: VerifiedRequest, authority: Authority) -> x509.Certificate:
-    identity = request.identity
-    tokens = tuple(sorted({*identity.replaced_tokens, identity.key_token}))
+    identity, key_token = request.identity, compute_key_token(encode_public_key(request.public_key))
+    tokens = tuple(sorted({*identity.replaced_tokens, identity.key_token} - {key_token}))
     renewed = msgspec.structs.replace(identity, replaced_tokens=tokens)
     return authority.issue_certificate(
         identity.role,

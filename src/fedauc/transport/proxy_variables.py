@@ -1,0 +1,23 @@
+"""`HTTPS_PROXY` applies to every host but a loopback address and those in `NO_PROXY`."""
+
+import re
+from contextlib import suppress
+from urllib.parse import urlsplit
+from urllib.request import getproxies, proxy_bypass
+
+from fedauc.errors import FedaucError
+
+_DEFAULT_PORTS = {"http": 80, "https": 443}
+
+
+def find_environment_proxy(host: str) -> str | None:
+    """Return a URL with a scheme and a port. No error shows it, because it may hold a password."""
+    text = getproxies().get("https")
+    if not text or re.fullmatch(r"localhost|::1|127\.[0-9.]+", host) or proxy_bypass(host):
+        return None
+    with suppress(ValueError):
+        url = urlsplit(text if "://" in text else f"http://{text}")
+        if url.scheme in _DEFAULT_PORTS and url.hostname:
+            suffix = "" if url.port else f":{_DEFAULT_PORTS[url.scheme]}"
+            return f"{url.scheme}://{url.netloc.removesuffix(':')}{suffix}"
+    raise FedaucError("HTTPS_PROXY must have the form http://[user:password@]host[:port]")
