@@ -14,6 +14,7 @@ from fedauc.protocol.member_messages import (
     Reply,
     RoundModel,
     Subscribe,
+    UnansweredUpdate,
     Update,
     compute_payload_digest,
     encode_message,
@@ -72,7 +73,7 @@ def test_new_leader_is_asked_for_the_receipt_and_never_gets_the_old_payload(sess
     session.handle_message(1, Leadership(2))
     session.handle_message(1, create_helper_key(2))
     digest = compute_payload_digest(sent[1][1].payload)
-    assert sent[2:] == [(1, Subscribe((1, 5, False), (1, 5, digest)))]
+    assert sent[2:] == [(1, Subscribe((1, 5, False), UnansweredUpdate(1, 5, digest)))]
     session.submit_update(session.get_task(), UPDATE)
     assert sent[3][1].payload != sent[1][1].payload
     session.handle_message(1, Reply(Receipt(1, 5, "accepted", b""), None, None))

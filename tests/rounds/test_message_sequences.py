@@ -44,7 +44,7 @@ def draw_messages(random, honest_member, length):
     ]
     choices = [messages.Update(job_id, version, payload, key) for payload in payloads] * 4
     choices += [
-        messages.Subscribe(None, (job_id, version, bytes(16))),
+        messages.Subscribe(None, messages.UnansweredUpdate(job_id, version, bytes(16))),
         messages.Subscribe((job_id, version, random.random() < 0.5)),
         messages.Unsubscribe(),
         messages.Decline(job_id, "no file"),

@@ -104,13 +104,16 @@ class ModelFile:
     def __init__(self, directory: Path) -> None:
         self._path = directory / MODEL_FILE
         self._cached_digest = self._cached_data = b""  # Of the file's bytes, and their model.
+        # The written model as it arrived, by its digest here. A newer release has further fields.
+        self._received: dict[bytes, bytes] = {}
         self._logged_error = ""
 
     def read_model(self) -> bytes:
         try:
             if (digest := self._compute_file_digest()) != self._cached_digest:
                 fields = msgspec.structs.asdict(load_model(self._path))
-                self._cached_data = encode_stored_model(StoredModel(**fields))
+                data = encode_stored_model(StoredModel(**fields))
+                self._cached_data = self._received.get(compute_model_digest(data), data)
                 self._cached_digest = digest
         except (OSError, FedaucError):
             return b""
@@ -120,6 +123,7 @@ class ModelFile:
         try:
             model = decode_stored_model(promoted.data)
             save_model(TrainedModel(**msgspec.structs.asdict(model)), self._path)
+            self._received = {compute_model_digest(encode_stored_model(model)): promoted.data}
             self._cached_digest = b""  # The file may be damaged before it is read again.
         except (OSError, FedaucError, msgspec.DecodeError) as error:
             # An `OSError` names the temporary file, which differs in each attempt.

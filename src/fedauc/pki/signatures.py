@@ -26,10 +26,15 @@ _PREFIX = b"fedauc masking key 1\0"
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 
 
+class _Signature(msgspec.Struct):
+    certificate: bytes
+    value: bytes
+
+
 def sign_key(key: PrivateKey, certificate: x509.Certificate, masking_key: bytes) -> bytes:
     """Return `certificate` and its key's signature on `masking_key`."""
     signature = key.sign(_PREFIX + masking_key, _ALGORITHM)
-    return msgspec.msgpack.encode((encode_certificate(certificate), signature))
+    return msgspec.msgpack.encode(_Signature(encode_certificate(certificate), signature))
 
 
 def verify_key(
@@ -41,11 +46,13 @@ def verify_key(
 ) -> int:
     """Return the ID of the replica that signed `masking_key`, or raise `CertificateError`."""
     try:
-        encoded, value = msgspec.msgpack.decode(signature, type=tuple[bytes, bytes])
-        certificate = x509.load_pem_x509_certificate(encoded)
+        fields = msgspec.msgpack.decode(signature, type=_Signature)
+        certificate = x509.load_pem_x509_certificate(fields.certificate)
         if not is_issued_by(certificate, authority):
             raise CertificateError("the masking key's certificate is from an unknown authority")
-        cast(PublicKey, certificate.public_key()).verify(value, _PREFIX + masking_key, _ALGORITHM)
+        cast(PublicKey, certificate.public_key()).verify(
+            fields.value, _PREFIX + masking_key, _ALGORITHM
+        )
     except (msgspec.DecodeError, ValueError, InvalidSignature) as error:
         raise CertificateError("the masking key's signature is invalid") from error
     identity = read_identity(certificate)

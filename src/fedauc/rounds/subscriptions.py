@@ -198,7 +198,7 @@ class Subscriptions:
         if message.report:
             self._send(MemberReport(link.name, message.report))
         if message.unanswered:
-            self._hold_update(link, HeldUpdate(*message.unanswered))
+            self._hold_update(link, HeldUpdate(*msgspec.structs.astuple(message.unanswered)))
 
     def _report_presence(self, link: MemberLink, decline: Decline | None) -> None:
         link.has_declined = decline is not None
