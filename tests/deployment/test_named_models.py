@@ -36,6 +36,7 @@ def test_each_model_keeps_its_ceilings_through_renewals(directory):
     ("fields", "message"),
     [
         ({"model_name": "../up"}, "model name '../up' must be"),
+        ({"model_name": "cards.v2"}, "model name 'cards.v2' must be"),
         ({"model_name": ""}, "model name '' must be"),
         ({"former_model_name": "scam"}, "not enrolled for the model 'scam'"),
         ({"row_ceilings": (1, 2)}, "name the model of the row ceilings"),

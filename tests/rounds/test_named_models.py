@@ -14,7 +14,7 @@ from fedauc.protocol.member_messages import (
 )
 from fedauc.protocol.operator_messages import AnnounceJob
 from fedauc.rounds.member_link import MemberLink
-from fedauc.rounds.model_runtime import TRIAL_YIELD_SECONDS
+from fedauc.rounds.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
 from fedauc.rounds.records import MembersEnrolled
 from tests.rounds.harness import FEATURE_SPEC, ManualMember, System
 
@@ -112,7 +112,8 @@ def test_outsider_receives_the_same_from_a_busy_model_as_from_none(system):
         finish_jobs(system, members)
         assert system.coordinator.get_model(name).state.promoted_version == 2
     for (name, model_name), received in connections.items():
-        notice = Notice(f"{name!r} is not enrolled for the model {model_name!r}")
+        text = f"the cluster does not list {name!r} for the model {model_name!r}"
+        notice = Notice(f"{text}; a new enrollment takes effect with the next job")
         expected = [Leadership(system.log.term), Schema(), notice]
         assert received == expected
         assert dial_model(system, name, model_name, name == "new") == expected
@@ -168,7 +169,7 @@ def test_daily_job_overtakes_queued_trials_after_a_restart(system, has_checkpoin
         (False, False, False, "running"),
     ],
 )
-def test_only_a_trial_without_a_quorum_yields_to_a_daily_job(
+def test_only_a_trial_without_a_quorum_soon_yields_to_a_daily_job(
     system, is_trial, is_next_trial, is_connected, expected_state
 ):
     system.start_job(rounds=2, promote=not is_trial)
@@ -180,6 +181,26 @@ def test_only_a_trial_without_a_quorum_yields_to_a_daily_job(
     system.run_until_idle(2)
     assert get_job(system, 1).state == expected_state
     assert get_job(system, 2).has_started == ("yielded to job 2" in get_job(system, 1).reason)
+
+
+def test_trial_whose_connected_members_send_nothing_yields_later(system):
+    system.start_job(rounds=2, promote=False)
+    system.queue_job(rounds=2)
+    system.run_until_idle(MAX_TRIAL_ROUND_SECONDS)
+    assert [job.state for job in system.coordinator.state.list_jobs()] == ["cancelled", "running"]
+
+
+def test_overtaken_trial_keeps_its_result_and_hides_no_refusal(system):
+    system.start_job(rounds=2)
+    system.queue_job(rounds=2, promote=False)
+    model = system.coordinator.get_model().state
+    finish_jobs(system, system.members)
+    assert get_job(system, 2).promotion.reason.startswith("the job has promote = false")
+    assert not model.create_summary().has_retrain_failed
+    system.start_job(rounds=2)  # It has no baseline, so it cannot replace version 2.
+    system.queue_job(rounds=2, promote=False)
+    finish_jobs(system, system.members)
+    assert model.create_summary().has_retrain_failed
 
 
 def test_job_is_not_promoted_over_a_version_that_it_was_not_compared_with(system):

@@ -100,7 +100,7 @@ def enroll_identity(
         applicants = [
             replace(item, model_name=model, former_model_name=leave_model) for item in applicants
         ]
-        if provisioning.has_earlier_enrollment(directory, applicants):
+        if is_renewal := provisioning.has_earlier_enrollment(directory, applicants):
             from fedauc.client import key_changes
 
             allowlist = key_changes.fetch_allowlist(directory / "operator")
@@ -115,7 +115,9 @@ def enroll_identity(
                 f"{item.name} was revoked, so it has a new key; install key.pem too"
             )
         if changes_models:
-            _publish_models(directory, model, has_leader=allowlist is not None)
+            _publish_models(directory, has_leader=allowlist is not None)
+        if model and is_renewal:
+            print(f"an existing member.toml joins the model with a table [models.{model}]")
 
     if name is not None:
         endpoint = replica_address = None
@@ -140,11 +142,9 @@ def enroll_identity(
         print(f"{provisioning.create_request(directory)}: send this file to the operator")
 
 
-def _publish_models(directory: Path, model_name: str | None, has_leader: bool) -> None:
+def _publish_models(directory: Path, has_leader: bool) -> None:
     if has_leader:
         with open_cluster(directory / "operator") as cluster:
             cluster.publish_roster()
     else:
         print("the cluster learns the member's models at the next `fedauc job submit`")
-    if model_name is not None:
-        print(f"a bank that already runs a member joins with [models.{model_name}] in member.toml")

@@ -1,6 +1,7 @@
 """Options and output functions that several commands share."""
 
 from datetime import UTC, datetime
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -39,10 +40,13 @@ def print_json(value: object) -> None:
 
 def print_table(column_names: list[str], rows: list[list[object]]) -> None:
     from rich.console import Console
-    from rich.table import Table
+    from rich.table import Column, Table
     from rich.text import Text
 
-    table = Table(*column_names, box=None, pad_edge=False)
+    table = Table(
+        *(Column(name, overflow="fold") for name in column_names), box=None, pad_edge=False
+    )
     for row in rows:
         table.add_row(*(Text(escape_text(str(cell))) for cell in row))
-    Console().print(table)
+    # A file or a pipe has no width, so each row stays on one line.
+    Console(width=None if sys.stdout.isatty() else sys.maxsize).print(table)

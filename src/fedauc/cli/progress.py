@@ -56,7 +56,7 @@ class JobProgress:
             self._bar.update(self._task, description=describe_wait(status))
             is_overdue = time.monotonic() - self._first_update_time > FIRST_ROUND_QUIET_SECONDS
             if self._bar.disable and (
-                is_overdue or job.last_version > job.start_version or not job.has_started
+                is_overdue or job.last_version > job.start_version or job.state == "queued"
             ):
                 self._print_once(describe_wait(status), key=status.waiting_reason)
         for summary in progress.versions:

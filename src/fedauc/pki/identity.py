@@ -13,7 +13,7 @@ OPERATOR_ROLES = "operator", "analyst", "auditor"
 
 MAX_NAME_BYTES = 200
 DEFAULT_MODEL = "default"
-MODEL_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z"  # It names a directory and a URL path.
+MODEL_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"  # A directory, URL path and TOML key.
 MAX_MODELS_PER_MEMBER = 10
 
 RowCeilings = tuple[int, int] | None  # Fraud rows, legitimate rows.
@@ -70,7 +70,7 @@ def validate_name(name: str) -> None:
 def validate_model_name(name: str) -> None:
     if not re.match(MODEL_NAME_PATTERN, name):
         raise InvalidNameError(
-            f"model name {name[:MAX_NAME_BYTES]!r} must be 1 to 64 ASCII letters, digits, '.', '_' "
+            f"model name {name[:MAX_NAME_BYTES]!r} must be 1 to 64 ASCII letters, digits, '_' "
             "or '-', and start with a letter or a digit"
         )
 

@@ -79,7 +79,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     ignored_columns: dict[str, str] = {}  # Why each of these columns is not a feature.
     may_stop_early: bool = False
     format_version: int = 1  # Of the record that started the job.
-    has_started: bool = True  # False while it is queued, and if it ended there.
+    started_at: float | None = None  # None while it is queued, and if it ended there.
     state: JobStateName = "running"
     reason: str = ""  # Why the job failed or was cancelled.
     attempt_id: str = ""  # This and the next two are from `SubmitJob`.
@@ -96,6 +96,10 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
     revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
+
+    @property
+    def has_started(self) -> bool:
+        return self.started_at is not None
 
     @property
     def has_ended(self) -> bool:
@@ -117,6 +121,8 @@ class ModelSummary(msgspec.Struct, frozen=True):
     newest_job_id: int | None  # Of the jobs that have started.
     running_job_id: int | None
     queued_job_ids: list[int]  # In the order in which they will start.
+    # Whether the newest result of a job that may promote is a failure or a refused promotion.
+    has_retrain_failed: bool = False
 
 
 class MemberFinding(msgspec.Struct, frozen=True):

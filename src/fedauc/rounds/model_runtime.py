@@ -43,8 +43,9 @@ from fedauc.training.interface import TrainingError
 logger = logging.getLogger(__name__)
 
 MIN_TIMER_SECONDS = 0.01  # The two clocks round differently.
-# A trial that has had no version for so long, and has no quorum, ends if a daily job is queued.
-TRIAL_YIELD_SECONDS = 10.0
+# While a daily job is queued, a trial ends after so long without a version: if it has no quorum,
+# and in any case.
+TRIAL_YIELD_SECONDS, MAX_TRIAL_ROUND_SECONDS = 10.0, 120.0
 TRIAL_CHECK_SECONDS = 1.0
 
 AbortState = Literal["failed", "cancelled"]
@@ -283,11 +284,15 @@ class ModelRuntime:
         if job.is_trial and (next_job := self.state.get_next_job()) and not next_job.is_trial:
             self._deadline = min(self._deadline, now + TRIAL_CHECK_SECONDS)
             if open_seconds >= TRIAL_YIELD_SECONDS:
-                self._yield_trial(job, next_job)
+                self._yield_trial(job, next_job, open_seconds)
 
-    def _yield_trial(self, trial: Job, next_job: Job) -> None:
-        if (reason := self.get_job_status(trial).waiting_reason).startswith("no quorum"):
-            reason = f"the trial yielded to job {next_job.job_id}; it had {reason}"
+    def _yield_trial(self, trial: Job, next_job: Job, open_seconds: float) -> None:
+        has_quorum = not self.get_job_status(trial).waiting_reason.startswith("no quorum")
+        if open_seconds >= MAX_TRIAL_ROUND_SECONDS or not has_quorum:
+            cause = f"no version for {open_seconds:.0f} s" + (
+                "" if has_quorum else ", and no quorum"
+            )
+            reason = f"the trial yielded to job {next_job.job_id}, because it had {cause}"
             self.abort_job(trial.job_id, "cancelled", reason)
 
     def _get_reports(self) -> ReportCollector:

@@ -102,6 +102,12 @@ class ModelState(msgspec.Struct):
 
     def create_summary(self) -> ModelSummary:
         running_job = self.get_running_job()
+        retrains = (
+            job
+            for job in self.list_jobs()
+            if job.state in ("finished", "failed") and not job.is_trial
+        )
+        retrain = max(retrains, key=lambda job: job.job_id, default=None)
         return ModelSummary(
             self.name,
             len(self.list_active_members()),
@@ -110,6 +116,9 @@ class ModelState(msgspec.Struct):
             self.jobs[-1].job_id if self.jobs else None,
             running_job.job_id if running_job else None,
             [job.job_id for job in self.list_queued_jobs()],
+            bool(
+                retrain and (not retrain.promotion or retrain.promotion.outcome == "not promoted")
+            ),
         )
 
     def is_newest_job_loadable(self) -> bool:
@@ -150,9 +159,7 @@ class ModelState(msgspec.Struct):
     def add_job(self, record: JobDescription) -> bool:
         """Queue or start a job with a new ID. Return whether the record had that effect."""
         if isinstance(record, JobQueued):
-            self.queue[record.job_id] = replace(
-                self._create_job(record), state="queued", has_started=False
-            )
+            self.queue[record.job_id] = replace(self._create_job(record), state="queued")
         elif self.is_busy():
             return False
         else:
@@ -236,7 +243,7 @@ class ModelState(msgspec.Struct):
         )
 
     def _start_job(self, job: Job) -> None:
-        self.jobs.append(job)
+        self.jobs.append(replace(job, started_at=job.advanced_at))
         self.job_state = JobState(snapshot_index=self.applied_index)
 
     def _add_version(self, record: VersionRecord, digest: bytes) -> None:
@@ -268,7 +275,13 @@ class ModelState(msgspec.Struct):
 
     def _finish_job(self, record: VersionRecord) -> None:
         promotion = record.promotion
-        if promotion and self._is_overridden(promotion, record.format_version):
+        # A trial keeps its comparison, because the jobs that overtake it usually promote.
+        was_overtaken = self.jobs[-1].is_trial and self._was_promoted_in_queue()
+        if (
+            promotion
+            and not was_overtaken
+            and self._is_overridden(promotion, record.format_version)
+        ):
             promotion = Promotion(False, self._describe_override())
         self._end_job(state="finished", promotion=promotion)
         if promotion and promotion.is_promoted:
@@ -287,9 +300,12 @@ class ModelState(msgspec.Struct):
             return True
         return format_version >= 2 and self.promoted_version != (promotion.baseline_version or 0)
 
+    def _was_promoted_in_queue(self) -> bool:
+        return self.jobs[-1].submit_index < self.promotion_index < self.jobs[-1].start_index
+
     def _describe_override(self) -> str:
-        job, version = self.jobs[-1], self.promoted_version
-        if job.submit_index < self.promotion_index < job.start_index:
+        version = self.promoted_version
+        if self._was_promoted_in_queue():
             return (
                 f"version {version} was promoted while the job was queued, so the two were not "
                 "compared; see `fedauc compare` and `fedauc promote`"

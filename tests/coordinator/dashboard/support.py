@@ -40,6 +40,7 @@ def create_job(last_version, job_id=1, start_version=0, **fields):
         start_version=start_version,
         last_version=last_version,
         submitted_at=1e9,
+        started_at=1e9,
         **fields,
     )
 

@@ -110,6 +110,11 @@ class ModelMetrics:
             ("version", "The newest applied model version.", model.version),
             ("promoted_version", "The promoted version, or 0.", model.promoted_version or 0),
             ("queued_jobs", "Jobs that wait for the model.", len(model.queued_job_ids)),
+            (
+                "retrain_failed",
+                "1 if the newest ended job that is no trial failed, or its promotion was refused.",
+                model.has_retrain_failed,
+            ),
         ]
         if job:
             gauges += [

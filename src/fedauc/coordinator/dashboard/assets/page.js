@@ -10,7 +10,7 @@ function renderTiles({ status, newest, promoted_version: promotedVersion }) {
   if (!newest) return setContent("tiles");
   const { job } = status;
   const { metrics } = newest;
-  const elapsedSeconds = (newest.created_at - job.submitted_at).toFixed(1);
+  const elapsedSeconds = (newest.created_at - job.started_at).toFixed(1);
   const tiles = [
     ["Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
     ["Recall at 0.1% false positives", formatPercent(metrics.recall_at_0_1_percent), `average precision ${metrics.average_precision.toFixed(3)}`],
@@ -69,7 +69,7 @@ function renderCharts({ status, newest, points }) {
   };
   const createSeries = (label, color, field) => ({ label, color, values: points.map((point) => point[field]) });
   const setChart = (id, options) => renderChart(id, { ...common, ...options });
-  const submission = { version: status.job.start_version, created_at: status.job.submitted_at };
+  const submission = { version: status.job.start_version, created_at: status.job.started_at };
   const gaps = points.map((point, index) => {
     const previous = points[index - 1] ?? submission;
     return Math.max(0, point.created_at - previous.created_at) / (point.version - previous.version);
