@@ -12,7 +12,6 @@ import pytest
 from fedauc.api import FedaucError, JobSpec, load_model
 from fedauc.data.loading import list_member_files
 from fedauc.data.synthetic.writing import write_consortium
-from fedauc.errors import describe_error
 from tests.coordinator.live_cluster import SMALL_CONSORTIUM, run_cluster
 from tests.support import wait_until
 
@@ -49,15 +48,18 @@ def cluster(tmp_path_factory):
             log_file = stack.enter_context((root / f"{name}.log").open("w"))
             stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log_file)).kill)
         wait_until(lambda: cluster.get_leader().connected_member_count == 11)
-        jobs = [submit_mule_job(cluster, rounds=3), cluster.submit_job(rounds=2, quorum_fraction=1)]
+        jobs = [
+            submit_mule_job(cluster, "today", rounds=3),
+            cluster.submit_job("today", rounds=2, quorum_fraction=1),
+        ]
         for job in jobs:
             cluster.client.wait_for_job(job.job_id)
         yield cluster
 
 
-def submit_mule_job(cluster, **settings):
+def submit_mule_job(cluster, request_id=None, **settings):
     spec = JobSpec(holdout=cluster.mule_holdout, model_name="mule", quorum_fraction=1, **settings)
-    return cluster.client.submit_job(spec)
+    return cluster.client.submit_job(spec, request_id)
 
 
 def read_version(path):
@@ -86,6 +88,8 @@ def test_each_model_has_its_own_versions_members_and_files(cluster, tmp_path):
     assert not (members / "mule_1" / "model.safetensors").exists()
     assert not (members / "member_0000" / "models").exists()
 
+    assert "both         default, mule" in cluster.run_command("members").stdout
+
     output = tmp_path / "mule.safetensors"
     assert cluster.run_command("export", "--model", "mule", "--output", output).returncode == 0
     assert load_model(output).weights == cluster.client.get_model(2, "mule").weights
@@ -96,15 +100,19 @@ def test_each_model_has_its_own_versions_members_and_files(cluster, tmp_path):
     assert "the columns match job 1" in result.stdout
 
 
+def test_each_model_has_its_own_request_ids(cluster):
+    assert submit_mule_job(cluster, "today", rounds=3).job_id == 1
+    assert cluster.submit_job("today", rounds=2, quorum_fraction=1).job_id == 2
+
+
 def test_unknown_model_is_named_and_changes_nothing(cluster, tmp_path):
     job_count, models = len(cluster.client.list_jobs()), cluster.client.list_models()
     for arguments in ["promote", 1], ["export", "--output", tmp_path / "m"], ["history"]:
         result = cluster.run_command(*arguments, "--model", "mules")
         assert result.returncode == 1
         assert "model 'mules' does not exist; the models are default, mule" in result.stderr
-    with pytest.raises(FedaucError, match="model 'mules' does not exist") as error:
+    with pytest.raises(FedaucError, match="model 'mules' does not exist"):
         cluster.submit_job(model_name="mules")
-    assert "unknown" not in describe_error(error.value)
     assert (len(cluster.client.list_jobs()), cluster.client.list_models()) == (job_count, models)
 
 

@@ -8,6 +8,7 @@ from fedauc.cli.options import (
     print_json,
     print_table,
 )
+from fedauc.pki.identity import DEFAULT_MODEL
 
 
 def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False) -> None:
@@ -17,9 +18,11 @@ def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False
     if is_json_output:
         print_json(members)
         return
+    has_named_models = any(name != DEFAULT_MODEL for item in members for name in item.models)
     rows: list[list[object]] = [
         [
             member.name,
+            *[", ".join(member.models)] * has_named_models,
             member.release,
             "now" if member.is_connected else format_time(member.last_connected_at) or "never",
             format_time(member.expires_at),
@@ -27,4 +30,12 @@ def show_members(operator: OperatorDirectory, is_json_output: JsonOutput = False
         ]
         for member in members
     ]
-    print_table(["member", "release", "connected (UTC)", "expires (UTC)", "detail"], rows)
+    names = [
+        "member",
+        *["models"] * has_named_models,
+        "release",
+        "connected (UTC)",
+        "expires (UTC)",
+        "detail",
+    ]
+    print_table(names, rows)

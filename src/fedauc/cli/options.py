@@ -1,7 +1,7 @@
 """Options and output functions that several commands share."""
 
-from datetime import UTC, datetime
 import sys
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 

@@ -197,7 +197,8 @@ class AsyncCluster:
         from fedauc.client.submission import check_repeated_request
         from fedauc.rounds.submission import SubmissionError, find_request_owner
 
-        if job := find_request_owner(request_id, await self.list_jobs()):
+        jobs = [job for job in await self.list_jobs() if job.model_name == spec.model_name]
+        if job := find_request_owner(request_id, jobs):
             try:
                 await asyncio.to_thread(check_repeated_request, spec, job)
             except SubmissionError as error:

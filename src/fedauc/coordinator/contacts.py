@@ -119,6 +119,8 @@ class Contacts:
             is_revoked = member.name in state.revoked_members
             refusal = describe_revocation(member.create_identity()) if is_revoked else ""
             summaries.setdefault(member.name, MemberSummary(member.name, refusal=refusal))
+            models = list(member.list_models())
+            summaries[member.name] = msgspec.structs.replace(summaries[member.name], models=models)
         return [summaries[name] for name in sorted(summaries)]
 
     def _list_renewal_requests(self) -> dict[str, RenewalRequest]:

@@ -178,6 +178,7 @@ class MemberSummary(msgspec.Struct, frozen=True):
     refusal: str = ""  # Why it cannot connect.
     expires_at: float | None = None  # Of the certificate that it last presented.
     renewal: str = ""  # "requested" or "signed", until it connects with its new key.
+    models: list[str] = []  # Those in which the log has it.
 
 
 class CertificateExpiry(msgspec.Struct, frozen=True):
