@@ -274,6 +274,18 @@ def test_card_as_id_column_is_an_error(tmp_path):
         read_table(tmp_path, TABLE, id_column="card_id")
 
 
+@pytest.mark.parametrize("fraction", [0.5, 0.75])
+@pytest.mark.parametrize("day_count", [7, 14, 30])
+def test_whole_days_are_used_although_the_daily_fraud_varies(tmp_path, fraction, day_count):
+    for first_day in range(4):
+        table = create_window(first_day, day_count, 300)
+        generator = np.random.default_rng(first_day)
+        rates = generator.uniform(0.15, 0.3, day_count).repeat(300)
+        table = set_column(table, "label", generator.random(len(table)) < rates)
+        spec = read_table(tmp_path, table, reference_fraction=fraction).spec
+        assert spec.split.rules[0].time_column == "event_time", first_day
+
+
 def test_days_that_cannot_divide_both_classes_are_not_used(tmp_path):
     labels, times = WINDOW["label"].to_numpy(), WINDOW["event_time"].to_numpy()
     for table in (

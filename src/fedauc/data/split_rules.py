@@ -22,7 +22,9 @@ from fedauc.data.trained_rows import RowIdentityError, get_stored_split
 
 MIN_ID_SHARE = 0.5  # Distinct IDs per held-out row.
 MIN_DAY_COUNT = 6
-MAX_SHARE_ERROR = 0.25  # Of the smaller part's size, in each class, when whole days are assigned.
+# Of the smaller part's size, in each class, when whole days are assigned. Uneven parts only widen
+# the intervals, while the next key divides bursts, and so biases the figures.
+MAX_SHARE_ERROR = 0.5
 MAX_UNDATED_SHARE = 0.01  # Of each class. Rows without a date are in neither part.
 
 
