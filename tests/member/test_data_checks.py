@@ -13,6 +13,7 @@ import pytest
 from fedauc.api import extend_consent
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
+from fedauc.data.split import SplitRule
 from fedauc.errors import FedaucError
 from fedauc.member.data_history import HISTORY_FILE
 from testing.window_bank import DAY_COUNT, ROW_COUNT, WindowBank, convert_to_cents, replace_column
@@ -513,3 +514,23 @@ def test_true_that_is_written_as_minus_one_does_not_train_as_false(tmp_path, val
     bank = WindowBank(tmp_path, day_count=2, change=add_flag([0, 1]))
     bank.fit_spec(add_flag([0, 1]))
     assert bank.run_day(add_flag(values)) == expected
+
+
+@pytest.mark.parametrize("offset_hours", [0, 2])
+def test_reserved_days_give_no_finding(tmp_path, offset_hours):
+    def set_time(day):
+        hours = 24 * day + offset_hours + np.arange(ROW_COUNT) % 24
+        return lambda columns: {"event_time": np.datetime64("2026-03-01", "s") + 3600 * hours}
+
+    bank = WindowBank(tmp_path, day_count=0)
+    for day in range(DAY_COUNT):
+        bank.add_day(set_time(day))
+    assert bank.run_job() == {}
+    rule = SplitRule((), None, 0.75, time_column="event_time")
+    bank.spec = msgspec.structs.replace(bank.spec, member_rule=rule)
+    for day in range(DAY_COUNT, DAY_COUNT + 5):
+        assert bank.run_day(set_time(day)) == {} and bank.report.has_new_data
+        assert bank.row_count == 0.75 * WINDOW_ROW_COUNT
+        bank.loader.prepare_partitions()
+        bank.restart()
+    assert bank.run_job() == {"unchanged": False}

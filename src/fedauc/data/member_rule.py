@@ -35,17 +35,17 @@ class ReservedRowFilter:
         self._rule, self._table_columns = rule, table_columns
         # By varying a finer fraction, an operator could test for one key through the row counts.
         self._fraction = math.floor(round(100 * rule.reference_fraction, 9)) / 100
-        self._has_rows = self._has_keys = False
+        self.has_reserved_rows = self._has_keys = False
 
     def select_rows(self, batch: Batch, labels: Mask) -> tuple[Batch, Mask]:
         hashes = hash_rows(batch, self._rule, self._table_columns)
         has_key = hashes != UNUSED_ROW_HASH
-        self._has_rows |= len(batch) > 0
         self._has_keys |= bool(has_key.any())
         (rows,) = (has_key & mark_reference_rows(hashes, self._fraction)).nonzero()
+        self.has_reserved_rows |= len(rows) < len(batch)
         return batch.take_rows(rows), labels[rows]
 
     def require_keys(self, path: str) -> None:
-        if self._has_rows and not self._has_keys:
+        if self.has_reserved_rows and not self._has_keys:
             reason = f"the job reserves rows by {self._rule.describe_key()}, which no row has"
             raise DataError(reason, path, column=self._rule.key_column)

@@ -73,6 +73,7 @@ class Partition:
     sample: Batch  # Sorted by priority. A requested column that the file lacks is null.
     priorities: NDArray[np.float64]  # In [0, 1) for positive rows, and in [1, 2) for negative ones.
     id_sketch: IdSketch | None  # None if the request has no `id_column`.
+    has_reserved_rows: bool = False  # The other fields omit them: see `member_rule.py`.
 
     @property
     def sample_sizes(self) -> RowCounts:
@@ -237,6 +238,7 @@ def read_partition(
     return Partition(
         *(str(path), checksum, request, frozenset(keys), frozenset(spellings)),
         *(counts, sample, priorities, sketch),
+        has_reserved_rows=bool(row_filter and row_filter.has_reserved_rows),
     )
 
 

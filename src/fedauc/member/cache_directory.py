@@ -53,6 +53,7 @@ class _StoredPartition(msgspec.Struct):
     untyped_columns: list[str]
     priorities: bytes
     id_sketch: tuple[bytes, bytes, int, int] | None
+    has_reserved_rows: bool = False
     format_version: Literal[3] = 3  # Also raised when the same file would give another sample.
 
 
@@ -89,6 +90,7 @@ class CacheDirectory:
             Batch(path, cells, row_numbers, stored.decimal_mark, stored.untyped_columns),
             np.frombuffer(stored.priorities),
             sketch,
+            stored.has_reserved_rows,
         )
         return partition, stored.fingerprint
 
@@ -109,6 +111,7 @@ class CacheDirectory:
             list(sample.untyped_columns),
             partition.priorities.tobytes(),
             (ids[0].tobytes(), ids[1].tobytes(), *ids[2:]) if ids else None,
+            partition.has_reserved_rows,
         )
         self._write_file(_get_file_name(partition.path), stored)
 

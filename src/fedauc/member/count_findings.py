@@ -57,7 +57,8 @@ def compare_counts(
 ) -> Iterator[PartitionFinding]:
     """`partitions` are those of `job`, and the files without rows."""
     old_sizes = {os.fsdecode(item.path): sum(item.row_counts) for item in previous.partitions}
-    if found := [p for p in partitions if p.path in old_sizes and not any(p.row_counts)]:
+    whole = [item for item in partitions if not item.has_reserved_rows]
+    if found := [p for p in whole if p.path in old_sizes and not any(p.row_counts)]:
         text = "a file that had rows now has none"
         yield PartitionFinding(DataFinding(kind="volume", text=text), found)
     if _has_changed(job.row_count, previous.row_count, VOLUME_FACTOR):
@@ -65,7 +66,7 @@ def compare_counts(
         yield PartitionFinding(DataFinding(kind="volume", text=text))
     elif old_sizes:
         low, high = min(old_sizes.values()), max(old_sizes.values())
-        sizes = {item: size for item in partitions if (size := sum(item.row_counts))}
+        sizes = {item: size for item in whole if (size := sum(item.row_counts))}
         if found := [
             item
             for item, size in sizes.items()

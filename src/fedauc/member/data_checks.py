@@ -82,6 +82,11 @@ def check_partitions(
         new_data_job_id=job.job_id,
         row_count=sum(sum_row_counts(partitions)),
         partitions=list(map(_create_record, used_entries)),
+        reserved_checksums=[
+            item.checksum
+            for item in (entry.partition for entry in entries)
+            if item.has_reserved_rows and not any(item.row_counts)
+        ],
         finding_levels={item.key: item.level for item in findings if item.level},
     )
     earlier_jobs, levels, has_new_data = history.list_jobs(job.label), {}, False
@@ -90,6 +95,8 @@ def check_partitions(
         passed = [entry.partition for entry in entries if entry.partition not in faulty]
         findings += compare_counts(passed, job, previous)
         has_new_data = _has_new_rows(list(map(_create_record, filled)), earlier_jobs)
+        known = {*previous.reserved_checksums, *(item.checksum for item in previous.partitions)}
+        has_new_data |= not known.issuperset(job.reserved_checksums)
         older_counts = previous.older_counts
         if previous.new_data_job_id == previous.job_id:
             counts = add_counts(*(record.row_counts for record in previous.partitions))

@@ -53,6 +53,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     row_count: int = 0  # With the partitions that were left out.
     skipped_file_count: int = 0
     partitions: list[PartitionRecord] = []  # Those that the job used.
+    reserved_checksums: list[str] = []  # Of the files whose rows were all reserved.
     finding_levels: dict[str, int] = {}  # See `PartitionFinding`.
     older_counts: list[RowCounts] = []  # Of the last jobs that had new rows, before this one.
 
