@@ -42,3 +42,7 @@ This is impossible to fix while stored models open. Two revisions with swapped l
 
 Other digests keep their weights, and stored versions keep their scores. The price is one job that relearns the values with `ß`.
 `test_warm_start_from_unfolded_digests_matches_upper_case` replaces the expected failure, and also the test that required those values to keep their digests.
+
+## The oldest supported runtime
+The tests ran once with ONNX Runtime 1.20.1, and five failed: it requires the output shapes of a `Scan` body, which 1.32 infers. With
+the shapes declared, the tests of rules, spellings and modules pass on both.

@@ -43,3 +43,15 @@ With that, and with several columns per matrix product, three reasons fell from 
 
 With 5,000 rules, the fastest of 300 calls took 1.8 ms, and 3.1 ms with three reasons. The goal of 1 ms is missed. Most of the rest is
 about ten Arrow and NumPy calls per column, and avoiding them needs a second implementation of the encoding.
+
+## A trained model
+A job on card_window gave 4,155 rules with 10,729 conditions. The load was about 70.
+
+| | The network alone | With the rules |
+|---|---|---|
+| ONNX, one row, median | 0.60 ms | 0.61 ms |
+| ONNX, 20,000 rows, per row | 42 µs | 100 µs |
+| `predict` of 1,030,000 rows, wall time; CPU time | 6.1 and 8.6 s; 11 and 16 s | 8.1 and 10.1 s; 21 and 26 s |
+
+Each forked scorer first loaded Numba itself, which gave 11.8 s and 32 s. The parent now loads it before the fork.
+The graph and `predict` differed by at most 1e-6 on those 20,000 rows.

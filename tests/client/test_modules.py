@@ -13,11 +13,12 @@ from torch import nn
 from fedauc.algorithms.factory import create_model, create_spec_model, transfer_weights
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.row_metric import RowMetric, fit_metric_factors
-from fedauc.api import export_onnx, load_model, predict_table, save_model
+from fedauc.api import Predictor, export_onnx, load_model, predict_table, save_model
 from fedauc.data.holdout import read_holdout
 from fedauc.data.spec import CategoricalFeature, FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.errors import FedaucError
 from testing.category_tables import create_shop_table, list_shops
+from testing.random_rules import add_random_rules
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import write_parquet
 
@@ -55,6 +56,20 @@ def assert_onnx_equals_predict(directory, model):
     export_onnx(model, directory / "model.onnx", [MODULE])
     actual = run_onnx_outputs(directory / "model.onnx", TABLE)["score"]
     np.testing.assert_allclose(actual, predict_table(model, TABLE, [MODULE]), atol=1e-5)
+
+
+def test_module_with_rules_is_stored_explained_and_exported(tmp_path):
+    network = create_basis_model(SPEC, module=MODULE)
+    save_model(add_random_rules(network, TABLE, 100), tmp_path / "model", [MODULE])
+    model = load_model(tmp_path / "model")
+    assert_onnx_equals_predict(tmp_path, model)
+    scores = predict_table(model, TABLE, [MODULE])
+    assert not np.allclose(scores, predict_table(network, TABLE, [MODULE]), atol=0.1)
+    # Without statistics, the typical row has the input 0 and no category.
+    tables = TABLE.set_column(0, "x", [np.zeros(30)]), TABLE.set_column(1, "shop", [["c"] * 30])
+    falls = np.array([scores - predict_table(model, table, [MODULE]) for table in tables])
+    effects = Predictor(model, [MODULE], reason_count=1).score_table(TABLE)["reason_1_effect"]
+    np.testing.assert_allclose(effects.fill_null(0), falls.max(axis=0).clip(0), atol=1e-4)
 
 
 def test_layer_may_be_named_lookup(tmp_path, install_network):

@@ -1,7 +1,6 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
 from collections.abc import Callable, Sequence
-from functools import partial
 from itertools import count
 from typing import Any
 
@@ -84,7 +83,7 @@ class GraphBuilder:
             "else_branch": lambda: [self.add_node("Identity", default)],
         }
         graphs = {
-            key: self._create_subgraph(add, [], element_type) for key, add in branches.items()
+            key: self._create_subgraph(add, [], element_type, None) for key, add in branches.items()
         }
         return self.add_node("If", condition, **graphs)
 
@@ -97,7 +96,7 @@ class GraphBuilder:
     ) -> list[str]:
         """`add_step` maps the states and int64 columns to new states and the results' columns."""
         input_types = [TensorProto.INT64] * (len(states) + len(matrices))
-        body = self._create_subgraph(add_step, input_types, TensorProto.INT64)
+        body = self._create_subgraph(add_step, input_types, TensorProto.INT64, [None])
         result_count = len(body.output) - len(states)
         return self.add_outputs(
             "Scan",
@@ -113,7 +112,7 @@ class GraphBuilder:
 
     def map_rows(self, add_value: Callable[[str], list[str]], matrix: str) -> str:
         """Return the vector of one float64 value per row of the float32 `matrix`."""
-        body = self._create_subgraph(add_value, [TensorProto.FLOAT], TensorProto.DOUBLE)
+        body = self._create_subgraph(add_value, [TensorProto.FLOAT], TensorProto.DOUBLE, [])
         # A `Scan` needs at least one row.
         row_count = self.add_node("Shape", matrix, end=1)
         padding = self.apply_operator("Sub", 1, self.add_node("Sign", row_count))
@@ -126,16 +125,20 @@ class GraphBuilder:
         return self.add_node("Cast", value, to=element_type)
 
     def _create_subgraph(
-        self, add_nodes: Callable[..., list[str]], input_types: Sequence[int], output_type: int
+        self,
+        add_nodes: Callable[..., list[str]],
+        input_types: Sequence[int],
+        output_type: int,
+        output_shape: list[None] | None,
     ) -> onnx.GraphProto:
+        """The inputs are vectors. ONNX Runtime 1.20 needs the output shapes of a `Scan`."""
         outer_nodes, self.nodes = self.nodes, []
-        name, *inputs = self._create_names("subgraph", 1 + len(input_types))
-        declare_value = partial(helper.make_tensor_value_info, shape=None)
-        outputs = [declare_value(value, output_type) for value in add_nodes(*inputs)]
+        name, *names = self._create_names("subgraph", 1 + len(input_types))
+        declare_value = helper.make_tensor_value_info
+        inputs = [declare_value(*pair, [None]) for pair in zip(names, input_types, strict=True)]
+        outputs = [declare_value(value, output_type, output_shape) for value in add_nodes(*names)]
         nodes, self.nodes = self.nodes, outer_nodes
-        return helper.make_graph(
-            nodes, name, list(map(declare_value, inputs, input_types)), outputs
-        )
+        return helper.make_graph(nodes, name, inputs, outputs)
 
     def _create_names(self, prefix: str, name_count: int) -> list[str]:
         return [f"fedauc/{prefix}_{next(self._name_indexes)}" for _ in range(name_count)]

@@ -12,7 +12,8 @@ _WIDE_OPERATORS = frozenset(
         *("Abs", "Add", "Div", "Exp", "Log", "Max", "Min", "Mul", "Neg", "Relu", "Sqrt", "Sub"),
         *("Gemm", "MatMul", "ReduceMax", "ReduceMean", "ReduceMin", "ReduceSum", "Softmax", "Tanh"),
         *("Concat", "Expand", "Gather", "Identity", "Reshape", "Slice", "Split", "Squeeze"),
-        *("Transpose", "Unsqueeze", "BatchNormalization", "LayerNormalization"),
+        *("Transpose", "Unsqueeze", "BatchNormalization", "LayerNormalization", "Flatten"),
+        *("Einsum", "LogSoftmax", "ReduceL2", "ReduceLogSumExp", "Sum"),
     }
 )
 
