@@ -37,7 +37,9 @@ The same ridge in the matrix alone only shortens steps.
 On `card_window`, the whole gain of the larger limit came from loading more rows: with batches of 4,096 it had .9345 and .324. The limit was raised anyway.
 With the members of cards-1200k merged into 12 of very unequal sizes, batches of 4,096 gave .8996, and batches of 16,384 gave .9081.
 
-It has two costs. The largest member computes up to four times as many rows. And a class with two large holders can now reach the 32,000 rows of a sum without noise, where it needed eight.
+It has two costs. The largest member computes up to four times as many rows. And a class with two large holders could reach the 32,000 rows of a sum without noise, where it had needed eight.
+So only 4,096 rows per member count towards that threshold. A sum that had noise keeps the same noise. Counting only 4,096 rows for the noise's size too
+left bank_pilot unchanged (.9294 and .9295, three seeds), but would give more noise to sums that do not need it.
 
 ## When batches grow
 
