@@ -18,7 +18,6 @@ import numpy as np
 from fedauc.training.open_round import OpenRound
 
 from benchmarks.quality.attack_cells import select_hostile_members
-from benchmarks.quality.attack_experiment import LoadedHonestSample
 from experiments.wide_tables.working_set import (
     LayoutChange,
     SelectionSettings,
@@ -38,6 +37,7 @@ from fedauc.training.local import DEFAULT_MIN_CLASS_ROWS, create_local_trainer
 from fedauc.training.reference import decode_coordinator_rows
 from fedauc.training.settings import DEFAULT_ROUND_LIMIT, TrainingSettings
 from fedauc.training.trainer import RoundTrainer
+from testing.hostile_members import LoadedHonestSample
 from testing.in_process import Consortium, load_consortium, run_rounds
 
 CASES = {

@@ -87,7 +87,7 @@ class HonestSample:
     def _sample_class(self, index: int, class_index: int, size: int) -> FloatArray:
         rows = self._load_rows(index, (0, size) if class_index else (size, 0))
         sample = rows.negative if class_index else rows.positive
-        return np.resize(sample, (size, self._spec.input_width))
+        return np.resize(sample, (size, sample.shape[1]))
 
     def _load_rows(self, index: int, row_limits: tuple[int, int]) -> MemberRows:
         path = self._paths[index]
