@@ -20,7 +20,7 @@ The fit needs 30 cold starts with different seeds on the same rows, which the ru
 
 | Test | Outcome |
 |---|---|
-| `test_sums_do_not_reveal_the_values_of_a_frequent_row` | Open. The weights must reveal the region of a learned pattern of 200 transactions, but the sums give its exact values. The test is now the control of the test with 32 copies |
+| `test_sums_do_not_reveal_the_values_of_a_frequent_row` | Open. The weights must reveal the region of a learned pattern of 200 transactions, but the sums give its exact values. It is the expected failure `test_sums_do_not_reveal_the_values_of_a_row_with_200_copies` |
 | `test_sum_that_is_one_members_gradient_is_not_opened` | The price of learning. One member has 3,000 of 3,001 fraud rows, so the objective's gradient is that member's. A larger weight for the other row would expose that row. `test_sum_that_is_one_members_gradient_is_opened_only_with_noise` checks the protection that remains |
 | `test_unequally_repeated_fraud_rows_of_two_members_cost_little_auc` | It passes with `id_column`. Values alone cannot tell a faulty join from a burst |
 | `test_job_without_ceilings_trains_on_one_large_holder_and_five_single_rows`, `test_job_trains_if_the_only_member_with_ceilings_has_28_fraud_rows` | Accepted after one declaration. Without ceilings, those members' messages equal those of members who inflate their counts. `test_job_that_lacks_verified_rows_trains_once_all_members_have_ceilings` checks the error's remedy, and that it works |

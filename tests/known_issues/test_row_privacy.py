@@ -11,6 +11,7 @@ from fedauc.training.broadcast import decode_broadcast
 from fedauc.training.local import compute_class_gradient
 from fedauc.training.settings import TrainingSettings
 from testing.in_process import run_rounds
+from tests.training.frequent_row_fit import FREQUENT_ROW, estimate_frequent_row
 from tests.training.support import INPUT_WIDTH, create_consortium, draw_rows
 from tests.training.test_local import MODEL
 
@@ -44,3 +45,8 @@ def test_sums_of_30_jobs_do_not_identify_an_outlier_among_20_candidates():
                 model, broadcast, total, rows[1:], candidates, generator
             )
     assert errors.argmin() != 0
+
+
+@expect_failure(reason="the noise is sized for one transaction")
+def test_sums_do_not_reveal_the_values_of_a_row_with_200_copies():
+    assert estimate_frequent_row(copy_count=200) != pytest.approx(FREQUENT_ROW)

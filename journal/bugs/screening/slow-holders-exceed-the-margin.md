@@ -21,4 +21,5 @@ Those runs precede the [fix of clipping's bias](clipping-limit-exceeds-the-margi
 but two of the seeds 41004-41045 exceed the margin: .0191 with 41018, and .0182. So the test also runs 41018, which lost .0180 before.
 The mean loss of the seeds 41010-41029 is .0106, and was .0104.
 
-**Test.** `tests/known_issues/test_slow_holder_margin.py` has the job of six rounds as an expected failure.
+**Test.** `tests/screening/test_slow_holder_margin.py` has the job of six rounds. Both of its seeds meet the margin since the
+[step's limit follows the noise](../../decisions/noise-below-the-screen.md). The other seeds were not run again.

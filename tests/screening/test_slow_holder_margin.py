@@ -1,7 +1,6 @@
 """See journal/bugs/screening/slow-holders-exceed-the-margin.md."""
 
 import numpy as np
-import pytest
 from threadpoolctl import threadpool_limits
 
 from benchmarks.quality import attack_experiment
@@ -22,7 +21,6 @@ def select_slow_members(consortium, settings):
     return order[: 1 + shares[order].cumsum().searchsorted(SLOW_FRAUD_SHARE)].tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noisy sums weaken the screens")
 def test_short_job_with_slow_fraud_holders_meets_the_margin(tmp_path, monkeypatch):
     monkeypatch.setattr(attack_experiment, "select_slow_members", select_slow_members)
     settings = SyntheticSettings(
