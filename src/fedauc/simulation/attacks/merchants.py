@@ -57,7 +57,7 @@ class LookupReversal(MerchantAttack):
         signs = self.compute_signs(view.broadcast.weights[start:])
         pairs = zip(rows.jacobians, rows.coefficients, strict=True)
         for gradient, (jacobian, coefficients) in zip(update.gradients, pairs, strict=True):
-            masses = jacobian.sum_gradients(abs(coefficients) / len(coefficients))[start:]
+            masses = jacobian.sum_gradients(abs(coefficients))[start:] / len(coefficients)
             gradient[start:] += self.strength * signs * masses
 
     def compute_signs(self, lookup_weights: FloatArray) -> NDArray[np.number]:
