@@ -18,6 +18,7 @@ A renewal took 2 s for 300 certificates, and then 300 manual deliveries.
 - After `enroll --output` for a lost key, its finder could renew and connect first, which would block the replacement. The authority therefore renews only the lineage of the newest enrollment.
 - A certificate with tokens was exempt from 0.4.0's cutoffs. Now only one that lists `NO_KEY` is, which a renewal inherits but never adds.
 - A forced restore assumes that each later key has connected. For an undelivered renewal that would lock the member out, so those keys are exempt.
+- A renewal first updated the member's enrollment, as `enroll` does. With a roster from a backup, the new serial then restored old models and ceilings in the log, so a bank that had left a model trained it again. A renewal now only adds a certificate.
 - A mounted secret returns after a restart, when its key is already retired. A member therefore keeps a key that is read-only, a link, or apart from its state directory, and only its certificate is renewed. Storing a new key in the state directory would lock the member out whenever that volume is lost.
 
 Warnings use the certificates that holders present, not the roster: a certificate that was issued but never delivered must still warn.

@@ -111,6 +111,23 @@ def test_submission_renews_connected_and_absent_members_and_retires_their_keys(c
             cluster.client.cancel_job(job.job_id)
 
 
+def test_renewal_with_an_outdated_roster_keeps_the_ceilings_of_the_log(cluster):
+    roster_path = cluster.directory / "operator" / "roster.json"
+    enroll_for_20_days(cluster, "member", "outdated")
+    outdated_roster = roster_path.read_bytes()
+    applicant = Applicant("member", "outdated", (3, 4))
+    enroll_applicants(cluster.directory, [applicant], timedelta(days=20))
+    run_job(cluster)
+    roster_path.write_bytes(outdated_roster)
+    with run_member(cluster, "outdated"):
+        wait_until(lambda: get_member(cluster, "outdated").renewal)
+        run_job(cluster)
+        wait_until(lambda: not get_member(cluster, "outdated").renewal)
+    run_job(cluster)
+    members = cluster.client.get_job_report().members
+    assert [item.row_ceilings for item in members if item.name == "outdated"] == [(3, 4)]
+
+
 def list_reporting_members(cluster):
     return {member.name for member in cluster.client.get_job_report().members if member.row_counts}
 

@@ -63,20 +63,20 @@ def test_renewal_is_due_60_days_ahead_and_keeps_the_lifetime(
     with shift_wall_clock((day_count - 59.9) * DAY_SECONDS):
         assert renew_member(operator, credentials)
         assert prepare_renewal(credentials) is None
-    new, enrollment = Credentials(credentials.directory).identity, load_roster(operator).members
+    new = Credentials(credentials.directory).identity
     assert (new.expires_at - old.expires_at) / DAY_SECONDS == pytest.approx(
         renewed_day_count - 59.9, abs=0.05
     )
-    assert (enrollment["bank"].serial, enrollment["bank"].row_ceilings) == (new.serial, (5, 7))
     assert Allowlist().apply_changes([create_key_change(new)]).describe_refusal(old)
 
 
-def test_renewal_keeps_the_models_of_the_member(operator):
+def test_renewal_does_not_change_the_enrollment(operator):
     applicant = Applicant("member", "bank", (5, 7), model_name="mules")
     enroll_applicants(operator.parent, [applicant], timedelta(days=20))
     credentials = Credentials(operator.parent / "members" / "bank")
+    enrollments = load_roster(operator).members
     assert renew_member(operator, credentials)
-    assert load_roster(operator).members["bank"].list_models() == {"mules": (5, 7)}
+    assert load_roster(operator).members == enrollments
     assert credentials.identity.lacks_default_model
 
 
@@ -107,7 +107,7 @@ def test_renewal_completes_after_a_crash_before_any_file_operation(operator, mon
         assert sorted(path.name for path in directory.glob("*key*")) == ["key.pem"]
         new = Credentials(directory).identity
         assert old.key_token in new.replaced_tokens
-        assert load_roster(operator).members["bank"].serial == new.serial
+        assert load_roster(operator).certificates[-1].identity == new
     assert crash_index == 10
 
 

@@ -23,10 +23,11 @@ async def list_members(connection: ClusterConnection) -> list[api.MemberSummary]
         {item.name: item for item in summaries},
         load_roster(connection.config.directory),
     )
-    expiries = {item.identity.serial: item.identity.expires_at for item in roster.certificates}
-    for name, enrollment in roster.members.items():
+    identities = (item.identity for item in roster.certificates)
+    expiries = {item.name: item.expires_at for item in identities if item.role == "member"}
+    for name in roster.members:
         if (member := members.get(name) or api.MemberSummary(name)).expires_at is None:
-            members[name] = replace(member, expires_at=expiries.get(enrollment.serial))
+            members[name] = replace(member, expires_at=expiries.get(name))
     return [members[name] for name in sorted(members)]
 
 

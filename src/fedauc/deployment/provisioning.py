@@ -157,7 +157,7 @@ def enroll_applicants(
             if address:
                 replica_changes.record_enrollment(roster, operator, issued.identity, address)
             outputs.append((config, files, encode_certificate(certificate)))
-            record_certificate(roster, issued, models)
+            _record_certificate(roster, issued, models)
         if any(item.role == "replica" for item in applicants):
             next_addresses = replica_changes.list_next_addresses(roster, operator)
             addresses = *operator.get_addresses().values(), *next_addresses.values()
@@ -205,7 +205,7 @@ def create_request(directory: Path) -> Path:
     return directory / REQUEST_FILE
 
 
-def record_certificate(
+def _record_certificate(
     roster: Roster, issued: IssuedCertificate, models: dict[str, RowCeilings]
 ) -> None:
     roster.certificates.append(issued)

@@ -1,6 +1,8 @@
 """The authority renews only the keys that descend from a member's newest enrollment.
 
 A certificate is in the roster file before it leaves this module, so a later key replaces it.
+The member's enrollment stays as it is: under a new serial, an outdated roster's models and ceilings
+would replace those in the log.
 """
 
 import logging
@@ -9,7 +11,6 @@ from pathlib import Path
 
 from fedauc.deployment.authority_directory import load_authority
 from fedauc.deployment.key_selection import MAX_REPLACED_TOKEN_COUNT
-from fedauc.deployment.provisioning import record_certificate
 from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster
 from fedauc.errors import escape_text
 from fedauc.pki.authority import (
@@ -28,34 +29,36 @@ def sign_renewals(directory: Path, requests: dict[str, RenewalRequest]) -> dict[
     """Return the new certificate of each member whose request is valid. Log the other requests."""
     authority, certificates = load_authority(directory), {}
     with edit_roster(directory) as roster:
-        by_key, by_serial = defaultdict(list), {}
+        by_key, newest_by_name = defaultdict(list), {}
         for item in roster.certificates:
             by_key[item.identity.key_token].append(item.identity)
-            by_serial[item.identity.serial] = item.identity
+            if item.identity.role == "member":
+                newest_by_name[item.identity.name] = item.identity
         for name, request in requests.items():
             try:
                 verified = verify_renewal_request(request, authority)
-                _check_requester(verified.identity, roster, by_serial)
+                _check_requester(verified.identity, roster, newest_by_name)
                 _check_new_key(verified.identity, by_key[compute_key_token(request.public_key)])
             except CertificateError as error:
                 logger.warning("%s", escape_text(f"cannot renew member {name!r}: {error}"))
                 continue
             certificate = issue_renewal(verified, authority)
             identity = read_identity(certificate)
-            issued = IssuedCertificate(identity, request.public_key)
-            record_certificate(roster, issued, roster.members[identity.name].list_models())
+            roster.certificates.append(IssuedCertificate(identity, request.public_key))
             certificates[identity.name] = encode_certificate(certificate)
     return certificates
 
 
-def _check_requester(identity: Identity, roster: Roster, by_serial: dict[int, Identity]) -> None:
+def _check_requester(
+    identity: Identity, roster: Roster, newest_by_name: dict[str, Identity]
+) -> None:
     if reason := roster.allowlist.describe_refusal(identity):
         raise CertificateError(reason)
-    if (enrollment := roster.members.get(identity.name)) is None:
+    if identity.name not in roster.members:
         raise CertificateError("roster.json does not list it")
     # A roster from a backup is older than the requester, and an undelivered renewal is newer. After
     # any other newer key, this renewal could connect first, and so prevent its own replacement.
-    newest = by_serial[enrollment.serial]
+    newest = newest_by_name[identity.name]
     is_current = newest.key_token in (identity.key_token, *identity.replaced_tokens)
     if not is_current and newest.first_serial != (identity.first_serial or identity.serial):
         raise CertificateError("`fedauc enroll` has issued a newer key, which it does not use")

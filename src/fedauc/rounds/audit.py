@@ -1,6 +1,7 @@
 """A request's author is in the record of its change, so no change is committed without one."""
 
 from fedauc.pki.allowlist import KeyChange
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol.audit import AuditEvent
 from fedauc.rounds.records import (
     CertificatesRevoked,
@@ -20,7 +21,7 @@ def create_audit_event(
     time, role, name, serial = None, None, None, None
     match record:
         case MembersEnrolled():
-            action, subjects = "enroll", [f"member {item.name}" for item in record.enrollments]
+            action, subjects = "enroll", list(map(_describe_enrollment, record.enrollments))
         case CertificatesRevoked():
             action, subjects = "revoke", [f"serial {item}" for item in record.serials]
         case KeyChanged() if record.author:
@@ -42,6 +43,10 @@ def create_audit_event(
     if author := record.author:
         time, role, name, serial = author.requested_at, author.role, author.name, author.serial
     return AuditEvent(log_index, time, role, name, serial, action, subjects)
+
+
+def _describe_enrollment(enrollment: Enrollment) -> str:
+    return f"member {enrollment.name} ({', '.join(enrollment.list_models()) or 'no model'})"
 
 
 def _list_holders(changes: list[KeyChange]) -> list[str]:
