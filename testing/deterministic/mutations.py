@@ -53,12 +53,12 @@ def _forget_repair(original: Any, store: LogStore, *arguments: object) -> None:
 
 
 def _treat_retry_as_new(original: Any, subscriptions: Any, link: object, update: object) -> object:
-    """Leave each copy of an update unanswered until the next version, even if it was applied."""
+    """Answer each copy of an update as a new one, even if it was applied."""
     first_models = vars(subscriptions).setdefault("first_models", {})
     _, first_model = first_models.setdefault(id(update), (update, subscriptions._model))
     receipt = original(subscriptions, link, update)
     if receipt and receipt.status == "accepted" and first_model == subscriptions._model:
-        return None if subscriptions._model.broadcast else receipt
+        return msgspec.structs.replace(receipt, status="expired")
     return receipt
 
 

@@ -50,12 +50,10 @@ def test_invalid_change_leaves_the_roster_unchanged(directory, fields, message):
     assert load_roster(directory / "operator") == roster
 
 
-def test_revoked_member_does_not_return_into_the_default_model(directory):
-    enroll_bank(directory, model_name="mule")
+def test_new_key_after_a_revocation_has_the_same_models(directory):
+    enroll_bank(directory, (3, 4), model_name="mule")
     mark_revoked(directory / "operator", "member", "bank")
-    with pytest.raises(FedaucError, match="name its model with --model"):
-        enroll_bank(directory)
-    assert enroll_bank(directory, model_name="mule") == {"mule": None}
+    assert enroll_bank(directory) == {"mule": (3, 4)}
 
 
 def test_each_model_has_its_own_data_and_consent(directory):

@@ -15,6 +15,7 @@ from fedauc.member.promoted_model import MODEL_FILE
 from fedauc.member.session import SessionError
 from fedauc.pki.authority_signatures import sign_generation
 from fedauc.protocol.member_messages import Leadership, Reply, RoundModel
+from fedauc.protocol.promoted_model import NO_PROMOTION
 from fedauc.replication.generation import Voter
 from fedauc.replication.planning import plan_generation
 from fedauc.rounds.records import GENESIS_DIGEST
@@ -43,8 +44,11 @@ def join_next_generation(member, deployment, is_restored):
     asyncio.run(member._join_generation())
 
 
+@pytest.mark.parametrize(
+    "message", [Reply(None, None, RoundModel(0, 0, *[GENESIS_DIGEST] * 2, None)), NO_PROMOTION]
+)
 def test_model_of_a_discarded_history_is_withdrawn_if_the_backup_has_no_promotion(
-    config, tmp_path, is_restored
+    config, tmp_path, is_restored, message
 ):
     system = System()
     system.start_job(rounds=1)
@@ -57,7 +61,7 @@ def test_model_of_a_discarded_history_is_withdrawn_if_the_backup_has_no_promotio
     member = Member(config)  # Its first read is linearizable, and a promotion would precede it.
     join_next_generation(member, tmp_path, is_restored)
     member.handle_message(0, Leadership(1))
-    member.handle_message(0, Reply(None, None, RoundModel(0, 0, *[GENESIS_DIGEST] * 2, None)))
+    member.handle_message(0, message)
     member.promotion_follower.update_store()
     (path,) = config.directory.glob("*.safetensors")
     assert (path.name != MODEL_FILE, path.read_bytes()) == (is_restored, content)

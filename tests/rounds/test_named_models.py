@@ -13,6 +13,7 @@ from fedauc.protocol.member_messages import (
     Subscribe,
 )
 from fedauc.protocol.operator_messages import AnnounceJob
+from fedauc.protocol.promoted_model import NO_PROMOTION
 from fedauc.rounds.member_link import MemberLink
 from fedauc.rounds.model_runtime import MAX_TRIAL_ROUND_SECONDS, TRIAL_YIELD_SECONDS
 from fedauc.rounds.records import MembersEnrolled
@@ -117,6 +118,21 @@ def test_outsider_receives_the_same_from_a_busy_model_as_from_none(system):
         expected = [Leadership(system.log.term), Schema(), notice]
         assert received == expected
         assert dial_model(system, name, model_name, name == "new") == expected
+
+
+def test_member_with_a_discarded_model_learns_that_none_is_promoted(system):
+    """Only a leader that has confirmed its term may say so."""
+    member, received = system.mule_members[0], []
+    member.disconnect()
+    link = MemberLink(Identity("member", member.name, 1, 0), received.append, pytest.fail, "mule")
+    system.ingests[0].add_link(link)
+    system.log.has_majority = False
+    system.ingests[0].handle_member_message(link, Subscribe(None, promoted_digest=b"discarded"))
+    system.run_until_idle()
+    assert NO_PROMOTION not in received
+    system.log.has_majority = True
+    system.run_until_idle()
+    assert received[-1] == NO_PROMOTION
 
 
 def test_waiting_member_joins_without_reconnecting_and_is_dropped_when_it_leaves(system):

@@ -47,7 +47,7 @@ def reconfigure_replicas(
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Start a generation with the enrolled replicas and the archive. Safe to repeat."""
-    from fedauc.client.key_changes import publish_revocations
+    from fedauc.client.key_changes import publish_enrollments, publish_revocations
     from fedauc.client.reconfiguration.change import ChangeRequest, apply_change
     from fedauc.client.reconfiguration.forced import ForcedChange
     from fedauc.client.reconfiguration.planned import PlannedChange
@@ -74,6 +74,7 @@ def reconfigure_replicas(
         if generation.base and generation.base.replica_id is not None:
             mark_replaced(operator_directory)
         publish_revocations(operator_directory)  # A backup can lack some.
+        publish_enrollments(operator_directory)  # It can have a member that has left a model.
     print(describe_generation(generation))
 
 

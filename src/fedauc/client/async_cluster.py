@@ -23,7 +23,6 @@ from fedauc.client.connection import (
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
-from fedauc.deployment.roster import load_roster
 from fedauc.pki.allowlist import Allowlist, create_revocation
 from fedauc.pki.identity import DEFAULT_MODEL, OPERATOR_ROLES, Role, validate_name
 from fedauc.protocol import operator_messages as api
@@ -72,7 +71,8 @@ class AsyncCluster:
             await self._call_leader(request, Allowlist)
         # Another command may enroll and publish a newer roster while this one waits for a leader.
         result = await self._connection.call_conditionally(
-            lambda: _validate_request(self._create_enroll_request()), api.EnrollmentResult
+            lambda: _validate_request(key_changes.create_enroll_request(self._connection.config)),
+            api.EnrollmentResult,
         )
         await key_changes.store_allowlist(directory, result.allowlist)
         if result.revoked_names:
@@ -81,13 +81,6 @@ class AsyncCluster:
                 "new key, or `fedauc revoke` to remove it",
                 ", ".join(result.revoked_names),
             )
-
-    def _create_enroll_request(self) -> api.Enroll:
-        # The serials are read first, so that they are never newer than the enrollments.
-        superseded_serials = load_roster(
-            self._connection.config.directory
-        ).list_superseded_serials()
-        return api.Enroll(self._connection.config.read_roster(), superseded_serials)
 
     async def revoke(self, serials: list[int]) -> None:
         request = key_changes.create_revoke_request(list(serials))

@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ import msgspec
 from fedauc.client.connection import ClusterConnection, RequestError, Result, is_outcome_unknown
 from fedauc.client.event_loop import DaemonResolverLoop
 from fedauc.deployment.authority_directory import load_authority_config
+from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.roster import ROSTER_FILE, edit_roster, load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist, KeyChange
@@ -52,6 +54,12 @@ def create_roster_request(operator_directory: Path) -> api.Revoke:
     return api.Revoke(sorted(roster.allowlist.revoked_serials), roster.list_key_changes())
 
 
+def create_enroll_request(config: OperatorConfig) -> api.Enroll:
+    # The serials are read first, so that they are never newer than the enrollments.
+    superseded_serials = load_roster(config.directory).list_superseded_serials()
+    return api.Enroll(config.read_roster(), superseded_serials)
+
+
 async def send_revocations(connection: ClusterConnection, request: api.Revoke) -> None:
     try:
         allowlist = await connection.call_leader(request, Allowlist)
@@ -84,6 +92,16 @@ def publish_revocations(operator_directory: Path) -> None:
     """Return once the log has every revocation and replacement of a key that the roster has."""
     request = create_roster_request(operator_directory)
     _call_as_authority(operator_directory, lambda connection: send_revocations(connection, request))
+
+
+def publish_enrollments(operator_directory: Path) -> None:
+    """Return once the log has each member's models and ceilings, unless its own are newer."""
+
+    def send_enrollments(connection: ClusterConnection) -> Awaitable[api.EnrollmentResult]:
+        create_request = partial(create_enroll_request, connection.config)
+        return connection.call_conditionally(create_request, api.EnrollmentResult)
+
+    _call_as_authority(operator_directory, send_enrollments)
 
 
 def fetch_member_names(operator_directory: Path) -> list[str]:

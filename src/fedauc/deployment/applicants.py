@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from fedauc.deployment.config import ReplicaAddress
+from fedauc.deployment.roster import Roster
 from fedauc.errors import FedaucError
 from fedauc.files import is_temporary_file
 from fedauc.pki.authority import (
@@ -13,7 +14,6 @@ from fedauc.pki.authority import (
 from fedauc.pki.identity import (
     DEFAULT_MODEL,
     MAX_MODELS_PER_MEMBER,
-    Enrollment,
     Role,
     RowCeilings,
     validate_model_name,
@@ -39,12 +39,11 @@ class Applicant(msgspec.Struct, frozen=True):
     former_model_name: str | None = None  # For a member to leave.
 
 
-def select_models(
-    applicant: Applicant, enrolled: Enrollment | None, lacked_default_model: bool
-) -> dict[str, RowCeilings]:
-    """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models."""
+def select_models(applicant: Applicant, roster: Roster) -> dict[str, RowCeilings]:
+    """Return the member's ceilings by model. A revocation does not change its named models."""
     if applicant.role != "member":
         return {}
+    enrolled = roster.members.get(applicant.name) or roster.revoked_members.get(applicant.name)
     models, name = dict(enrolled.list_models()) if enrolled else {}, applicant.model_name
     if (former_name := applicant.former_model_name) is not None:
         if former_name not in models:
@@ -52,11 +51,6 @@ def select_models(
                 f"{applicant.name!r} is not enrolled for the model {former_name!r}"
             )
         del models[former_name]
-    elif name is None and enrolled is None and lacked_default_model:
-        raise ProvisioningError(
-            f"{applicant.name!r} was not in the model {DEFAULT_MODEL!r} before its revocation; "
-            "name its model with --model"
-        )
     elif name is None and (enrolled is None or DEFAULT_MODEL in models):
         name = DEFAULT_MODEL
     if name is not None:

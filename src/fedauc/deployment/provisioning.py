@@ -116,18 +116,10 @@ def enroll_applicants(
             )
         if cluster_allowlist is not None:
             roster.allowlist = roster.allowlist.merge_newer(cluster_allowlist)
-        lacks_default_model = {  # By the newest certificate, which a revoked member also has.
-            item.identity.name: item.identity.lacks_default_model
-            for item in roster.certificates
-            if item.identity.role == "member"
-        }
         selector = KeySelector(roster, operator.directory)
         for applicant in applicants:
             validate_name(applicant.name)
-            enrolled = roster.members.get(applicant.name)
-            models = select_models(
-                applicant, enrolled, lacks_default_model.get(applicant.name, False)
-            )
+            models = select_models(applicant, roster)
             config = create_config(get_output_directory(directory, applicant), applicant, operator)
             if isinstance(config, MemberConfig) and DEFAULT_MODEL not in models:
                 config.model_name = next(iter(models), DEFAULT_MODEL)
@@ -211,6 +203,7 @@ def _record_certificate(
     roster.certificates.append(issued)
     identity = issued.identity
     if identity.role == "member":
+        roster.revoked_members.pop(identity.name, None)
         roster.members[identity.name] = Enrollment(
             identity.name,
             identity.serial,

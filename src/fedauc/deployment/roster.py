@@ -42,6 +42,8 @@ class IssuedCertificate(msgspec.Struct):
 class Roster(msgspec.Struct, kw_only=True):
     format_version: Literal[1, 2, 3] = 3  # Format 2 adds the role `worker`, and 3 `allowlist`.
     members: dict[str, Enrollment] = {}
+    # Revoked members of named models, so that a new key returns to the same models.
+    revoked_members: dict[str, Enrollment] = {}
     certificates: list[IssuedCertificate] = []
     # The cluster's at the last contact, with the revocations that `mark_revoked` has recorded.
     allowlist: Allowlist = Allowlist()
@@ -121,8 +123,9 @@ def mark_revoked(operator_directory: Path, role: Role, name: str) -> list[int]:
         certificates = roster.list_certificates(role, name)
         for certificate in certificates:
             certificate.is_revoked = certificate.is_revocation_pending = True
-        if role == "member":
-            roster.members.pop(name, None)
+        member = roster.members.pop(name, None) if role == "member" else None
+        if member and member.models is not None:
+            roster.revoked_members[name] = member
         roster.allowlist = roster.allowlist.apply_changes([create_revocation(role, name)])
     return [certificate.identity.serial for certificate in certificates]
 

@@ -24,6 +24,9 @@ class PromotedModel(Message, frozen=True):
     data: bytes  # An encoded `StoredModel`. Empty if the member's `Subscribe` named `digest`.
 
 
+NO_PROMOTION = PromotedModel(0, b"", b"")  # Sent only to a member that has a model.
+
+
 def encode_stored_model(model: StoredModel) -> bytes:
     return msgspec.msgpack.encode(model)
 

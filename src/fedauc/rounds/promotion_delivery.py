@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fedauc.protocol.promoted_model import ModelDigest, PromotedModel
+from fedauc.protocol.promoted_model import NO_PROMOTION, ModelDigest, PromotedModel
 
 
 @dataclass(slots=True)
@@ -33,7 +33,7 @@ class PromotionDelivery:
 
     def confirm_read(self, read_id: int) -> None:
         previous_read_id, self._confirmed_read_id = self._confirmed_read_id, read_id
-        for subscriber in list(self._subscribers.values()) if self._promoted else []:
+        for subscriber in list(self._subscribers.values()):
             if subscriber.read_id > previous_read_id:
                 self._send_promotion(subscriber)
 
@@ -49,11 +49,12 @@ class PromotionDelivery:
 
     def _send_promotion(self, subscriber: _Subscriber) -> None:
         promoted = self._promoted
-        if (
-            promoted is None
-            or promoted.log_index == subscriber.log_index
-            or subscriber.read_id > self._confirmed_read_id
-        ):
+        if subscriber.read_id > self._confirmed_read_id:
+            return
+        if promoted is None and subscriber.digest and subscriber.read_id:
+            subscriber.digest = b""  # It names a model that a restore has discarded.
+            subscriber.send(NO_PROMOTION)
+        if promoted is None or promoted.log_index == subscriber.log_index:
             return
         if promoted.digest == subscriber.digest:
             promoted = msgspec.structs.replace(promoted, data=b"")
