@@ -1,0 +1,79 @@
+# The boosting stage in a real job
+
+## Problem
+
+A simulation on summed vectors showed that trees after the network close most of the gap to pooled LightGBM. It had no masks, no
+log, no slow members and no failures. The round machinery assumed that every sum is a gradient, and that a version and its broadcast
+hold the whole model. A boosted model grows to thousands of rules, and a job to hundreds of rounds.
+
+## One round machine
+
+`JobLeader._run_round` interleaved the masked sum with the network's eight phases. It is now three parts: `SumRound` collects, screens
+and opens; a `JobDriver` gives the request and applies the sum; `JobLeader` commits. The rules for a sum's terms moved from the
+network's planner to `SumPlanner`.
+
+| Option | Outcome |
+|---|---|
+| A second `JobDriver` for boosting | Rejected. The in-process runner has no drivers, so the stage would exist twice, and the quality benchmarks would measure the copy |
+| A second `Trainer` behind the same driver | Chosen. `StagedTrainer` switches in the version that would end the network stage. A job that is not training, such as an evaluation, gets its own driver |
+| Moving `Trainer` and `Engine` to a new module, to break the import cycle | Not needed. With two trainers, the values between the phases are opaque, so the protocol no longer imports their types |
+
+The switch happens inside one version, so there is no state between the stages from which a new leader would have to recover.
+
+## How a version carries its model
+
+On card_window, the network's weights take 300 KB, and a round adds about 2 KB of rules.
+
+| Option | Log bytes per boosting version | Entries read for one version |
+|---|---|---|
+| The whole model in every version | 300 KB, plus 2 KB per earlier round (calculated: 180 MB for 300 rounds) | 1 |
+| Only the new rules | 2 KB | Up to 300, of 250 KB each, on the event loop |
+| The last `n & -n` increments (chosen) | About 10 KB, and the first increment again in 9 versions | At most 10 |
+
+The last version holds the finished ensemble, so an export or a promotion reads one entry.
+
+A member could keep only its scores and apply each round's rules. Its update would then depend on what it had been sent before, and every
+wrapper of `compute_update`, such as an attack, would have to pass that history on. Instead the session keeps the increments and joins them to
+each broadcast. An update is a function of that one value, and the trainer's bins and scores are a cache. The join copies under 1 MB.
+
+A worker knows each subscriber's newest version, so it sends exactly the missing increments. No request for them exists, and a gap closes the connection.
+
+The stage shares 8,192 fraud and 24,576 legitimate scores per round, not the network's whole batches. That lowers a version's pool entries
+from 540 KB to about 75 KB on card_window.
+
+## Work that must not run on an event loop
+
+The first real run showed three long steps, each of which can exceed a 3 s limit for silence.
+
+- **Numba's compilation** takes 5 s on an idle core, and took 10 s on a loaded machine. The leader does it in a task, and its workers then load the cache.
+  A background thread at the start of each job would hide it, but every process would pay a second and 100 MB, also for jobs that never boost.
+- **A member's first update** bins and scores all its rows: 6 µs per row on card_window. It runs in the executor, as does any update after more than four missed rounds.
+- **A worker's evaluation of a whole ensemble,** after a failover and for the last version. It takes about 0.3 µs per row and 250 rules, which is 2 s for
+  a batch of 65,536 rows and 30,000 rules (calculated). The leader sends about 2,000 rules per step.
+
+## Slow members
+
+A split needs a member's rows in one round, and the rule's value needs them in the next. So waiting in every eighth round, the first idea,
+would almost never give a rule of theirs. The waiting rounds are consecutive, and come last. Two always run, and cost nothing without slow members.
+If the first adds members, there are 12.
+
+The test for this failed at first, with an AUC of 0.45 on the slow members' pattern. The schedule was right, but the norm screen had excluded the holders of a
+pattern that the reference lacks.
+
+## The step rows' weight
+
+The step rows count as one more member, with the same share of both classes. On bank_pilot that share is 48%, so 24,576 legitimate step rows stand beside a million of
+the members'. The grower was first given the sum of both counts, and so underestimated the sampling variance tenfold. It now gets the effective count.
+After 20 boosting rounds of the first grower, one seed had a held-out AUC of .9164 with the sum and .9175 with the effective count. Both were below the network's .9308.
+Removing the noise on shared scores changed nothing (.9202 against .9201).
+
+## Explicit round counts
+
+`rounds` still gives exactly that many versions. Below 70, the job is the network alone, as before. From 70, the network gets 60 rounds and boosting the rest.
+Letting the network stop at its plateau there would need a second kind of round limit in its schedule, for jobs that few people run.
+
+## Faults
+
+`python -m benchmarks.faults.deterministic_simulation --workload boosting --first-seed 100 --count 600` found no violation in 11,212 versions.
+In 524 boosting rounds the leader or the helper had changed, and 154 of those were a stage's first. Beside the history checker, each schedule checks that members
+computed from exactly the log's increments, and that every version's exported model has its recorded metrics.
