@@ -51,6 +51,10 @@ No speeds were measured. The options were compared by what they need in the code
 - **The roster could decide alone who is a member.** `enroll` works offline, and in 0.4.0 a new bank got the promoted model and the columns
   before the next submission published it. Denying that breaks `member --check`. Allowing it shows `default` to a bank that was enrolled only
   for another model. So that bank's certificate says that it lacks `default`, which counts until the log has the name.
+- **A trial after the daily job was harmless.** With a queue it starts at once and becomes the newest job, so the alerts on that job never fired.
+  `fedauc_retrain_failed` ignores trials.
+- **A member's models needed no care in other procedures.** A restore from a copy undid `--leave-model`, and a new key after a revocation
+  returned into `default` alone. A forced generation now publishes the roster, and the roster keeps a revoked member's models.
 
 ## What remains
 
@@ -61,6 +65,8 @@ queue, a daily job and trials, has no such case, because trials do not promote.
 ## Checks
 
 The simulator's workload `models` runs four models with overlapping members and equal version numbers. One of them never has a quorum.
-It detects three deliberate bugs: an outsider's admission, one helper epoch for all models, and a trial before a daily job.
+`generation-models` adds changes of replicas and restores from the archive. It detects three deliberate bugs: an outsider's admission, one helper epoch for all models, and a trial before a daily job.
 
 `test_second_job_is_refused_until_the_first_is_cancelled` became `test_running_and_queued_jobs_can_be_cancelled`, because the second job is now queued.
+The mutation `no-deduplication` left a retry unanswered, and was detected when that retry was offered to a later round. A worker now offers
+only updates of the open round, so the mutation answers the retry `expired` instead.

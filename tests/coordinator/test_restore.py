@@ -154,6 +154,7 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
         runbook.run_command("revoke", deployment, "former", "--role", "operator")
         options = "--role", "operator", "--output", tmp_path / "alice"
         runbook.run_command("enroll", deployment, "alice", *options)
+        runbook.run_command("enroll", deployment, "member_0000", "--model", "mule")
         backup = shutil.copytree(deployment / "operator", tmp_path / "operator-backup")
         runbook.run_command("revoke", deployment, 2, "--role", "replica")
         discarded_digests = runbook.run_job(promote=False)
@@ -173,6 +174,7 @@ def test_running_members_train_on_the_history_of_a_copy(tmp_path):
         assert runbook.cluster.is_revoked(Credentials(deployment / "operators/alice"))
         with Cluster(tmp_path / "alice", TIMEOUT_SECONDS) as client:
             assert len(client.list_jobs()) == 1
+            assert client.list_members()[0].models == ["default", "mule"]
         wait_until(lambda: not list_member_files(runbook, "model.safetensors"))
         discarded_paths = list_member_files(runbook, "discarded-*.safetensors")
         assert [load_model(path).version for path in discarded_paths] == [6] * 8
