@@ -86,6 +86,6 @@ class UpdateCodec:
         return np.outer(np.divide(self.gradient_norms, TYPICAL_NORM), np.reciprocal(vectors.scales))
 
 
-@lru_cache(maxsize=2)
+@lru_cache(maxsize=8)  # Jobs of several models alternate.
 def _create_rounding_table(length_bits: int) -> NDArray[np.float32]:
     return np.random.default_rng(0).random((1 << length_bits) + _ROUNDING_OFFSET_COUNT, np.float32)

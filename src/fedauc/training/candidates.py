@@ -51,7 +51,7 @@ def list_segment_sizes(chunks: Sequence[bytes]) -> SegmentSizes:
     return sorted(sizes, key=lambda item: item[0][:2])
 
 
-@lru_cache(maxsize=1)
+@lru_cache(maxsize=8)  # Jobs of several models alternate.
 def create_row_order(row_count: int) -> Indexes:
     """Return the index into the concatenated rows of each of `CoordinatorRows.unlabelled`."""
     return np.random.default_rng(0).permutation(row_count)
