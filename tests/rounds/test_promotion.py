@@ -160,6 +160,20 @@ def review_with_member_aucs(system, monkeypatch, member_aucs, **metrics):
     ).promotion
 
 
+@pytest.mark.parametrize("warm_start_version", [None, 4])
+@pytest.mark.parametrize(("member_auc", "is_promoted"), [(0.84, False), (0.93, True)])
+def test_gain_on_a_table_that_leaks_its_labels_is_refused(
+    system, monkeypatch, warm_start_version, member_auc, is_promoted
+):
+    run_job(system, warm_start_version=warm_start_version)
+    monkeypatch.setattr("fedauc.rounds.promotion._check_member_auc", lambda *arguments: ())
+    aucs = (0.93,) * 5 + (member_auc,) * 3
+    auc = system.list_records()[3].metrics.auc + 0.02
+    promotion = review_with_member_aucs(system, monkeypatch, aucs, auc=auc)
+    assert promotion.is_promoted == is_promoted
+    assert ("fell from 0.930 to 0.840 on the members' rows" in promotion.reason) != is_promoted
+
+
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):
     difference = Estimate(0, 0.01, -0.02, 0.02)
     monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)

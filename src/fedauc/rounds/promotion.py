@@ -205,7 +205,7 @@ def prepare_review(
     job, versions = state.jobs[-1], set()
     if job.last_version > job.start_version:
         versions = {job.start_version + 1, *list_versions(job.last_version)}
-    if earlier := _find_better_baseline(record, archive):
+    if earlier := _find_differing_baseline(record, archive):
         versions.update(list_versions(earlier.version))
     elif record.promotion and record.promotion.is_promoted and record.promotion.baseline_version:
         versions.add(record.promotion.baseline_version)
@@ -365,9 +365,12 @@ def _check_accumulated_loss(
 def _check_recorded_aucs(
     record: VersionCommitted, promotion: Promotion, archive: Archive
 ) -> Iterator[str]:
-    """A damaged column lowers both models alike on the table, but only the new one at members."""
+    """A wrong column moves both models' AUCs on the table, but lowers only the new one at members.
+
+    A damaged column lowers them on the table, and one that leaks the label raises them.
+    """
     version, difference = promotion.baseline_version, promotion.auc_difference
-    if not (difference and (earlier := _find_better_baseline(record, archive))):
+    if not (difference and (earlier := _find_differing_baseline(record, archive))):
         return
     job = archive.get_job(record.job_id)
     old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
@@ -384,20 +387,20 @@ def _check_recorded_aucs(
     old, new, standard_error = comparison
     if old - new > max(MAX_AUC_LOSS, 2 * standard_error):
         yield (
-            f"since version {version}, the AUC fell from {earlier.metrics.auc:.3f} to "
-            f"{record.metrics.auc:.3f} on the held-out table, and from {old:.3f} to "
+            f"since version {version}, the AUC went from {earlier.metrics.auc:.3f} to "
+            f"{record.metrics.auc:.3f} on the held-out table, and fell from {old:.3f} to "
             f"{new:.3f} on the members' rows"
         )
 
 
-def _find_better_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
-    """Return the version that `record` would replace, if its recorded AUC is clearly higher."""
+def _find_differing_baseline(record: VersionCommitted, archive: Archive) -> VersionCommitted | None:
+    """Return the version that `record` would replace, if its recorded AUC clearly differs."""
     promotion = record.promotion
     if not (promotion and promotion.is_promoted and promotion.baseline_version):
         return None
     earlier = archive.read_version(promotion.baseline_version)[0]
-    is_better = earlier.metrics.auc - record.metrics.auc > MAX_AUC_LOSS
-    return earlier if is_better and isinstance(earlier, VersionCommitted) else None
+    is_different = abs(earlier.metrics.auc - record.metrics.auc) > MAX_AUC_LOSS
+    return earlier if is_different and isinstance(earlier, VersionCommitted) else None
 
 
 def _list_final_versions(record: VersionCommitted, archive: Archive) -> list[VersionCommitted]:
