@@ -77,3 +77,12 @@ Letting the network stop at its plateau there would need a second kind of round 
 `python -m benchmarks.faults.deterministic_simulation --workload boosting --first-seed 100 --count 600` found no violation in 11,212 versions.
 In 524 boosting rounds the leader or the helper had changed, and 154 of those were a stage's first. Beside the history checker, each schedule checks that members
 computed from exactly the log's increments, and that every version's exported model has its recorded metrics.
+
+## The time of a round
+
+On card_window with three sites, a round has about 0.26 s of network trips, and its uploads take 0.15 s on the two links (calculated). The profile of
+one round showed 1.9 CPU seconds over all roles, of which the two compiled loops at the members took 1.2. The leader's step took 12 ms, and its snapshot 25 ms.
+
+Every round waits for the largest member, which samples 454,000 rows. It now divides them among three threads, if its machine has four cores or more.
+Alone, three alternating runs of its update took 0.28 to 0.33 s on one thread and 0.10 to 0.11 s on three, with a peak of 797 MiB. In a whole simulation on a
+machine with a load of 60, the change was not measurable: a round took 0.7 to 1.1 s either way.

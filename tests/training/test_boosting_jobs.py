@@ -86,6 +86,23 @@ def test_member_that_missed_rounds_sends_the_same_update(consortium, results):
                 assert list(map(list, actual.score_codes)) == list(map(list, expected.score_codes))
 
 
+def test_large_member_computes_the_same_means_in_parts(consortium, results, monkeypatch):
+    """Each part samples its rows with small coefficients anew."""
+    plan, _ = consortium.create_job(SETTINGS)
+    arguments = results[-3].get_broadcast(), results[-3].version
+    monkeypatch.setattr("fedauc.training.boosting.noise.HistogramNoise.add_noise", lambda *_: None)
+    expected_updates = [
+        item.compute_update(*arguments) for item in create_members(consortium, plan)
+    ]
+    monkeypatch.setattr("fedauc.training.boosting.local.MIN_PARALLEL_ROW_COUNT", 0)
+    for index in (0, 2, 3):
+        expected = expected_updates[index]
+        actual = create_members(consortium, plan)[index].compute_update(*arguments)
+        errors = np.linalg.norm(actual.gradients - expected.gradients, axis=1)
+        assert (errors <= 0.1 * np.linalg.norm(expected.gradients, axis=1)).all()
+        assert list(map(len, actual.score_codes)) == list(map(len, expected.score_codes))
+
+
 def test_trainer_that_resumes_in_every_round_computes_the_same_versions(consortium, results):
     engine, (plan, chunks) = TrainingEngine(), consortium.create_job(SETTINGS)
     members = create_members(consortium, plan)

@@ -28,6 +28,7 @@ def run_member(
     """Run a member: stay connected, and take part in each job with the day's files."""
     import uvloop
 
+    from fedauc.algorithms.parallel import start_threads
     from fedauc.deployment.config import load_member_config
     from fedauc.errors import FedaucError
     from fedauc.files import hold_directory_lock
@@ -57,6 +58,7 @@ def run_member(
         error = FedaucError(f"{config.state_root} is locked by a running member; stop it first")
         config.state_root.mkdir(mode=0o700, parents=True, exist_ok=True)
         with hold_directory_lock(config.state_root, error):
+            start_threads()
             run_service(_run_members(configs))
 
 

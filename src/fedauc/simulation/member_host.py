@@ -27,6 +27,7 @@ import msgspec
 import typer
 from threadpoolctl import threadpool_limits
 
+from fedauc.algorithms.parallel import start_threads
 from fedauc.client.submission import read_job_holdout
 from fedauc.data.loading import list_member_files
 from fedauc.deployment.config import (
@@ -159,6 +160,7 @@ def _run_processes(plan: _HostPlan, groups: list[list[str]], part_paths: list[Pa
 
 
 def _run_process(plan: _HostPlan, names: list[str], history_path: Path) -> None:
+    start_threads()
     run_service(_serve_members(plan, names, history_path))
 
 

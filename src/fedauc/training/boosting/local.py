@@ -4,10 +4,12 @@ An update depends only on its joined broadcast. The rows' bins and scores are a 
 """
 
 import math
+from functools import partial
 
 import numpy as np
 
-from fedauc.algorithms.model import Model
+from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.parallel import THREAD_COUNT, map_in_parallel
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.data.rows import MemberRows
 from fedauc.masking.plan import MIN_GROUP_ROWS
@@ -17,11 +19,13 @@ from fedauc.training.boosting.scoring import EncodedIncrements, IncrementalScore
 from fedauc.training.interface import MemberPlan
 from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
 from fedauc.training.shared_scores import MAX_REUSE_ROUND_COUNT, hide_scores
-from fedauc.trees.request import decode_request
+from fedauc.trees.request import RoundRequest, decode_request
 from fedauc.trees.sums import compute_mean_vector
 
 # The scores of one round, by class. Each takes two bytes of the version's log entry.
 ROUND_SCORE_COUNTS = 8192, 24_576
+# Every round waits for the largest member. Below this, threads would save under 15 ms.
+MIN_PARALLEL_ROW_COUNT = 32_768
 
 
 class BoostingMember:
@@ -31,7 +35,9 @@ class BoostingMember:
         """`rows.row_counts` are those to declare."""
         self._plan, self._model, self._rows = plan, model, rows
         self._min_class_rows = min_class_rows
-        self._scores: IncrementalScores | None = None
+        is_large = len(rows.positive) + len(rows.negative) >= MIN_PARALLEL_ROW_COUNT
+        self._part_count = THREAD_COUNT if is_large else 1
+        self._parts: dict[int, IncrementalScores] = {}  # Each has a share of both classes.
 
     def compute_update(
         self,
@@ -40,17 +46,25 @@ class BoostingMember:
         generator: np.random.Generator,
     ) -> LocalUpdate:
         request, row_counts = decode_request(broadcast.request), self._rows.row_counts
-        vectors = np.zeros((2, request.length), np.float32)
+        generators = [
+            np.random.default_rng(generator.integers(2**63, size=2))
+            for _ in range(1, self._part_count)
+        ]
+        compute_part = partial(self._compute_part, request, increments)
+        vectors = np.sum(
+            map_in_parallel(compute_part, [*enumerate([generator, *generators])]), axis=0
+        )
         batch_sizes, codes = [0, 0], [np.empty(0, np.int16)] * 2
-        for index, rows in enumerate(self._update_scores(increments).blocks):
-            if not row_counts[index]:
+        for index, row_count in enumerate(row_counts):
+            if not row_count:
                 continue
-            vectors[index] = compute_mean_vector(request, rows, index, generator)
+            parts = (self._parts[part_index] for part_index in range(self._part_count))
+            all_scores = np.concatenate([part.blocks[index].scores for part in parts])
             batch_sizes[index] = self._compute_batch_size(broadcast, index)
             score_count = self._count_rows(broadcast, index, ROUND_SCORE_COUNTS[index])
             score_count = min(score_count, batch_sizes[index])
-            scores = generator.choice(rows.scores, score_count, replace=False, shuffle=False)
-            if index == 0 or len(rows.scores) <= MAX_REUSE_ROUND_COUNT * batch_sizes[index]:
+            scores = generator.choice(all_scores, score_count, replace=False, shuffle=False)
+            if index == 0 or len(all_scores) <= MAX_REUSE_ROUND_COUNT * batch_sizes[index]:
                 scores = hide_scores(scores, broadcast.max_scores[index], generator)
             codes[index] = quantize_scores(scores)
         if broadcast.sum_noise:
@@ -58,12 +72,26 @@ class BoostingMember:
         sizes = batch_sizes[0], batch_sizes[1]
         return LocalUpdate(row_counts, sizes, vectors, (codes[0], codes[1]))
 
-    def _update_scores(self, increments: EncodedIncrements) -> IncrementalScores:
-        if self._scores is None or self._scores.increment_count > len(increments):
-            class_rows = self._rows.positive, self._rows.negative
-            self._scores = IncrementalScores(self._model, class_rows, increments, is_training=True)
-        self._scores.add_increments(increments[self._scores.increment_count :])
-        return self._scores
+    def _compute_part(
+        self,
+        request: RoundRequest,
+        increments: EncodedIncrements,
+        task: tuple[int, np.random.Generator],
+    ) -> FloatArray:
+        """Update the scores of the part with the task's index. Return its terms of both means."""
+        (part_index, generator), class_rows = task, self._rows[:2]
+        part = self._parts.get(part_index)
+        if part is None or part.increment_count > len(increments):
+            blocks = [np.array_split(rows, self._part_count)[part_index] for rows in class_rows]
+            part = IncrementalScores(self._model, blocks, increments, is_training=True)
+            self._parts[part_index] = part
+        part.add_increments(increments[part.increment_count :])
+        vectors = np.zeros((2, request.length), np.float32)
+        for index, rows in enumerate(part.blocks):
+            if self._rows.row_counts[index] and len(rows):
+                share = len(rows) / len(class_rows[index])
+                vectors[index] = share * compute_mean_vector(request, rows, index, generator)
+        return vectors
 
     def _compute_batch_size(self, broadcast: BoostingBroadcast, class_index: int) -> int:
         """Return the size that the network stage would declare. A vector covers all rows."""
