@@ -188,15 +188,23 @@ def create_categorical_features(
 
 
 def _share_buckets(columns: list[CategoricalColumn]) -> list[int]:
-    """Double the smallest counts first. A doubled table can inherit every weight exactly."""
+    """Double the count that removes the most collisions per added bucket, while one can double.
+
+    The share of colliding values is about `request / count`, so counts follow the square roots of
+    the requests. A doubled table can inherit every weight exactly.
+    """
     counts = [column.get_inherited_bucket_count() for column in columns]
     requests = [column.request_bucket_count() for column in columns]
-    # New columns take half of the free buckets, so some remain for those of later jobs.
-    limits = [(MAX_BUCKET_COUNT + (0 if count else sum(counts))) // 2 for count in counts]
-    for count in (1 << exponent for exponent in range(MAX_BUCKET_COUNT.bit_length())):
-        for index, (request, limit) in enumerate(zip(requests, limits, strict=True)):
-            if counts[index] < count <= request and sum(counts) - counts[index] + count <= limit:
-                counts[index] = count
+    # New columns leave a quarter of the free buckets for those of later jobs.
+    limit = MAX_BUCKET_COUNT - (MAX_BUCKET_COUNT - sum(counts)) // 4
+    limits = [MAX_BUCKET_COUNT * 3 // 4 if count else limit for count in counts]
+    while indexes := [
+        index
+        for index, count in enumerate(counts)
+        if count < requests[index] and sum(counts) + max(count, 1) <= limits[index]
+    ]:
+        index = max(indexes, key=lambda index: requests[index] / (counts[index] + 1) ** 2)
+        counts[index] = max(2 * counts[index], 1)
     return counts
 
 
