@@ -68,7 +68,7 @@ def run_boosting(
     The noise's deviation in a sum is `noise_factor` times a row's largest norm.
     """
     generator = np.random.default_rng(seed)
-    growth = start_growth(features, class_rows, class_scores, np.empty(0, np.float32), seed)
+    growth = start_growth(features, class_rows, seed)
     classes = [
         ScoredRows(rows, scores, is_training=True)
         for rows, scores in zip(class_rows, class_scores, strict=True)
@@ -92,7 +92,7 @@ def run_boosting(
             ],
             np.float32,
         )
-        growth = apply_sums(growth.state, request, means, row_counts, deviations)
+        growth = apply_sums(growth.state, request, classes, means, row_counts, deviations)
         ensemble = join_ensembles([ensemble, growth.increment])
         yield BoostingRound(request, means, growth, ensemble)
 

@@ -27,7 +27,7 @@ def measure_auc(ensemble):
 
 
 def create_scored_rows(rows, ensemble):
-    scored = ScoredRows(rows, compute_linear_scores(rows))
+    scored = ScoredRows(rows, compute_linear_scores(rows), is_training=True)
     scored.apply_increment(ensemble)
     return scored
 
@@ -49,9 +49,11 @@ def test_strong_noise_does_not_harm_the_network(noise_factor):
 
 
 def test_a_round_repeats_exactly_from_its_stored_inputs(rounds):
+    class_rows, _ = draw_classes(seed=0)
     for previous, current in pairwise(rounds):
         request = decode_request(encode_request(current.request))
-        growth = apply_sums(previous.growth.state, request, current.means, ROW_COUNTS)
+        step_rows = [create_scored_rows(rows, previous.ensemble) for rows in class_rows]
+        growth = apply_sums(previous.growth.state, request, step_rows, current.means, ROW_COUNTS)
         assert growth.state == current.growth.state
         assert encode_ensemble(growth.increment) == encode_ensemble(current.growth.increment)
 

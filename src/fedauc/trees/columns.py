@@ -17,6 +17,7 @@ from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
 BIN_COUNT, MISSING_BIN = 256, 255
 NETWORK_SCORE = -1  # The `input_index` of the column that reads the network's score.
 NO_INPUT = -1
+FOLD_COUNT = 3
 BLOCK_ROW_COUNT = 4096  # A block of rows stays in the cache while all columns read it.
 
 Bins = NDArray[np.uint8]  # [row_count, column_count]
@@ -31,7 +32,6 @@ class FeatureInputs(msgspec.Struct, frozen=True, omit_defaults=True):
     indicator_count: int = 0
     lookup_input: int = NO_INPUT
     lookup_size: int = 0
-    lookup_offset: int = 0  # The index of its first weight in the network's lookup table.
 
 
 class NumericColumn(msgspec.Struct, frozen=True, tag="numeric", forbid_unknown_fields=True):
@@ -80,6 +80,8 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
     lookup_size: int
     bins: bytes  # uint8 by code.
     is_ordered: bool  # If True, conditions are intervals of bins.
+    # If not empty, uint8 [FOLD_COUNT, code_count]. It replaces `bins` for rows that enter sums.
+    fold_bins: bytes = b""
 
     def __post_init__(self) -> None:
         has_lookup = self.lookup_input != NO_INPUT
@@ -88,6 +90,8 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
             raise ValueError("a category column's input indexes and sizes are invalid")
         if len(self.bins) != count_codes(self):
             raise ValueError(f"bins has {len(self.bins)} entries; expected {count_codes(self)}")
+        if len(self.fold_bins) not in (0, FOLD_COUNT * len(self.bins)):
+            raise ValueError(f"fold_bins must be empty, or {FOLD_COUNT} times as long as bins")
 
     @property
     def min_input_width(self) -> int:
@@ -101,6 +105,10 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
 
     def compute_bins(self, rows: FloatArray, network_scores: FloatArray) -> NDArray[np.integer]:
         return self.get_bins().take(compute_codes(self, rows))
+
+    def compute_fold_bins(self, rows: FloatArray, folds: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        bins = np.frombuffer(self.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
+        return np.asarray(bins[folds, compute_codes(self, rows)])
 
 
 Column = NumericColumn | CategoryColumn
@@ -128,18 +136,34 @@ def compute_codes(inputs: FeatureInputs | CategoryColumn, rows: FloatArray) -> N
     return codes
 
 
-def compute_bins(columns: Sequence[Column], rows: FloatArray, network_scores: FloatArray) -> Bins:
+def compute_folds(rows: FloatArray) -> NDArray[np.uint8]:
+    """A hash of the inputs, so copies of a row share a fold, also across members and restarts."""
+    factors = np.random.PCG64(0).random_raw(rows.shape[1]) | np.uint64(1)
+    hashes = np.einsum("ij,j->i", rows.view(np.uint32), factors)
+    return np.asarray((hashes >> np.uint64(32)) % np.uint64(FOLD_COUNT), np.uint8)
+
+
+def compute_bins(
+    columns: Sequence[Column],
+    rows: FloatArray,
+    network_scores: FloatArray,
+    folds: NDArray[np.uint8] | None = None,
+) -> Bins:
+    """`folds` are given for rows that enter sums."""
     bins = np.empty((len(rows), len(columns)), np.uint8)
     for start in range(0, len(rows), BLOCK_ROW_COUNT):
         block = slice(start, start + BLOCK_ROW_COUNT)
         for index, column in enumerate(columns):
-            bins[block, index] = column.compute_bins(rows[block], network_scores[block])
+            if folds is not None and isinstance(column, CategoryColumn) and column.fold_bins:
+                bins[block, index] = column.compute_fold_bins(rows[block], folds[block])
+            else:
+                bins[block, index] = column.compute_bins(rows[block], network_scores[block])
     return bins
 
 
 def list_feature_inputs(spec: FeatureSpec) -> tuple[FeatureInputs, ...]:
     """Omit the optional columns, whose absence would identify a member and so its label mix."""
-    features, lookup_offset = [], 0
+    features = []
     ends = accumulate(feature.width for feature in spec.features)
     for feature, end in zip(spec.features, ends, strict=True):
         start = end - feature.width
@@ -153,9 +177,7 @@ def list_feature_inputs(spec: FeatureSpec) -> tuple[FeatureInputs, ...]:
                 indicator_count=len(feature.categories),
                 lookup_input=end - 1 if feature.lookup_size else NO_INPUT,
                 lookup_size=feature.lookup_size,
-                lookup_offset=lookup_offset,
             )
-        lookup_offset += inputs.lookup_size
         if feature.column not in spec.optional_columns:
             features.append(inputs)
     return tuple(features)
@@ -166,9 +188,8 @@ def list_plain_inputs(
 ) -> tuple[FeatureInputs, ...]:
     """Describe rows without a spec: each input is a feature."""
     sizes = dict(lookup_inputs)
-    offsets = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
     return tuple(
-        FeatureInputs(lookup_input=index, lookup_size=sizes[index], lookup_offset=offsets[index])
+        FeatureInputs(lookup_input=index, lookup_size=sizes[index])
         if index in sizes
         else FeatureInputs(index)
         for index in range(input_width)

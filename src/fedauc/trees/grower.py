@@ -13,20 +13,35 @@ from numpy.typing import NDArray
 from fedauc.algorithms.model import FloatArray
 from fedauc.trees import splitting
 from fedauc.trees.binning import create_columns, has_missing_bin
-from fedauc.trees.columns import FeatureInputs
+from fedauc.trees.columns import FOLD_COUNT, NO_INPUT, CategoryColumn, Column, FeatureInputs
 from fedauc.trees.ensemble import Ensemble
-from fedauc.trees.planning import NOMINAL_FRAUD_ROWS, create_request
+from fedauc.trees.leaf_values import compute_leaf_values
+from fedauc.trees.planning import create_request
 from fedauc.trees.request import RoundRequest
+from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import RIDGE, OpenedSums
-from fedauc.trees.state import Candidates, GrowerState, decode_state, encode_state, join_candidates
+from fedauc.trees.state import (
+    Candidates,
+    Counts,
+    GrowerState,
+    decode_state,
+    encode_state,
+    join_candidates,
+)
+from fedauc.trees.statistics import (
+    create_count_request,
+    create_digit_columns,
+    create_statistic_columns,
+)
 
-NETWORK_WEIGHT = 0.6
-NOMINAL_LEARNING_RATE = 0.25  # At `NOMINAL_FRAUD_ROWS`.
-MAX_NEWTON_STEP = 2.0
-LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
-MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
+NETWORK_WEIGHT = 0.85
 PRIORITY_DECAY = 0.8  # Per round in the queue.
-MAX_ROUND_COUNT = 150
+MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS = 150, 150_000
+DECAY_ROUND_COUNT = (
+    10  # The weight falls gradually, so that no version is much worse than the last.
+)
+NULL_GAIN = 10
+CONSTANT_COLUMN = CategoryColumn(0, 0, NO_INPUT, 0, bytes(1), False)  # For a job without another.
 
 
 class Growth(NamedTuple):
@@ -36,57 +51,65 @@ class Growth(NamedTuple):
 
 
 def start_growth(
-    features: Sequence[FeatureInputs],
-    class_rows: Sequence[FloatArray],
-    class_scores: Sequence[FloatArray],
-    lookup_weights: FloatArray,
-    seed: int,
+    features: Sequence[FeatureInputs], step_rows: Sequence[FloatArray], seed: int
 ) -> Growth:
-    """`class_rows` are reference rows, and `class_scores` the network's scores of them.
-
-    `lookup_weights` has the network's score term for each position of each lookup input.
-    """
-    columns = create_columns(features, class_rows, class_scores, lookup_weights)
-    no_nodes = Candidates.create_roots(0, len(columns))
+    """`step_rows` are by class, and define the bins."""
+    columns, large_features = create_columns(features, step_rows)
+    columns = columns or [CONSTANT_COLUMN]
+    digit_columns = [column for item in large_features for column in create_digit_columns(item)]
+    no_nodes, no_flags = Candidates.create_roots(0, 0), np.empty(0, np.bool_)
     state = GrowerState(
         seed=seed,
-        last_bins=np.array([column.get_last_bin() for column in columns], np.uint8),
-        has_missing=np.array([has_missing_bin(column) for column in columns]),
-        is_ordered=np.array([column.is_ordered for column in columns]),
-        column_totals=np.ones(len(columns)),
+        last_bins=np.empty(0, np.uint8),
+        has_missing=no_flags,
+        is_ordered=no_flags,
+        is_splittable=no_flags,
+        column_totals=np.empty(0),
         leaves=no_nodes,
         queue=no_nodes,
+        counts=Counts(large_features, len(columns)) if large_features else None,
     )
-    return Growth(encode_state(state), Ensemble(NETWORK_WEIGHT, columns), is_finished=False)
+    _add_columns(state, columns, is_splittable=True)
+    _add_columns(state, digit_columns, is_splittable=False)
+    increment = Ensemble(1.0, (*columns, *digit_columns))
+    return Growth(encode_state(state), increment, is_finished=False)
 
 
 def plan_round(
     state: bytes, histograms: NDArray[np.floating], row_counts: tuple[float, float]
 ) -> RoundRequest:
     """`histograms` is [2, len(GRID)], of the current scores. Each of its rows sums to 1."""
-    return create_request(decode_state(state), histograms, row_counts)
+    grower = decode_state(state)
+    if grower.counts:
+        return create_count_request(grower.counts, grower.round_index)
+    return create_request(grower, histograms, row_counts)
 
 
 def apply_sums(
     state: bytes,
     request: RoundRequest,
+    step_rows: Sequence[ScoredRows],
     means: NDArray[np.floating],
     row_counts: tuple[float, float],
     noise_deviations: tuple[float, float] = (0, 0),
 ) -> Growth:
     """`means` is [2, request.length]. `noise_deviations` are those of `means * row_counts`."""
     grower = decode_state(state)
-    sums = _open_sums(request, means * np.array(row_counts, float)[:, None], noise_deviations)
-    learning_rate = NOMINAL_LEARNING_RATE * (row_counts[0] / NOMINAL_FRAUD_ROWS) ** 0.2
-    values = learning_rate * _compute_leaf_steps(request, sums)
-    is_kept = values * request.proposed_values > 0
-    nodes = request.leaves.select_nodes(is_kept)
-    increment = Ensemble(nodes=nodes, values=values[is_kept].astype(np.float32))
-
+    class_sums = means * np.array(row_counts, float)[:, None]
+    if grower.counts:
+        return _apply_counts(grower, grower.counts, step_rows[0].rows, class_sums, noise_deviations)
+    sums = _open_sums(request, class_sums, noise_deviations)
     generator = grower.create_generator(1)
+    values = compute_leaf_values(request, sums, row_counts[0], step_rows, generator)
+    is_kept = values != 0
+    nodes = request.leaves.select_nodes(is_kept)
+    is_decaying = 0 < len(grower.gains) <= DECAY_ROUND_COUNT
+    weight_change = is_decaying * (NETWORK_WEIGHT - 1) / DECAY_ROUND_COUNT
+    grower.gains.append(_compute_gain(request, sums))
+    increment = Ensemble(weight_change, nodes=nodes, values=values[is_kept].astype(np.float32))
+
     grower.leaves = splitting.split_probes(grower, request, sums)
     grower.queue.priorities[:] *= PRIORITY_DECAY
-    grower.queue.priorities[request.queue_indexes] = 0
     queue = join_candidates(
         [
             grower.queue,
@@ -97,7 +120,45 @@ def apply_sums(
     order = np.argsort(-queue.priorities, kind="stable")[: 4 * len(request.segment_counts) + 100]
     grower.queue = queue.select_nodes(order[queue.priorities[order] > 1e-9])
     grower.round_index += 1
-    return Growth(encode_state(grower), increment, grower.round_index >= MAX_ROUND_COUNT)
+    return Growth(
+        encode_state(grower), increment, len(grower.gains) >= compute_round_limit(row_counts[0])
+    )
+
+
+def compute_round_limit(fraud_row_count: float) -> int:
+    return round(MAX_ROUND_COUNT * min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1) ** 0.4)
+
+
+def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: bool) -> None:
+    """The state must have no nodes yet."""
+
+    def extend_array(array: np.ndarray, values: Sequence[float]) -> np.ndarray:
+        return np.append(array, np.array(values, array.dtype))
+
+    state.last_bins = extend_array(state.last_bins, [column.get_last_bin() for column in columns])
+    state.has_missing = extend_array(state.has_missing, list(map(has_missing_bin, columns)))
+    state.is_ordered = extend_array(state.is_ordered, [column.is_ordered for column in columns])
+    state.is_splittable = extend_array(state.is_splittable, [is_splittable] * len(columns))
+    state.column_totals = np.ones(len(state.last_bins))
+    state.leaves = state.queue = Candidates.create_roots(0, len(state.last_bins))
+
+
+def _apply_counts(
+    state: GrowerState,
+    counts: Counts,
+    step_fraud_rows: FloatArray,
+    sums: NDArray[np.float64],
+    noise_deviations: tuple[float, float],
+) -> Growth:
+    counts.sums.append(sums[:, 1:].astype(np.float32))  # The root has the first coordinate.
+    fraud, legitimate = (np.square(noise_deviations) + counts.noise_variances).tolist()
+    counts.noise_variances, increment = (fraud, legitimate), Ensemble()
+    if len(counts.sums) == FOLD_COUNT:
+        columns, state.counts = create_statistic_columns(counts, step_fraud_rows), None
+        _add_columns(state, columns, is_splittable=True)
+        increment = Ensemble(columns=tuple(columns))
+    state.round_index += 1
+    return Growth(encode_state(state), increment, is_finished=False)
 
 
 def _open_sums(
@@ -116,15 +177,8 @@ def _open_sums(
     return OpenedSums(fraud - legitimate, (fraud + legitimate) / 2, noise_variances, totals.mean())
 
 
-def _compute_leaf_steps(request: RoundRequest, sums: OpenedSums) -> NDArray[np.float64]:
-    """Return each leaf's shrunk Newton step, divided by its overlap with the other leaves."""
-    proposed_values = request.proposed_values.astype(np.float64)
-    end = 2 * len(proposed_values)
-    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(1e-9)
+def _compute_gain(request: RoundRequest, sums: OpenedSums) -> float:
+    end = 2 * len(request.proposed_values)
+    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(0) + RIDGE
     variances = request.dispersion * masses + sums.noise_variances[: len(masses)]
-    shrinkages = (1 - LEAF_THRESHOLD**2 * variances / (residuals**2 + 1e-9)).clip(0)
-    # A mass that the noise could have produced is no evidence of any row.
-    shrinkages *= (1 - MASS_THRESHOLD**2 * sums.noise_variances[: len(masses)] / masses**2).clip(0)
-    steps = (shrinkages * residuals / (masses + RIDGE)).clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
-    overlaps = sums.masses[1:end:2] / masses / np.where(proposed_values, proposed_values, 1e-9)
-    return np.asarray(steps / overlaps.clip(1))
+    return float(((residuals**2 - NULL_GAIN * variances).clip(0) / masses).sum() / sums.total_mass)

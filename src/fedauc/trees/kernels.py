@@ -5,6 +5,7 @@ matching nodes are the AND of one bitset per column. See `MatchTable`.
 """
 
 import math
+from contextlib import suppress
 
 import numpy as np
 from numba import njit
@@ -16,7 +17,13 @@ BLOCK_NODE_COUNT = 256
 ONE, ALL_BITS = np.uint64(1), np.uint64(2**64 - 1)
 INTERVAL_PENALTY, SUBSET_PENALTY = 3.0, 1.4  # In squared standard deviations.
 
-compile_loop = njit(cache=True, nogil=True, error_model="numpy")
+
+def compile_loop(function):
+    """Without a writable cache directory, each process compiles the function itself."""
+    dispatcher = njit(function, nogil=True, error_model="numpy")
+    with suppress(RuntimeError):
+        dispatcher.enable_caching()
+    return dispatcher
 
 
 @compile_loop
@@ -74,6 +81,7 @@ def add_row_terms(
     table,
     floor,
     sampling_offset,
+    is_sampled,
     norm_limit,
     columns,
     words,
@@ -84,12 +92,16 @@ def add_row_terms(
     cell_starts,
     cell_maps,
 ):
-    """Add the clipped terms of a systematic sample of the rows. See `request.py`."""
+    """Add the clipped terms of a sample, which is systematic if `is_sampled` is empty."""
     matches, leaf_count = np.empty(len(scales), np.uint32), len(proposed_values)
     for row in range(len(bins)):
         position = (scores[row] + SCORE_LIMIT) * GRID_POINTS_PER_UNIT + 0.5
         weight = float(table[int(min(position, len(table) - 1)) if position > 0 else 0])
-        if weight < floor:
+        if len(is_sampled):
+            if not is_sampled[row]:
+                continue
+            weight = floor
+        elif weight < floor:
             sampling_offset += weight / floor
             if sampling_offset < 1:
                 continue

@@ -12,10 +12,10 @@ from fedauc.trees.sums import compute_mean_vector
 def load_kernels() -> None:
     """Run a round on one row. With an empty cache this takes seconds, so call it in a thread."""
     features, scores = np.zeros((1, 1), np.float32), np.zeros(1, np.float32)
-    growth = start_growth((), [features] * 2, [scores] * 2, scores, seed=0)
+    growth = start_growth((), [features] * 2, seed=0)
     request = plan_round(growth.state, np.full((2, len(GRID)), 1 / len(GRID)), (1, 1))
     rows = ScoredRows(features, scores)
     rows.apply_increment(growth.increment)
     rows.apply_increment(Ensemble(nodes=request.probes, values=scores))
     mean = compute_mean_vector(request, rows, 0, np.random.default_rng(0))
-    apply_sums(growth.state, request, np.array([mean, mean]), (1, 1))
+    apply_sums(growth.state, request, [rows] * 2, np.array([mean, mean]), (1, 1))

@@ -16,9 +16,10 @@ MAX_LENGTH = 16_000
 MAX_ROOT_LENGTH = 4000
 NOMINAL_FRAUD_ROWS = 40_000
 NOMINAL_PROBE_COUNT = 100  # The limit at `NOMINAL_FRAUD_ROWS`.
-PROBE_COLUMN_COUNT = 20
-ORDERED_CELL_COUNT = 8
+PROBE_COLUMN_COUNT = 14
+ORDERED_CELL_COUNT = 6
 LEAF_SCALE = 3.0  # A leaf's sum sets a value, so it gets less relative noise than a cell.
+SCALE_EXPONENT = 0.25
 MIN_SCALED_SHARE = 0.003
 
 
@@ -36,7 +37,8 @@ def create_request(
     sizes = cell_counts + state.has_missing
     weights = np.sqrt(state.column_totals / state.column_totals.mean()) + 0.2
     weights = (weights + probes.column_gains / 4) / (sizes / ORDERED_CELL_COUNT).clip(1)
-    order = draw_order(weights, generator)
+    usable = np.flatnonzero(state.is_splittable)
+    order = usable[draw_order(weights[:, usable], generator)]
     ends = np.take_along_axis(sizes, order, axis=1).cumsum(axis=1)
     segment_counts = np.full(len(probes), min(PROBE_COLUMN_COUNT, order.shape[1]))
     segment_counts[0] = (ends[0] <= MAX_ROOT_LENGTH).sum()
@@ -50,7 +52,7 @@ def create_request(
     columns = order[probe_indexes, ranks]
 
     shares = np.concatenate([leaves.shares, probes.shares]).clip(MIN_SCALED_SHARE, 1)
-    scales = shares**-0.25 * np.repeat([LEAF_SCALE, 1], [len(leaves), probe_count])
+    scales = shares**-SCALE_EXPONENT * np.repeat([LEAF_SCALE, 1], [len(leaves), probe_count])
     coordinate_counts = np.append(np.ones(len(leaves)), segment_counts)
     coefficients = compute_round_coefficients(histograms, row_counts)
     return RoundRequest(

@@ -44,6 +44,7 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
     segment_counts: np.ndarray  # uint16 by probe.
     scales: np.ndarray  # float16 by leaf, then by probe. They raise small nodes above the noise.
     segments: Segments
+    fold_index: int | None = None  # If given, the sample is this fold. See `statistics.py`.
 
     @cached_property
     def tables(self) -> NDArray[np.float32]:

@@ -6,7 +6,7 @@ Invariant: `scores` equals the scores of the join of all applied increments.
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.trees.columns import compute_bins
+from fedauc.trees.columns import compute_bins, compute_folds
 from fedauc.trees.ensemble import Ensemble
 
 
@@ -15,7 +15,8 @@ class ScoredRows:
         self, rows: FloatArray, network_scores: FloatArray, is_training: bool = False
     ) -> None:
         """`is_training` says that the rows contribute to the rounds' sums."""
-        self.rows, self.network_scores, self.is_training = rows, network_scores, is_training
+        self.rows, self.network_scores = rows, network_scores
+        self.folds = compute_folds(rows) if is_training else None
         self.bins = np.empty((len(rows), 0), np.uint8)
         self.exact_scores = np.zeros(len(rows))
 
@@ -28,7 +29,7 @@ class ScoredRows:
 
     def apply_increment(self, increment: Ensemble) -> None:
         if increment.columns:
-            bins = compute_bins(increment.columns, self.rows, self.network_scores)
+            bins = compute_bins(increment.columns, self.rows, self.network_scores, self.folds)
             self.bins = np.hstack([self.bins, bins])
         if increment.network_weight:
             self.exact_scores += increment.network_weight * self.network_scores.astype(np.float64)

@@ -1,18 +1,23 @@
 """Selects the ensemble that a job ends with.
 
-Invariant: the validation rows only choose among a few blends of the ensemble and the network.
+Invariant: the validation rows replace the default blend of the ensemble and the network only if
+another is better by a standard error, because they are few.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from fedauc.algorithms.metrics import compute_metrics
+from fedauc.algorithms.comparison import ClassScores, compare_auc
 from fedauc.algorithms.model import FloatArray
+from fedauc.trees.columns import CategoryColumn
 from fedauc.trees.ensemble import NETWORK_ALONE, Ensemble
+from fedauc.trees.nodes import Nodes
 
-BLEND_WEIGHTS = 1.0, 0.75, 0.5, 0.0  # Of the boosted score; the network's has the remainder.
-UNVALIDATED_WEIGHT = 0.75
+# Weights of the boosted score; the network's score has the remainder.
+DEFAULT_WEIGHT, OTHER_WEIGHTS = 0.75, (1.0, 0.4, 0.0)
+MIN_GAIN_IN_STANDARD_ERRORS = 1.0
 
 
 def finish_ensemble(
@@ -21,20 +26,39 @@ def finish_ensemble(
     class_scores: Sequence[FloatArray] | None,
 ) -> Ensemble:
     """`class_rows` are the validation rows, and `class_scores` the network's scores of them."""
-    ensemble, weight = merge_equal_rules(ensemble), UNVALIDATED_WEIGHT
+    ensemble, weight = remove_unused_columns(merge_equal_rules(ensemble)), DEFAULT_WEIGHT
     if class_rows is not None and class_scores is not None:
-        boosted = list(map(ensemble.compute_scores, class_rows, class_scores))
-
-        def compute_auc(weight: float) -> float:
-            pairs = zip(boosted, class_scores, strict=True)
-            fraud, legitimate = (weight * new + (1 - weight) * old for new, old in pairs)
-            return compute_metrics(fraud, legitimate).auc
-
-        weight = max(BLEND_WEIGHTS, key=compute_auc)
+        weight = _select_weight(
+            list(map(ensemble.compute_scores, class_rows, class_scores)), class_scores
+        )
     if not weight or not len(ensemble.values):
         return NETWORK_ALONE
     network_weight = weight * ensemble.network_weight + 1 - weight
     return Ensemble(network_weight, ensemble.columns, ensemble.nodes, weight * ensemble.values)
+
+
+def _select_weight(boosted: Sequence[FloatArray], network: Sequence[FloatArray]) -> float:
+    def blend_scores(weight: float) -> ClassScores:
+        pairs = zip(boosted, network, strict=True)
+        fraud, legitimate = (weight * new + (1 - weight) * old for new, old in pairs)
+        return fraud, legitimate
+
+    gains = {DEFAULT_WEIGHT: 0.0}
+    for weight in OTHER_WEIGHTS:
+        gain = compare_auc(blend_scores(DEFAULT_WEIGHT), blend_scores(weight))
+        gains[weight] = gain.value - MIN_GAIN_IN_STANDARD_ERRORS * gain.standard_error
+    return max(gains, key=gains.__getitem__)
+
+
+def remove_unused_columns(ensemble: Ensemble) -> Ensemble:
+    """Also remove the folds' bins, which only training reads."""
+    used, indexes = np.unique(ensemble.nodes.columns, return_inverse=True)
+    columns = tuple(
+        replace(column, fold_bins=b"") if isinstance(column, CategoryColumn) else column
+        for column in map(ensemble.columns.__getitem__, used.tolist())
+    )
+    nodes = Nodes(ensemble.nodes.starts, indexes.astype(np.int16), ensemble.nodes.masks)
+    return Ensemble(ensemble.network_weight, columns, nodes, ensemble.values)
 
 
 def merge_equal_rules(ensemble: Ensemble) -> Ensemble:

@@ -16,8 +16,10 @@ from fedauc.trees.planning import draw_order
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.state import Candidates, GrowerState
 
-RIDGE = 5.0  # In fraud rows.
-ROOT_SPLIT_COUNT = 8  # This many trees start in each round.
+RIDGE = 10.0  # In fraud rows.
+ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
+PROBE_SPLIT_COUNT = 2
+REPEATED_PRIORITY_SHARE = 0.5  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
 GENERALIZATION_PROBABILITY = 0.5
 RETEST_GAIN = 1000  # Makes a probe include the column whose condition it has lost.
@@ -35,12 +37,16 @@ class OpenedSums(NamedTuple):
 
 
 def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> Candidates:
-    """Return both children of each probe's best split, and update `state.column_totals`."""
+    """Return both children of each probe's best splits, and record their gains in `state`."""
     probes, columns = state.list_probes(request.queue_indexes), request.segments.columns
     probe_indexes = np.arange(len(probes)).repeat(request.segment_counts)
     gains, is_selected = _find_splits(state, request, sums, probe_indexes)
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
     segments, priorities = _select_segments(request, gains, len(state.last_bins))
+    best_gains = np.zeros(len(probes), np.float32)
+    np.maximum.at(best_gains, probe_indexes[segments], priorities)
+    state.queue.priorities[request.queue_indexes] = REPEATED_PRIORITY_SHARE * best_gains[1:]
+    state.queue.column_gains[request.queue_indexes] = probes.column_gains[1:]
     np.add.at(state.column_totals, columns[segments], gains[segments])
 
     starts = request.cell_starts[:-1]
@@ -131,7 +137,9 @@ def _select_segments(
     starts, columns = request.segment_starts.tolist(), request.segments.columns
     for start, end in pairwise(starts):
         discounted = gains[start:end] / divisors[columns[start:end]]
-        for index in np.argsort(-discounted, kind="stable")[: 1 if start else ROOT_SPLIT_COUNT]:
+        for index in np.argsort(-discounted, kind="stable")[
+            : PROBE_SPLIT_COUNT if start else ROOT_SPLIT_COUNT
+        ]:
             if discounted[index] > 0:
                 divisors[columns[start + index]] += 1
                 segments.append(start + index)

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedauc.trees.columns import FeatureInputs
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
@@ -53,16 +54,27 @@ def join_candidates(parts: Sequence[Candidates]) -> Candidates:
     return Candidates(*(np.concatenate(array) for array in arrays))
 
 
+class Counts(msgspec.Struct):
+    """The rounds that count large vocabularies. See `statistics.py`."""
+
+    features: list[FeatureInputs]
+    first_column: int  # The features' pairs of digit columns start at this index.
+    sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count].
+    noise_variances: tuple[float, float] = 0.0, 0.0  # By class, of a cell's total over the folds.
+
+
 class GrowerState(msgspec.Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     seed: int
     round_index: int = 0
-    last_bins: np.ndarray  # This array and the next three are by column.
+    last_bins: np.ndarray  # This array and the next four are by column.
     has_missing: np.ndarray
     is_ordered: np.ndarray
+    is_splittable: np.ndarray
     column_totals: np.ndarray  # The gains of all splits so far.
     leaves: Candidates  # The children of the last round's splits. They have no values yet.
     queue: Candidates
+    counts: Counts | None = None
     gains: list[float] = []  # By round: see `grower.py`.
 
     def create_generator(self, purpose: int) -> np.random.Generator:

@@ -6,6 +6,7 @@ Invariant: one row changes the sum behind a mean vector by at most `request.max_
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
+from fedauc.trees.columns import compute_folds
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 
@@ -28,7 +29,10 @@ def compute_mean_vector(
             f"the request reads {request.column_count} columns, but the applied increments "
             f"have {rows.bins.shape[1]}"
         )
-    sums = np.zeros(request.length)
+    sums, is_sampled = np.zeros(request.length), np.empty(0, np.bool_)
+    if request.fold_index is not None:
+        folds = compute_folds(rows.rows) if rows.folds is None else rows.folds
+        is_sampled = folds == request.fold_index
     kernels.add_row_terms(
         sums,
         np.empty(0, np.float32) if row_weights is None else row_weights,
@@ -37,6 +41,7 @@ def compute_mean_vector(
         request.tables[class_index],
         request.floors[class_index],
         generator.random(),
+        is_sampled,
         request.norm_limit,
         *request.kernel_arguments,
     )

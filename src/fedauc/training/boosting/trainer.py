@@ -13,8 +13,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from fedauc.algorithms.comparison import compute_shares_below
-from fedauc.algorithms.lookup import LOOKUP_SCALE, LookupModel
-from fedauc.algorithms.model import FloatArray, Model
+from fedauc.algorithms.model import Model
 from fedauc.masking.codec import MIN_GRADIENT_NORM
 from fedauc.masking.summaries import Summaries
 from fedauc.training.boosting.broadcast import decode_boosting_broadcast
@@ -151,7 +150,8 @@ class BoostingTrainer:
         new_rules, is_gaining = Ensemble(), True
         if screened.has_both_classes:
             means = self._planner.compute_class_means(planned, screened.aggregate)
-            growth = apply_sums(state.growth, planned.prepared.problem.request, *means)
+            request = planned.prepared.problem.request
+            growth = apply_sums(state.growth, request, self._step.blocks, *means)
             state.growth, new_rules = growth.state, growth.increment
             is_gaining = not growth.is_finished
         self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
@@ -265,14 +265,11 @@ def start_boosting(
     schedule: BoostingSchedule,
 ) -> tuple[BoostingTrainer, Snapshot]:
     """`snapshot` would end a job without boosting. Also return the one that replaces it."""
-    plan, model, rows, _ = inputs
+    plan, _, rows, _ = inputs
     assert rows.step and snapshot.validation
-    weights = np.frombuffer(snapshot.weights, np.float32)
     growth = start_growth(
         plan.feature_inputs or list_plain_inputs(plan.input_width, plan.lookup_inputs),
         rows.step,
-        [model.compute_scores(weights, class_rows) for class_rows in rows.step],
-        _get_lookup_weights(model, weights),
         plan.settings.seed,
     )
     network_state = decode_trainer_state(snapshot.state)
@@ -292,8 +289,3 @@ def start_boosting(
 
 def decode_boosting_state(data: bytes) -> BoostingState:
     return msgspec.msgpack.decode(zstandard.decompress(data), type=BoostingState)
-
-
-def _get_lookup_weights(model: Model, weights: FloatArray) -> FloatArray:
-    start = model.network.parameter_count if isinstance(model, LookupModel) else len(weights)
-    return np.asarray(LOOKUP_SCALE * weights[start:], np.float32)

@@ -1,0 +1,160 @@
+"""Columns for large vocabularies, from all members' counts of each hashed value.
+
+Invariant: a row that enters the sums gets a rare value's bins from the other folds' counts, so they
+do not depend on its own label. The stage's first rounds count one fold each. Their requests have
+the ordinary form: two columns hold the digits of a code, with one probe per high digit.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.algorithms.scores import GRID
+from fedauc.trees.binning import EDGE_LEVELS, create_category_column
+from fedauc.trees.columns import (
+    BIN_COUNT,
+    FOLD_COUNT,
+    MISSING_BIN,
+    Column,
+    FeatureInputs,
+    compute_codes,
+    compute_folds,
+    count_codes,
+)
+from fedauc.trees.nodes import NO_NODES, Nodes, pack_masks
+from fedauc.trees.request import RoundRequest, Segments
+from fedauc.trees.state import Counts
+
+RADIX = MISSING_BIN
+ROOT_SCALE = 0.25
+PRIOR_ROW_COUNT = 3.0  # Of the rarer class. A count's noise deviation is added.
+LISTED_PRIOR_MULTIPLE = 10  # A value with this many times the prior's rows can have its own bin.
+# Folds would identify a frequent value's rows, whose labels correlate negatively between folds.
+MAX_FOLDED_ROW_COUNT = 30
+LOG_RESOLUTION = 0.1
+# Bursts and drift make a fraud rate separate the counted rows better than new ones. A rate is used
+# if it keeps this share of its separation on the step rows.
+MIN_GENERAL_SHARE = 0.7
+
+Array = NDArray[np.float64]
+
+
+class ValueEstimates(NamedTuple):
+    """By code. The first two have a row per fold, and a last one for rows that enter no sum."""
+
+    frequencies: Array  # The logarithm of the share of legitimate rows.
+    rates: Array  # The logarithm of the ratio of the classes' shares.
+    ranks: NDArray[np.uint8]  # From 1 for the most frequent values, and 0 for the others.
+    weights: Array  # The sum of both classes' shares.
+
+
+def create_digit_columns(feature: FeatureInputs) -> list[Column]:
+    digits = np.divmod(_list_cells(feature), RADIX)
+    return [create_category_column(feature, bins, is_ordered=False) for bins in digits]
+
+
+def create_count_request(counts: Counts, round_index: int) -> RoundRequest:
+    """Request the first fold that `counts.sums` lacks."""
+    columns, highs, cell_counts = [], [], [1]
+    for index, feature in enumerate(counts.features):
+        for start in range(0, cell_count := _count_cells(feature), RADIX):
+            columns.append(counts.first_column + 2 * index)
+            highs.append(start // RADIX)
+            cell_counts.append(min(cell_count - start, RADIX))
+    masks = pack_masks(np.arange(BIN_COUNT) == np.array(highs)[:, None])
+    probes = Nodes.from_depths(np.append(0, np.ones_like(columns)), np.array(columns), masks)
+    sizes = np.array(cell_counts, np.uint8)
+    return RoundRequest(
+        round_index=round_index,
+        half_tables=np.full((2, len(GRID)), 1 / FOLD_COUNT, np.float16),
+        floors=(1.0, 1.0),
+        dispersion=2.0,
+        norm_limit=(len(counts.features) + ROOT_SCALE**2) ** 0.5,
+        leaf_arrays=NO_NODES.encode_arrays(),
+        proposed_values=np.empty(0, np.float16),
+        probe_arrays=probes.encode_arrays(),
+        queue_indexes=np.empty(0, np.uint16),
+        segment_counts=np.ones(len(probes), np.uint16),
+        scales=np.append(ROOT_SCALE, np.ones(len(columns))).astype(np.float16),
+        segments=Segments(
+            columns=np.array([columns[0], *columns], np.int16) + np.int16(1),
+            lows=np.zeros_like(sizes),
+            highs=sizes - 1,
+            cell_counts=sizes,
+            has_missing=np.zeros(len(sizes), np.bool_),
+        ),
+        fold_index=len(counts.sums),
+    )
+
+
+def create_statistic_columns(counts: Counts, step_fraud_rows: FloatArray) -> list[Column]:
+    """Return per feature its values' frequency, its most frequent values, and their fraud rate."""
+    ends = np.cumsum(list(map(_count_cells, counts.features)))
+    parts = np.split(np.array(counts.sums, np.float64), ends[:-1], axis=2)
+    deviations, step_folds = np.sqrt(counts.noise_variances), compute_folds(step_fraud_rows)
+    columns: list[Column] = []
+    for feature, part in zip(counts.features, parts, strict=True):
+        sums = part[..., _list_cells(feature)]
+        estimates = _estimate_values(sums, deviations)
+        columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
+        columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
+        if _is_rate_general(sums, deviations, step_folds, compute_codes(feature, step_fraud_rows)):
+            columns.append(_create_ordered_column(feature, estimates.rates, estimates.weights))
+    return columns
+
+
+def _estimate_values(sums: Array, deviations: Array) -> ValueEstimates:
+    """`sums` is [fold, class, code]. `deviations` are those of its total over the folds."""
+    all_sums = sums.sum(axis=0)
+    is_frequent = all_sums > MAX_FOLDED_ROW_COUNT + 3 * deviations[:, None]
+    other_sums = np.where(is_frequent, all_sums, (all_sums - sums) * FOLD_COUNT / (FOLD_COUNT - 1))
+    totals = all_sums.sum(axis=1).clip(1)
+    shares = np.concatenate([other_sums, all_sums[None]]).clip(0) / totals[:, None]
+    fraud, legitimate = shares[:, 0], shares[:, 1]
+    share_deviation = float(np.linalg.norm(deviations / totals))
+    weights = (fraud[-1] + legitimate[-1] - 2 * share_deviation).clip(1e-12)
+    prior = PRIOR_ROW_COUNT / totals.min() + share_deviation
+    listed = np.argsort(-weights, kind="stable")[: MISSING_BIN - 1]
+    listed = listed[weights[listed] > LISTED_PRIOR_MULTIPLE * prior]
+    ranks = np.zeros(len(weights), np.uint8)
+    ranks[listed] = 1 + np.arange(len(listed))
+    frequencies = np.log(legitimate + (1 + deviations[1]) / totals[1])
+    return ValueEstimates(
+        frequencies, np.log((fraud + prior) / (legitimate + prior)), ranks, weights
+    )
+
+
+def _is_rate_general(
+    sums: Array, deviations: Array, step_folds: NDArray[np.uint8], step_codes: NDArray[np.intp]
+) -> bool:
+    """Test the rates of the members' fraud rows alone on the step fraud rows."""
+    sums = sums.copy()
+    np.subtract.at(sums[:, 0], (step_folds, step_codes), 1)
+    rates = _estimate_values(sums, deviations).rates
+    totals = sums.sum(axis=(0, 2)).clip(1)
+    member_mean, legitimate_mean = (sums * rates[:-1, None]).sum(axis=(0, 2)) / totals
+    step_mean = rates[-1, step_codes].sum() / max(len(step_codes), 1)
+    return bool(
+        step_mean - legitimate_mean > MIN_GENERAL_SHARE * abs(member_mean - legitimate_mean)
+    )
+
+
+def _create_ordered_column(feature: FeatureInputs, values: Array, weights: Array) -> Column:
+    """`values` is [FOLD_COUNT + 1, code_count]."""
+    values = np.rint(values / LOG_RESOLUTION)
+    quantiles = np.quantile(values[-1], EDGE_LEVELS, weights=weights, method="inverted_cdf")
+    bins = np.unique(quantiles).searchsorted(values).astype(np.uint8)
+    column = create_category_column(feature, bins[-1], is_ordered=True)
+    return msgspec.structs.replace(column, fold_bins=bins[:-1].tobytes())
+
+
+def _count_cells(feature: FeatureInputs) -> int:
+    return min(count_codes(feature), RADIX**2)
+
+
+def _list_cells(feature: FeatureInputs) -> NDArray[np.intp]:
+    """Return each code's cell."""
+    return np.arange(count_codes(feature)) % RADIX**2
