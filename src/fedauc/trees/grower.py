@@ -4,6 +4,7 @@ Invariant: each function is deterministic, so a new leader resumes from the comm
 request. A round splits its probes; the next round sets the children's values from fresh sums.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -126,7 +127,7 @@ def apply_sums(
 
 
 def compute_round_limit(fraud_row_count: float) -> int:
-    return round(MAX_ROUND_COUNT * min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1) ** 0.4)
+    return round(MAX_ROUND_COUNT * math.pow(min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1), 0.4))
 
 
 def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: bool) -> None:

@@ -5,7 +5,9 @@ matching nodes are the AND of one bitset per column. See `MatchTable`.
 """
 
 import math
+from collections.abc import Callable
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
 from numba import njit
@@ -18,7 +20,7 @@ ONE, ALL_BITS = np.uint64(1), np.uint64(2**64 - 1)
 INTERVAL_PENALTY, SUBSET_PENALTY = 3.0, 1.4  # In squared standard deviations.
 
 
-def compile_loop(function):
+def compile_loop(function: Callable[..., Any]) -> Callable[..., Any]:
     """Without a writable cache directory, each process compiles the function itself."""
     dispatcher = njit(function, nogil=True, error_model="numpy")
     with suppress(RuntimeError):

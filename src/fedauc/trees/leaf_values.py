@@ -25,7 +25,7 @@ NOMINAL_LEARNING_RATE, LEARNING_RATE_EXPONENT = 0.25, 0.2
 NOMINAL_FRAUD_ROWS = 40_000
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
-MASS_THRESHOLD = 1.5  # In standard deviations of a residual's noise.
+MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
 CORRELATION_ROW_COUNT = 1500  # Per class.
 
 

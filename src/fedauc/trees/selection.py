@@ -1,7 +1,7 @@
 """Selects the ensemble that a job ends with.
 
-Invariant: the validation rows replace the default blend of the ensemble and the network only if
-another is better by a standard error, because they are few.
+Invariant: a job keeps its rules only if they raise the validation AUC. The validation rows are few,
+so they replace the default blend with the network only by one that is a standard error better.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,7 @@ from fedauc.trees.ensemble import NETWORK_ALONE, Ensemble
 from fedauc.trees.nodes import Nodes
 
 # Weights of the boosted score; the network's score has the remainder.
-DEFAULT_WEIGHT, OTHER_WEIGHTS = 0.75, (1.0, 0.4, 0.0)
+DEFAULT_WEIGHT, OTHER_WEIGHTS = 0.9, (0.6, 0.3)
 MIN_GAIN_IN_STANDARD_ERRORS = 1.0
 
 
@@ -47,7 +47,8 @@ def _select_weight(boosted: Sequence[FloatArray], network: Sequence[FloatArray])
     for weight in OTHER_WEIGHTS:
         gain = compare_auc(blend_scores(DEFAULT_WEIGHT), blend_scores(weight))
         gains[weight] = gain.value - MIN_GAIN_IN_STANDARD_ERRORS * gain.standard_error
-    return max(gains, key=gains.__getitem__)
+    weight = max(gains, key=gains.__getitem__)
+    return weight if compare_auc(blend_scores(0), blend_scores(weight)).value > 0 else 0
 
 
 def remove_unused_columns(ensemble: Ensemble) -> Ensemble:
