@@ -70,3 +70,5 @@ The simulator's workload `models` runs four models with overlapping members and 
 `test_second_job_is_refused_until_the_first_is_cancelled` became `test_running_and_queued_jobs_can_be_cancelled`, because the second job is now queued.
 The mutation `no-deduplication` left a retry unanswered, and was detected when that retry was offered to a later round. A worker now offers
 only updates of the open round, so the mutation answers the retry `expired` instead.
+The regression case of a refused submission whose delayed copy starts a job now meets a queue in place of the refusal. With the queued job
+cancelled, the delayed copy created no job.
