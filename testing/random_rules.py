@@ -26,7 +26,7 @@ def add_random_rules(
     generator, module = np.random.default_rng(seed), model.model_settings.module
     scorer = Scorer(model, [module] if module else [])
     rows = encode_table(scorer, table)
-    columns = _draw_columns(model, rows, scorer.compute_scores(rows), generator)
+    columns = _draw_columns(model, rows, generator)
     depths = generator.binomial(MAX_DEPTH, 0.4, rule_count).clip(max=len(columns))
     permutations = generator.random((rule_count, len(columns))).argsort(axis=1)
     indexes = permutations[np.arange(len(columns)) < depths[:, None]]
@@ -44,7 +44,7 @@ def add_random_rules(
 
 
 def _draw_columns(
-    model: TrainedModel, rows: FloatArray, scores: FloatArray, generator: np.random.Generator
+    model: TrainedModel, rows: FloatArray, generator: np.random.Generator
 ) -> list[Column]:
     columns: list[Column] = []
     for inputs in tree_columns.list_feature_inputs(model.feature_spec):
@@ -60,8 +60,4 @@ def _draw_columns(
                 bins = generator.integers(min(code_count, BIN_COUNT), size=code_count, dtype="u1")
                 lookup = inputs.lookup_input, inputs.lookup_size
                 columns.append(CategoryColumn(*fields, *lookup, bins.tobytes(), is_ordered))
-    distinct = np.unique(scores)
-    gaps = np.sort(np.diff(distinct).argsort()[-20:])
-    edges = ((distinct[gaps] + distinct[gaps + 1]) / 2).tobytes()
-    columns.append(NumericColumn(tree_columns.NETWORK_SCORE, tree_columns.NO_INPUT, edges))
     return [columns[index] for index in generator.permutation(len(columns))]

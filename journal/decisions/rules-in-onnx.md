@@ -27,6 +27,9 @@ Rules compare encoded inputs, so the graph must encode them bit for bit. It did 
 last segment, and the graph returned the knot's output. Near 0, float32 keeps that float64 error. In a test of 300 features, 145 values differed.
 `predict` now returns the output too. The first version of that test compared scores, and passed without the fix; it now compares the inputs.
 
+The first rules could also test the network's score. That score differs by about 2e-7 between runtimes, so such a bin could not be exact. The
+stage no longer uses that column, and its support is removed.
+
 ## Reasons
 An effect is the fall of the whole score when one feature takes its typical value. Scoring each row again per feature would cost 70 scorings, and was
 not built. Only a rule that fails for at most one feature can change, and one pass over the bitsets finds those.

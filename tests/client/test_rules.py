@@ -70,7 +70,7 @@ def compute_expected_scores(model, table):
     scorer, ensemble = Scorer(replace(model, ensemble=b""), ()), model.decode_rules()
     rows, nodes = encode_table(scorer, table), ensemble.nodes
     network_scores = scorer.compute_scores(rows)
-    bins = compute_bins(ensemble.columns, rows, network_scores)
+    bins = compute_bins(ensemble.columns, rows)
     is_true = nodes.unpack_masks()[np.arange(len(nodes.columns)), bins[:, nodes.columns]]
     scores = ensemble.network_weight * network_scores.astype(float)
     for value, start, end in zip(ensemble.values, nodes.starts, nodes.starts[1:], strict=False):

@@ -30,7 +30,7 @@ def ensemble():
 
 
 def compute_expected_scores(ensemble):
-    bins, nodes = compute_bins(ensemble.columns, ROWS, NETWORK_SCORES), ensemble.nodes
+    bins, nodes = compute_bins(ensemble.columns, ROWS), ensemble.nodes
     scores, masks = ensemble.network_weight * NETWORK_SCORES.astype(float), nodes.unpack_masks()
     for value, start, end in zip(ensemble.values, nodes.starts, nodes.starts[1:], strict=False):
         tests = [masks[index, bins[:, nodes.columns[index]]] for index in range(start, end)]

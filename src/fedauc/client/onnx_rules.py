@@ -16,7 +16,7 @@ from onnx import TensorProto
 
 from fedauc.client.onnx_graph import GraphBuilder
 from fedauc.data.spec import LOOKUP_INPUT_UNIT
-from fedauc.trees.columns import MISSING_BIN, NETWORK_SCORE, NO_INPUT, CategoryColumn, NumericColumn
+from fedauc.trees.columns import MISSING_BIN, NO_INPUT, CategoryColumn, NumericColumn
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.nodes import Nodes, unpack_masks
 
@@ -24,9 +24,6 @@ from fedauc.trees.nodes import Nodes, unpack_masks
 def add_ensemble(builder: GraphBuilder, ensemble: Ensemble, inputs: str, scores: str) -> str:
     """`scores` are the network's. Return the float32 scores of the whole model."""
     apply, add_integers = builder.apply_operator, builder.add_integers
-    scores = apply("Reshape", scores, add_integers([-1, 1]))
-    # A row ends with 0, which `NO_INPUT` selects, and the input before it is the network's score.
-    rows = apply("Pad", apply("Concat", inputs, scores, axis=1), add_integers([0, 0, 0, 1]))
     scores = builder.add_cast(apply("Reshape", scores, add_integers([-1])), TensorProto.DOUBLE)
     scores = apply("Mul", scores, builder.add_constant(ensemble.network_weight))
     has_conditions = ensemble.nodes.get_depths() > 0
@@ -42,6 +39,7 @@ def add_ensemble(builder: GraphBuilder, ensemble: Ensemble, inputs: str, scores:
         values = builder.add_constant(ensemble.values[order])
         return [apply("MatMul", builder.add_cast(matches, TensorProto.DOUBLE), values)]
 
+    rows = apply("Pad", inputs, add_integers([0, 0, 0, 1]))  # `NO_INPUT` selects this last 0.
     sums = builder.map_rows(add_row_sum, rows)
     return builder.add_cast(apply("Add", scores, sums))
 
@@ -64,8 +62,7 @@ def _add_bins(
 def _add_numeric_bins(builder: GraphBuilder, columns: Sequence[NumericColumn], row: str) -> str:
     apply = builder.apply_operator
     edges = _stack_vectors([column.get_edges() for column in columns], np.inf)
-    inputs = [[-2 if c.input_index == NETWORK_SCORE else c.input_index] for c in columns]
-    values = _gather_values(builder, row, inputs)
+    values = _gather_values(builder, row, [[column.input_index] for column in columns])
     is_above = apply("Greater", values, builder.add_constant(edges, np.float32))
     bins = builder.add_cast(is_above, TensorProto.INT32)
     bins = apply("ReduceSum", bins, builder.add_integers([1]), keepdims=0)

@@ -46,7 +46,8 @@ class Scorer:
         self._ensemble = model.decode_rules()
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
-        scores = self._compute_network_scores(inputs)
+        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
+        scores = compute_precise_scores(self._network, self._weights, inputs)
         return self._ensemble.compute_scores(inputs, scores) if self._ensemble else scores
 
     def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:
@@ -61,11 +62,8 @@ class Scorer:
         rules = RuleEffects(ensemble, self.spec, typical_inputs)
 
         def compute_effects(inputs: FloatArray) -> FloatArray:
-            effects = network.compute_effects(inputs).T
-            rule_effects = rules.compute_effects(
-                inputs, self._compute_network_scores(inputs), effects
-            )
-            return (ensemble.network_weight * effects + rule_effects).astype(np.float32)
+            effects = ensemble.network_weight * network.compute_effects(inputs).T
+            return (effects + rules.compute_effects(inputs)).astype(np.float32)
 
         return compute_effects
 
@@ -105,7 +103,3 @@ class Scorer:
                 "%s: column %r: %s the model's held-out table",
                 *(source.path, column, shift.description),
             )
-
-    def _compute_network_scores(self, inputs: FloatArray) -> FloatArray:
-        inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
-        return compute_precise_scores(self._network, self._weights, inputs)

@@ -15,11 +15,11 @@ def list_used_columns(
     names = set(factory.list_used_columns(settings, spec, weights))
     if ensemble:
         indexes = find_column_features(ensemble, spec)[ensemble.nodes.columns]
-        names.update(spec.features[index].column for index in np.unique(indexes[indexes >= 0]))
+        names.update(spec.features[index].column for index in np.unique(indexes))
     return [name for name in spec.column_names if name in names]
 
 
 def find_column_features(ensemble: Ensemble, spec: FeatureSpec) -> np.ndarray:
-    """Return the index of the feature that each column reads, or -1 for the network's score."""
+    """Return the index of the feature that each column reads."""
     starts = np.cumsum([0, *(feature.width for feature in spec.features)])
-    return starts.searchsorted([column.min_input_width for column in ensemble.columns]) - 1
+    return starts[1:].searchsorted([column.min_input_width for column in ensemble.columns])

@@ -15,7 +15,6 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
 
 BIN_COUNT, MISSING_BIN = 256, 255
-NETWORK_SCORE = -1  # The `input_index` of the column that reads the network's score.
 NO_INPUT = -1
 FOLD_COUNT = 3
 BLOCK_ROW_COUNT = 4096  # A block of rows stays in the cache while all columns read it.
@@ -45,8 +44,8 @@ class NumericColumn(msgspec.Struct, frozen=True, tag="numeric", forbid_unknown_f
         edges = self.get_edges()
         if len(edges) >= MISSING_BIN or not np.isfinite(edges).all() or (np.diff(edges) <= 0).any():
             raise ValueError(f"edges must be fewer than {MISSING_BIN} finite, ascending numbers")
-        if self.input_index < NETWORK_SCORE or self.missing_input < NO_INPUT:
-            raise ValueError("input_index and missing_input must be at least -1")
+        if self.input_index < 0 or self.missing_input < NO_INPUT:
+            raise ValueError("input_index must be at least 0, and missing_input at least -1")
 
     @property
     def is_ordered(self) -> bool:
@@ -63,9 +62,8 @@ class NumericColumn(msgspec.Struct, frozen=True, tag="numeric", forbid_unknown_f
         """Return the highest bin other than `MISSING_BIN`."""
         return len(self.get_edges())
 
-    def compute_bins(self, rows: FloatArray, network_scores: FloatArray) -> NDArray[np.integer]:
-        values = network_scores if self.input_index == NETWORK_SCORE else rows[:, self.input_index]
-        bins = self.get_edges().searchsorted(values)
+    def compute_bins(self, rows: FloatArray) -> NDArray[np.integer]:
+        bins = self.get_edges().searchsorted(rows[:, self.input_index])
         if self.missing_input != NO_INPUT:
             bins[rows[:, self.missing_input] != 0] = MISSING_BIN
         return bins
@@ -103,7 +101,7 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
     def get_last_bin(self) -> int:
         return int(self.get_bins().max())
 
-    def compute_bins(self, rows: FloatArray, network_scores: FloatArray) -> NDArray[np.integer]:
+    def compute_bins(self, rows: FloatArray) -> NDArray[np.integer]:
         return self.get_bins().take(compute_codes(self, rows))
 
     def compute_fold_bins(self, rows: FloatArray, folds: NDArray[np.uint8]) -> NDArray[np.uint8]:
@@ -146,7 +144,6 @@ def compute_folds(rows: FloatArray) -> NDArray[np.uint8]:
 def compute_bins(
     columns: Sequence[Column],
     rows: FloatArray,
-    network_scores: FloatArray,
     folds: NDArray[np.uint8] | None = None,
 ) -> Bins:
     """`folds` are given for rows that enter sums."""
@@ -157,7 +154,7 @@ def compute_bins(
             if folds is not None and isinstance(column, CategoryColumn) and column.fold_bins:
                 bins[block, index] = column.compute_fold_bins(rows[block], folds[block])
             else:
-                bins[block, index] = column.compute_bins(rows[block], network_scores[block])
+                bins[block, index] = column.compute_bins(rows[block])
     return bins
 
 

@@ -32,7 +32,7 @@ class Ensemble:
 
     def compute_scores(self, rows: FloatArray, network_scores: FloatArray) -> FloatArray:
         """The ensemble must be complete: the first increment, or a join that starts with it."""
-        bins = compute_bins(self.columns, rows, network_scores)
+        bins = compute_bins(self.columns, rows)
         scores = self.network_weight * network_scores.astype(np.float64)
         if len(rows) * len(self.nodes.columns) <= MAX_UNCOMPILED_TEST_COUNT:
             scores += self.match_rules(bins) @ self.values.astype(np.float64)

@@ -29,7 +29,7 @@ class ScoredRows:
 
     def apply_increment(self, increment: Ensemble) -> None:
         if increment.columns:
-            bins = compute_bins(increment.columns, self.rows, self.network_scores, self.folds)
+            bins = compute_bins(increment.columns, self.rows, self.folds)
             self.bins = np.hstack([self.bins, bins])
         if increment.network_weight:
             self.exact_scores += increment.network_weight * self.network_scores.astype(np.float64)
