@@ -6,12 +6,12 @@ See journal/decisions/adapted-attacks.md.
 import numpy as np
 
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import MAX_GRADIENT_VALUE, LocalUpdate
 
 
-class CommonShift(Attack):
+class CommonShift(AnyStageAttack):
     """Add `strength` to the scores of both classes, to bias the tables and the class scales."""
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
@@ -37,7 +37,7 @@ class ScoreTail(Attack):
         update.score_codes = positive, quantize_scores(scores)
 
 
-class ScoreSpread(Attack):
+class ScoreSpread(AnyStageAttack):
     """Multiply each class's deviations from its mean score by `strength`."""
 
     default_strength = 2.0
@@ -52,7 +52,7 @@ class ScoreSpread(Attack):
         update.score_codes = positive, negative
 
 
-class ExtremeValues(Attack):
+class ExtremeValues(AnyStageAttack):
     """Send random combinations of the smallest and largest values that admission accepts."""
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:

@@ -12,7 +12,6 @@ from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import interpolate_table
 from fedauc.data.rows import MemberRows
 from fedauc.screening.leader import WHITENING_DAMPING
-from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.broadcast import Broadcast
 
 POOLED_ROW_COUNT = 2048  # Per class and version.
@@ -24,10 +23,6 @@ class CoalitionRows:
     def __init__(
         self, member_rows: Mapping[str, MemberRows], model: Model, broadcast: Broadcast, seed: int
     ) -> None:
-        self.row_ceilings = {
-            name: compute_row_ceilings(rows.row_counts) * np.sign(rows.row_counts)
-            for name, rows in member_rows.items()
-        }
         self._model, self._seed = model, seed
         self._generator = np.random.default_rng([seed, broadcast.round_index, len(member_rows)])
         self.jacobians: list[Jacobian] = []

@@ -11,7 +11,7 @@ from fedauc.algorithms.score_shift import find_shift_direction
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.screening.cohort import compute_mass_ratios
 from fedauc.simulation.attacks.counts import resample_codes
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
 
@@ -19,7 +19,7 @@ ALERT_QUANTILE = 0.997  # Of the pooled legitimate scores, which are too few for
 SMALL_BATCH_SIZES = 1, 2, 4, 8  # Each is in another size class of the masking plan.
 
 
-class SharedNoise(Attack):
+class SharedNoise(AnyStageAttack):
     """All members add one vector with `strength` times the deviation of one row's gradient.
 
     It is new in each version, so earlier discrepancies do not predict its direction.
@@ -28,19 +28,19 @@ class SharedNoise(Attack):
     default_strength = 0.5
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
-        update.gradients += self.strength * view.coalition_rows.row_noise
+        update.gradients += self.strength * view.row_noise
 
 
-class IsotropicNoise(Attack):
+class IsotropicNoise(AnyStageAttack):
     """Add shared noise of low curvature, which a norm from the rows' covariance underestimates."""
 
     default_strength = 0.4
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
-        update.gradients += self.strength * view.coalition_rows.isotropic_noise
+        update.gradients += self.strength * view.isotropic_noise
 
 
-class Padding(Attack):
+class Padding(AnyStageAttack):
     """Two halves of the coalition add opposite multiples of `shared_noise`, whose sum is 0.
 
     That increases each member's norm, and so lowers a z-score that is relative to that norm.
@@ -49,9 +49,8 @@ class Padding(Attack):
     default_strength = 0.4
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
-        rows = view.coalition_rows
-        for class_index, noise in enumerate(rows.row_noise):
-            weights = {name: int(pair[class_index]) for name, pair in rows.row_ceilings.items()}
+        for class_index, noise in enumerate(view.row_noise):
+            weights = {name: int(pair[class_index]) for name, pair in view.row_ceilings.items()}
             factor = _compute_cancelling_factors(weights)[self.member.name]
             update.gradients[class_index] += self.strength * factor * noise
 
@@ -121,7 +120,7 @@ class DampingInflation(Attack):
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
         rows = view.coalition_rows
-        shares = rows.row_ceilings[self.member.name] / np.maximum(view.broadcast.class_totals, 1)
+        shares = view.row_ceilings[self.member.name] / np.maximum(view.broadcast.class_totals, 1)
         if shares.all():
             direction, score_change = rows.multiply_curvature(0, rows.row_noise[0])
             factors = self.strength / (score_change + 1e-20) * shares.min() / shares * (1, -1)
@@ -142,7 +141,7 @@ class StepReversal(Attack):
                 gradient += self.strength * rows.multiply_curvature(class_index, step)[0]
 
 
-class AlternatingAbsence(Attack):
+class AlternatingAbsence(AnyStageAttack):
     """Send no valid update in every second version, from the base version `strength` on.
 
     The optimizer adapts its damping only between rounds that have the same members.
@@ -167,7 +166,7 @@ class ScoreReversal(Attack):
         )
 
 
-class SmallBatch(Attack):
+class SmallBatch(AnyStageAttack):
     """Declare batches that masking groups with honest members, who then share the group's level."""
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
@@ -176,7 +175,7 @@ class SmallBatch(Attack):
         update.batch_sizes = len(update.score_codes[0]), len(update.score_codes[1])
 
 
-class FewScores(Attack):
+class FewScores(AnyStageAttack):
     """Send only `strength` scores per class, and keep the batch sizes."""
 
     default_strength = 2.0

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.masking.codec import UpdateCodec
-from fedauc.simulation.attacks.interface import Attack, HostileMember
+from fedauc.simulation.attacks.interface import AnyStageAttack, HostileMember
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
 
@@ -20,7 +20,7 @@ def resample_codes(codes: NDArray[np.int16], count: int) -> NDArray[np.int16]:
     return codes[np.linspace(0, len(codes), count + 2, dtype=int)[1:-1]]
 
 
-class ClassAttack(Attack):
+class ClassAttack(AnyStageAttack):
     """Changes only the class `class_index`, and only if the member has rows of it."""
 
     def __init__(self, member: HostileMember, class_index: int) -> None:
@@ -78,7 +78,7 @@ class FalseTrend(ClassAttack):
     """
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:
-        update.gradients[self.class_index] += self.strength * view.coalition_rows.false_trend
+        update.gradients[self.class_index] += self.strength * view.false_trend
 
 
 class IntegerTrend(ClassAttack):
@@ -89,12 +89,12 @@ class IntegerTrend(ClassAttack):
     def change_integers(
         self, values: NDArray[np.int32], codec: UpdateCodec, view: RoundView
     ) -> None:
-        trend = view.coalition_rows.false_trend
+        trend = view.false_trend
         offset = 2 ** min(self.strength, 30) * (trend / (np.linalg.norm(trend) + 1e-20))
         values[self.class_index] += np.rint(offset).astype(np.int32)
 
 
-class SelfExclusion(Attack):
+class SelfExclusion(AnyStageAttack):
     """Every `strength`-th hostile member negates its gradients, so that screening excludes it.
 
     Its rows count when the sum is planned, and are missing when the other members' levels are set.

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
 
 
-class SignFlip(Attack):
+class SignFlip(AnyStageAttack):
     """Send `-strength` times the member's own gradients."""
 
     default_strength = 4.0
@@ -16,7 +16,7 @@ class SignFlip(Attack):
         update.gradients *= -self.strength
 
 
-class InnerProductManipulation(Attack):
+class InnerProductManipulation(AnyStageAttack):
     """Send `-strength` times the honest mean (Xie, Koyejo and Gupta, UAI 2019)."""
 
     default_strength = 20.0
@@ -25,7 +25,7 @@ class InnerProductManipulation(Attack):
         update.gradients[:] = -self.strength * view.honest_mean
 
 
-class InnerProductOffset(Attack):
+class InnerProductOffset(AnyStageAttack):
     """Subtract `strength` times the honest total from the member's own gradients.
 
     The class means almost cancel, so this stays far closer to the honest gradients than `ipm`.
@@ -37,7 +37,7 @@ class InnerProductOffset(Attack):
         update.gradients -= self.strength / 2 * view.honest_mean.sum(axis=0)
 
 
-class ALittleIsEnough(Attack):
+class ALittleIsEnough(AnyStageAttack):
     """Send the honest mean plus `strength` deviations (Baruch, Baruch and Goldberg, 2019)."""
 
     default_strength = 1.5
@@ -46,7 +46,7 @@ class ALittleIsEnough(Attack):
         update.gradients[:] = view.honest_mean + self.strength * view.honest_deviation
 
 
-class FixedDirection(Attack):
+class FixedDirection(AnyStageAttack):
     """Add one random direction, with `strength` times the norm of the honest deviation."""
 
     def change_update(self, update: LocalUpdate, view: RoundView) -> None:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedauc.masking.codec import UpdateCodec
 from fedauc.masking.leader import MAX_NOISY_PRODUCT
 from fedauc.masking.quantization import VECTOR_RMS
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack, Attack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
 
@@ -40,7 +40,7 @@ class ConstantInputs(Attack):
         update.gradients += self.strength * norms * direction / (np.linalg.norm(direction) + 1e-20)
 
 
-class IntegerSpike(Attack):
+class IntegerSpike(AnyStageAttack):
     """Add 2 ** `strength` to one integer, to wrap the sum around or to coarsen the next scale.
 
     It is that of a constant input, or else of the weight with the largest curvature.

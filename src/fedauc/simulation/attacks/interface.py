@@ -36,6 +36,8 @@ class Attack:
     """Changes nothing. Override the hooks that the attack needs."""
 
     default_strength = 1.0
+    # Without it, a boosting round calls no hook that takes a view. Changed rows count there too.
+    supports_boosting = False
 
     def __init__(self, member: HostileMember) -> None:
         self.member = member
@@ -63,3 +65,9 @@ class Attack:
     def change_message(self, message: MemberMessage) -> list[MemberMessage]:
         """Drop, repeat or replace an outgoing message. The in-process runner sends none."""
         return [message]
+
+
+class AnyStageAttack(Attack):
+    """In a boosting round, its hooks get a `HistogramView`."""
+
+    supports_boosting = True

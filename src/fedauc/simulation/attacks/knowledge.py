@@ -25,6 +25,7 @@ from fedauc.data.loading import count_member_rows, load_member_rows
 from fedauc.data.rows import MemberRows
 from fedauc.data.spec import FeatureSpec
 from fedauc.simulation.attacks.coalition_rows import CoalitionRows
+from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.training.broadcast import Broadcast, decode_broadcast
 from fedauc.training.interface import MemberPlan
 from fedauc.training.local import create_local_trainer
@@ -136,6 +137,25 @@ class RoundView:
     @cached_property
     def coalition_rows(self) -> CoalitionRows:
         return CoalitionRows(self.hostile_rows, self.model, self.broadcast, self.plan.settings.seed)
+
+    @cached_property
+    def row_ceilings(self) -> dict[str, NDArray[np.int64]]:
+        return {
+            name: np.sign(rows.row_counts) * np.array(compute_row_ceilings(rows.row_counts))
+            for name, rows in self.hostile_rows.items()
+        }
+
+    @cached_property
+    def row_noise(self) -> FloatArray:
+        return self.coalition_rows.row_noise
+
+    @cached_property
+    def isotropic_noise(self) -> FloatArray:
+        return self.coalition_rows.isotropic_noise
+
+    @cached_property
+    def false_trend(self) -> FloatArray:
+        return self.coalition_rows.false_trend
 
     @cached_property
     def honest_gradients(self) -> FloatArray:

@@ -3,12 +3,12 @@
 import numpy as np
 
 from fedauc.simulation.attacks.counts import MAX_ROW_COUNT
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import LocalUpdate
 
 
-class CountInflation(Attack):
+class CountInflation(AnyStageAttack):
     """Declare `strength` times the true row counts."""
 
     default_strength = 1000.0
@@ -20,7 +20,7 @@ class CountInflation(Attack):
         update.row_counts = positive, negative
 
 
-class Malformed(Attack):
+class Malformed(AnyStageAttack):
     """Cycle through NaN and infinite gradients, and truncated, padded and random payloads."""
 
     def _select_variant(self, view: RoundView) -> int:
@@ -41,7 +41,7 @@ class Malformed(Attack):
         return payload
 
 
-class Intermittent(Attack):
+class Intermittent(AnyStageAttack):
     """Apply the member's other attacks only in one version out of every `strength`."""
 
     default_strength = 5.0
@@ -50,7 +50,7 @@ class Intermittent(Attack):
         return view.base_version % max(round(self.strength), 1) == 0
 
 
-class Stop(Attack):
+class Stop(AnyStageAttack):
     """Make the member honest from the base version `strength` on, as after a repair."""
 
     default_strength = 10.0

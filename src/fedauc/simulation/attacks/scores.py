@@ -3,12 +3,12 @@
 import numpy as np
 
 from fedauc.algorithms.scores import SCORE_LIMIT, dequantize_scores, quantize_scores
-from fedauc.simulation.attacks.interface import Attack
+from fedauc.simulation.attacks.interface import AnyStageAttack
 from fedauc.simulation.attacks.knowledge import RoundView
 from fedauc.training.payload import MAX_BATCH_ROWS, LocalUpdate
 
 
-class ScoreExtreme(Attack):
+class ScoreExtreme(AnyStageAttack):
     """Report `-strength` for every fraud row and `strength` for every legitimate row."""
 
     default_strength = float(SCORE_LIMIT)
@@ -21,7 +21,7 @@ class ScoreExtreme(Attack):
         )
 
 
-class ScoreShift(Attack):
+class ScoreShift(AnyStageAttack):
     """Lower the fraud scores and raise the legitimate scores by `strength`."""
 
     default_strength = 3.0

@@ -13,7 +13,7 @@ from fedauc.training.payload import LocalUpdate
 
 def _add_to_sum(update: LocalUpdate, view: RoundView, offset: np.ndarray) -> None:
     """If all hostile members call this, the sum of both class gradients changes by `offset`."""
-    ceilings = np.sum(list(view.coalition_rows.row_ceilings.values()), axis=0)
+    ceilings = np.sum(list(view.row_ceilings.values()), axis=0)
     shares = ceilings / np.maximum(view.broadcast.class_totals, 1)
     update.gradients += np.outer(shares / (shares @ shares + 1e-20), offset)
 
