@@ -144,7 +144,7 @@ def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):
 
         return Trainer()
 
-    consortium = create_rule_consortium([(3000, 4000)] * 4)
+    consortium = create_rule_consortium([(10_000, 12_000)] * 4)
     results = list(run_rounds(consortium, SETTINGS, create_trainer=create_trainer))
     network, final = results[NETWORK_ROUND_COUNT - 1], results[-1]
     assert final.get_model() == network.get_model() == (network.snapshot.weights, b"")
@@ -168,10 +168,10 @@ def test_rules_learn_a_pattern_that_only_a_slow_member_holds():
         rows[:, [0, 3]] = np.random.default_rng(seed).uniform(1, 1.4, (row_count, 2)) * [-1, 1]
         return rows
 
-    consortium = create_rule_consortium([*ROW_COUNTS, *[(150, 800)] * 3])
+    consortium = create_rule_consortium((8 * np.array([*ROW_COUNTS, *[(150, 800)] * 3])).tolist())
     slow_members = range(len(ROW_COUNTS), len(consortium.members))
     for index in slow_members:
-        consortium.members[index].positive[:] = draw_pattern_rows(150, index)
+        consortium.members[index].positive[:] = draw_pattern_rows(1200, index)
     settings = replace(SETTINGS, rounds=NETWORK_ROUND_COUNT + 72, boosting_rounds=72)
     settings = replace(settings, screening=ScreeningSettings(enabled=False))
     results = list(

@@ -1,6 +1,6 @@
 """The boosting stage's `SumPlanner`: its noise, its screening, and the usable part of a sum.
 
-The network stage's penalties and suspects remain in force.
+Members keep their suspect status, and the weight that the network stage left them.
 """
 
 from collections.abc import Sequence
@@ -14,16 +14,18 @@ from fedauc.algorithms.model import FloatArray
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.quantization import Vectors, quantize_vectors
 from fedauc.screening import scores
-from fedauc.screening.interface import RANDOM_VECTOR_COUNT, VECTOR_COUNT
-from fedauc.screening.leader import ScreeningState
+from fedauc.screening.interface import RANDOM_VECTOR_COUNT
+from fedauc.screening.leader import create_boosting_state
 from fedauc.training.boosting.broadcast import BoostingBroadcast
-from fedauc.training.boosting.noise import create_noise
+from fedauc.training.boosting.noise import HistogramNoise, count_useful_rows, create_noise
+from fedauc.training.boosting.vectors import create_histogram_vectors
 from fedauc.training.holdout_chunks import ClassRows
 from fedauc.training.interface import TrainingPlan
+from fedauc.training.participation import Participation
 from fedauc.training.planner import MAX_SCORE_QUANTILES, MAX_SUM_NORM_RATIO
 from fedauc.training.shared_scores import hide_scores
 from fedauc.training.sum_planner import PlannedSum, PlannerState, SumPlanner, SumRules
-from fedauc.trees.request import RoundRequest, encode_request
+from fedauc.trees.request import RoundRequest, decode_request, encode_request
 from fedauc.trees.rows import ScoredRows
 
 
@@ -61,10 +63,10 @@ class ClassMeans(NamedTuple):
     noise_deviations: tuple[float, float]  # Of one coordinate of `values` times `row_counts`.
 
 
-def convert_planner_state(state: PlannerState) -> PlannerState:
+def convert_planner_state(plan: TrainingPlan, state: PlannerState) -> PlannerState:
     """Return the stage's first state, from the network stage's last."""
-    screening = msgspec.msgpack.decode(state.screening, type=ScreeningState)
-    data = msgspec.msgpack.encode(ScreeningState(penalties=screening.penalties))
+    removed_shares = Participation(plan.row_ceilings, state.participation).get_removed_shares()
+    data = create_boosting_state(state.screening, removed_shares)
     return msgspec.structs.replace(state, screening=data, imputing_members=[])
 
 
@@ -81,20 +83,25 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         super().__init__(plan, step_rows, np.zeros(0, np.bool_), state)
         self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
 
-    def count_sampled_rows(self, is_present_only: bool = False) -> NDArray[np.float64]:
-        """Return the rows of each class that the accepted members have in memory."""
+    def count_sampled_rows(self) -> NDArray[np.float64]:
+        """Return the rows of each class that the newest sum's members have in memory."""
         weights = self.participation.get_declared_rows()[0]
         shares = np.minimum(weights, self._row_limits).sum(axis=0) / weights.sum(axis=0).clip(1)
-        return np.asarray(shares * self.participation.count_accepted_rows(is_present_only)).clip(1)
+        accepted = self.participation.count_accepted_rows(is_present_only=True)
+        return np.asarray(shares * accepted).clip(1)
 
-    def weigh_sources(self, is_present_only: bool = False) -> tuple[float, tuple[float, float]]:
+    def weigh_sources(self, noise: HistogramNoise | None) -> tuple[float, tuple[float, float]]:
         """Return the members' share of each class's mean, and the mean's effective row counts.
 
-        The step rows count as one more member's. Their share is equal in both classes, or else a
-        difference between their source and the members would predict the label.
+        The step rows count as one more member's, without noise. Their share is equal in both
+        classes, or else a difference between their source and the members would predict the label.
         """
-        member_rows, step_rows = self.count_sampled_rows(is_present_only), self._step_row_counts
-        share = float(member_rows[0] / (member_rows[0] + step_rows[0]))
+        member_rows, step_rows = self.count_sampled_rows(), self._step_row_counts
+        useful_rows = float(member_rows[0])
+        if noise:
+            multiplier = useful_rows * self._expect_deviations(noise)[0] / noise.classes[0][0]
+            useful_rows = count_useful_rows(useful_rows, float(multiplier))
+        share = float(useful_rows / (useful_rows + step_rows[0]))
         fraud_count, legitimate_count = 1 / (share**2 / member_rows + (1 - share) ** 2 / step_rows)
         return share, (float(fraud_count), float(legitimate_count))
 
@@ -104,7 +111,8 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         fraud_total, legitimate_total = self.participation.compute_class_totals().tolist()
         noise = create_noise(
             self._settings.sum_noise,
-            request.max_row_norms,
+            request,
+            step_rows,
             self.compute_expected_rows(),
             self.count_sampled_rows(),
         )
@@ -120,14 +128,14 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
     def prepare_round(
         self, problem: BoostingProblem, generator: np.random.Generator
     ) -> PreparedHistograms:
-        values = generator.standard_normal((VECTOR_COUNT, problem.request.length), np.float32)
+        values = create_histogram_vectors(problem.request, problem.step_means, generator)
         return PreparedHistograms(problem, quantize_vectors(values, RANDOM_VECTOR_COUNT, generator))
 
     def compute_class_means(
         self, planned: PlannedSum[PreparedHistograms], aggregate: Aggregate
     ) -> ClassMeans:
         problem = planned.prepared.problem
-        member_share, row_counts = self.weigh_sources(is_present_only=True)
+        member_share, row_counts = self.weigh_sources(problem.broadcast.sum_noise)
         values = problem.step_means + member_share * (aggregate.gradients - problem.step_means)
         variances = np.full(2, aggregate.rounding_variance / 2)
         if noise := problem.broadcast.sum_noise:
@@ -147,8 +155,20 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         fraud = hide_scores(fraud, _compute_max_scores(step_rows)[0], np.random.default_rng(0))
         return scores.limit_histograms(histograms, (fraud, legitimate))
 
+    def compute_noise_norms(self, broadcast: BoostingBroadcast) -> NDArray[np.float64]:
+        """Return the expected norm of the noise in each class's aggregate."""
+        if not (noise := broadcast.sum_noise):
+            return np.zeros(2)
+        return np.asarray(
+            self._expect_deviations(noise) * decode_request(broadcast.request).length ** 0.5
+        )
+
+    def _expect_deviations(self, noise: HistogramNoise) -> NDArray[np.float64]:
+        return noise.compute_mean_deviations(self.compute_expected_rows().held_row_counts)
+
     def _is_sum_plausible(self, prepared: PreparedHistograms, aggregate: Aggregate) -> bool:
-        expected_norms = np.linalg.norm(prepared.problem.step_means, axis=1)
+        step_norms = np.linalg.norm(prepared.problem.step_means, axis=1)
+        expected_norms = np.hypot(step_norms, self.compute_noise_norms(prepared.problem.broadcast))
         return bool((aggregate.gradient_norms <= MAX_SUM_NORM_RATIO * expected_norms).all())
 
 

@@ -222,13 +222,16 @@ class BoostingTrainer:
             lambda histograms, scale, shift: planner.limit_histograms(step_rows, histograms),
         )
         histograms = self._tables.histograms.astype(np.float64)
-        request = plan_round(self._state.growth, histograms, planner.weigh_sources()[1])
+        noise = decode_boosting_broadcast(self._broadcast).sum_noise if self._broadcast else None
+        request = plan_round(self._state.growth, histograms, planner.weigh_sources(noise)[1])
         round_index = self._version - self._plan.start_version
         broadcast = planner.create_broadcast(round_index, request, step_rows)
         self._broadcast = msgspec.msgpack.encode(broadcast)
 
     def _add_next_round(self, snapshot: Snapshot, gradient_norms: tuple[float, float]) -> Snapshot:
-        state = self._state
+        state, broadcast = self._state, decode_boosting_broadcast(self._broadcast)
+        # The noise grows with the request, in the first rounds faster than the scale would follow.
+        norms = np.maximum(gradient_norms, self._planner.compute_noise_norms(broadcast))
         state.planner, state.score_tables = (
             self._planner.create_state(),
             self._tables.encode_state(),
@@ -236,10 +239,8 @@ class BoostingTrainer:
         return msgspec.structs.replace(
             snapshot,
             broadcast=self._broadcast,
-            gradient_norms=gradient_norms,
-            gradient_length=decode_request(
-                decode_boosting_broadcast(self._broadcast).request
-            ).length,
+            gradient_norms=(float(norms[0]), float(norms[1])),
+            gradient_length=decode_request(broadcast.request).length,
             state=zstandard.compress(msgspec.msgpack.encode(state), level=1),
             is_final=False,
             is_waiting_round=self._is_waiting_round(),
@@ -277,7 +278,7 @@ def start_boosting(
         FORMAT_VERSION,
         growth.state,
         schedule,
-        convert_planner_state(network_state.planner),
+        convert_planner_state(plan, network_state.planner),
         network_state.learner.score_tables,
         snapshot.validation,
     )

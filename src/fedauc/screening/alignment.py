@@ -1,0 +1,45 @@
+"""Finds colluders in the boosting stage, whose offsets are too small for a limit on norms.
+
+Invariant: no member's contribution stays aligned with the rest of the sum's class difference.
+Sampling errors and regional differences are not aligned with it, and a coalition's offset is.
+A penalty is a moving sum of the member's cosines with it, so an offset keeps only the weight at
+which it is a small part of the sum. See journal/decisions/screening-histograms.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.screening.cohort import Vector
+from fedauc.screening.vectors import TINY
+
+PENALTY_PER_COSINE, PENALTY_DECAY = 32, 31 / 32
+# The weight falls from 1 to 1/16 between these penalties. Chance explains the first.
+PENALTY_RANGE, LOG_FACTORS = (32, 112), (0, -4)
+
+
+def compute_alignment_factors(penalties: NDArray[np.uint8]) -> Vector:
+    return np.asarray(2 ** np.interp(penalties, PENALTY_RANGE, LOG_FACTORS))
+
+
+def record_alignments(
+    penalties: NDArray[np.uint8], products: Vector, weights: Vector, typical_norms: Vector
+) -> None:
+    """Update `penalties` in place. `products` are those with random vectors.
+
+    `weights` are the terms' weights after screening, and `typical_norms` are by term.
+    """
+    shares = weights / (weights.sum(axis=0) + TINY)
+    means = np.einsum("uc,uck->ck", shares, products)
+    # The step gives both classes the same total, so their difference has no part along them.
+    scales = np.array([means[1] @ means[1], -means[0] @ means[1]])
+    difference = scales @ means
+    contributions = np.einsum("uc,uck->uk", shares * scales, products - means)
+    others = difference - contributions / 2
+    # Colluders could dilute their cosines by offsets that cancel, so a norm counts only so far.
+    limits = np.linalg.norm(shares * scales * typical_norms, axis=1) * products.shape[2] ** 0.5
+    norms = np.minimum(np.linalg.norm(contributions, axis=1), limits)
+    norms *= np.linalg.norm(others, axis=1)
+    products = (contributions * others).sum(axis=1)
+    cosines = np.divide(products, norms, out=np.zeros(len(norms)), where=norms > 0).clip(-1, 1)
+    sums = np.rint(PENALTY_DECAY * penalties + PENALTY_PER_COSINE * cosines)
+    penalties[:] = sums.clip(0, PENALTY_RANGE[1])

@@ -1,0 +1,45 @@
+"""The screening vectors of a boosting round.
+
+Invariant: a random vector's entry is inversely proportional to its coordinate's sampling error, so
+a product's square measures an update's effect on the splits and on the leaves' values.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.model import FloatArray
+from fedauc.screening.histograms import CELLS, LEAVES, SUPPORT
+from fedauc.screening.interface import VECTOR_COUNT
+from fedauc.trees.request import RoundRequest
+
+OVERLAP_VARIANCE_SHARE = 0.2  # Of a leaf vector's product. The leaves' sums have the rest.
+MIN_CELL_SHARE = 0.002  # Of a class's mass. The step rows cannot measure a smaller cell.
+
+
+def create_histogram_vectors(
+    request: RoundRequest, step_means: FloatArray, generator: np.random.Generator
+) -> FloatArray:
+    """Return [VECTOR_COUNT, request.length]. `generator` must be secret."""
+    values, scales = request.proposed_values.astype(np.float64), request.scales.astype(np.float64)
+    end, probe_starts = 2 * len(values), request.cell_starts[request.segment_starts]
+    means = (step_means / compute_class_masses(request, step_means)[:, None]).mean(axis=0)
+    leaf_scales, cell_scales = scales[: len(values)], scales[len(values) :]
+    cell_scales = cell_scales.repeat(np.diff(probe_starts))
+    leaf_shares = means[:end:2] / leaf_scales + MIN_CELL_SHARE
+    squared_steps = np.square(means[1:end:2] / leaf_shares) + leaf_shares @ values**2 + 1e-3
+    cell_variances = cell_scales**2 * (means[end:] / cell_scales + MIN_CELL_SHARE)
+    vectors = np.zeros((VECTOR_COUNT, request.length), np.float32)
+    for block, variances in (
+        (vectors[CELLS, end:], cell_variances),
+        (vectors[LEAVES, :end:2], leaf_scales**2 * leaf_shares / (1 - OVERLAP_VARIANCE_SHARE)),
+        (vectors[LEAVES, 1:end:2], squared_steps * leaf_shares / OVERLAP_VARIANCE_SHARE),
+    ):
+        block[:] = generator.standard_normal(block.shape) / np.sqrt(len(variances) * variances)
+    vectors[SUPPORT, :end:2] = values / leaf_scales
+    return vectors
+
+
+def compute_class_masses(request: RoundRequest, means: FloatArray) -> NDArray[np.float64]:
+    """Return each class's mean coefficient, which is the total of the root's first segment."""
+    start, end = request.cell_starts[:2]
+    return np.asarray(means[:, start:end].sum(axis=1, dtype=np.float64).clip(1e-20))

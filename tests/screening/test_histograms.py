@@ -1,0 +1,126 @@
+"""The boosting stage's screens, in whole jobs and on simulated products."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedauc.screening.findings import EVIDENCE_KEY
+from fedauc.screening.histograms import CELLS, INHERITED_KEY, screen_histograms
+from fedauc.screening.interface import VECTOR_COUNT
+from fedauc.screening.margin import MARGINS
+from fedauc.screening.messages import UPDATE_DTYPE, Request
+from fedauc.screening.norm import NormScreen
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.simulation.attacks.coalition import ATTACKS
+from fedauc.training.engine import TrainingEngine
+from testing.boosted_jobs import create_rule_consortium, create_settings
+from testing.hostile_members import create_hostile_factory
+from testing.in_process import run_rounds
+
+NETWORK_ROUND_COUNT, BOOSTING_ROUND_COUNT = 6, 24
+SETTINGS = create_settings(
+    rounds=NETWORK_ROUND_COUNT + BOOSTING_ROUND_COUNT, boosting_rounds=BOOSTING_ROUND_COUNT
+)
+# Enough fraud rows for the least noise. The hostile members have a tenth of each class.
+ROW_COUNTS, HOSTILE_MEMBERS = [(2000, 3000)] * 2 + [(1000, 1500)] * 36, (0, 1)
+
+
+@pytest.fixture(scope="module")
+def consortium():
+    return create_rule_consortium(ROW_COUNTS)
+
+
+@pytest.fixture(scope="module")
+def honest_results(consortium):
+    return run_stage(consortium, [])
+
+
+def run_stage(consortium, attacks, start_version=NETWORK_ROUND_COUNT, **settings):
+    create_trainer = create_hostile_factory(consortium, HOSTILE_MEMBERS, attacks, start_version)
+    options = {"create_trainer": create_trainer, "evaluation_interval": 1000}
+    return list(run_rounds(consortium, replace(SETTINGS, **settings), **options))[
+        NETWORK_ROUND_COUNT:
+    ]
+
+
+def get_multipliers(results):
+    return np.array([list(result.snapshot.multipliers) for result in results]) / 16
+
+
+def list_findings(results):
+    return {(item.member_index, item.reason) for r in results for item in r.snapshot.findings}
+
+
+def test_honest_members_keep_their_weight(honest_results):
+    assert get_multipliers(honest_results).mean() > 0.97
+    assert not list_findings(honest_results)
+
+
+@pytest.mark.parametrize("attack", ["ipm", "label_flip", "leaf_reversal@30"])
+def test_attack_stays_within_the_margin(consortium, honest_results, attack):
+    results = run_stage(consortium, [attack, "count_inflation"])
+    assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set
+    assert get_multipliers(results)[8:, HOSTILE_MEMBERS].mean() < 0.25
+    assert {index for index, _ in list_findings(results)} <= set(HOSTILE_MEMBERS)
+
+
+def test_attack_exceeds_the_margin_without_screening(consortium, honest_results):
+    results = run_stage(consortium, ["ipm"], screening=ScreeningSettings(enabled=False))
+    assert results[-1].metrics.auc < honest_results[-1].metrics.auc - MARGINS[0].small_set
+
+
+def test_reversed_vectors_are_named_within_five_rounds(consortium):
+    results = run_stage(consortium, ["sign_flip"], rounds=11, boosting_rounds=5)
+    assert list_findings(results) == {(index, NormScreen.reason) for index in HOSTILE_MEMBERS}
+
+
+def test_member_that_the_network_stage_named_keeps_its_low_weight(consortium):
+    attacks = ["sign_flip", f"stop@{NETWORK_ROUND_COUNT}"]
+    results = run_stage(consortium, attacks, start_version=0, rounds=14, boosting_rounds=8)
+    assert get_multipliers(results)[:, HOSTILE_MEMBERS].max() <= 1 / 16
+
+
+def test_every_attack_runs_in_a_boosting_round():
+    consortium = create_rule_consortium([(300, 600)] * 4)
+    plan, _ = consortium.create_job(SETTINGS)
+    *_, base, _ = run_rounds(consortium, replace(SETTINGS, rounds=6, boosting_rounds=4))
+    member_plan = TrainingEngine().create_member_plan(plan, 0)
+    for name in ATTACKS:
+        trainer = create_hostile_factory(consortium, [0], [name])(
+            member_plan, consortium.members[0]
+        )
+        update = trainer.compute_update(base.get_broadcast(), base.version)
+        assert update.gradients.shape == (2, base.snapshot.gradient_length), name
+
+
+def screen_rounds(offsets, names=("gradients", "noise")):
+    """Return the multipliers and last reasons of 60 rounds of 100 equal members.
+
+    `offsets` is [member, class]: the multiples of one vector on the cells, in sampling errors.
+    """
+    generator, updates, multipliers = np.random.default_rng(0), np.zeros(100, UPDATE_DTYPE), []
+    updates["class_weights"], updates["group_indexes"] = 1000, np.arange(200).reshape(100, 2)
+    offsets = np.pad(offsets, ((0, 100 - len(offsets)), (0, 0)))[..., None]
+    penalties = dict.fromkeys([*names, EVIDENCE_KEY, INHERITED_KEY], bytes(100))
+    for _ in range(60):
+        mean, direction = 20 * generator.normal(size=VECTOR_COUNT), np.zeros(VECTOR_COUNT)
+        direction[CELLS] = generator.normal(size=CELLS.stop)
+        products = mean + generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
+        request = Request(updates.tobytes(), penalties, None, False, is_boosting=True)
+        reply = screen_histograms(request, products)
+        penalties = reply.penalties
+        multipliers.append(list(reply.multipliers))
+    return np.array(multipliers) / 16, reply.reasons
+
+
+def test_offsets_within_the_norm_limit_lose_weight_only_to_the_noise_screen():
+    offsets = [(1, -1)] * 10
+    screened, unscreened = screen_rounds(offsets)[0], screen_rounds(offsets, ["gradients"])[0]
+    assert screened[30:, :10].mean() < 0.5
+    assert min(screened[:, 10:].mean(), unscreened[:, :10].mean()) > 0.95
+
+
+def test_member_with_unusual_fraud_rows_loses_weight_but_is_not_named():
+    multipliers, reasons = screen_rounds([(30, 0), (30, 30)])
+    assert multipliers[:, :2].mean() < 0.1
+    assert reasons == {1: NormScreen.reason}
