@@ -97,16 +97,15 @@ def count_misses(nodes, bins):
 
 
 @compile_loop
-def compute_profile(nodes, misses, initial_score, tables, norm_limits, is_first_round):
+def compute_profile(nodes, misses, initial_score, tables, norm_limits):
     """Return a row's clipped coefficient in each round, over the mean of all rounds."""
     squares, changes = np.zeros((2, len(tables)))
     rounds, scales, rule_values, starts = nodes[:4]
     for node in np.flatnonzero(misses == 0):
         squares[rounds[node]] += (starts[node + 1] - starts[node]) * scales[node] ** 2
         changes[rounds[node]] += rule_values[node]
-    profile, score = np.empty(len(tables)), 0.0
+    profile, score = np.empty(len(tables)), initial_score
     for index in range(len(tables)):
-        score = initial_score if is_first_round[index] else score
         position = int((score + SCORE_LIMIT) * GRID_POINTS_PER_UNIT + 0.5)
         coefficient = tables[index, min(max(position, 0), tables.shape[1] - 1)] + 1e-9
         profile[index] = coefficient * min(norm_limits[index] / np.sqrt(squares[index]), 1.0)
@@ -207,7 +206,6 @@ def fit_rows(rounds, class_index, columns, reference, row_count, settings):
     round_arrays = (
         np.array([request.tables[class_index] for request in requests]),
         np.array([request.norm_limit for request in requests]),
-        np.array([request.round_index == 0 for request in requests]),
     )
     max_weight = float(round_arrays[0].max(axis=1).mean())
     sums = np.concatenate([item.sums for item in rounds])

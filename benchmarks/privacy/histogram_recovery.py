@@ -48,6 +48,8 @@ def record_rounds(consortium, settings, model, class_index):
             deviation *= np.sqrt(weights**2 @ (1 / row_counts[result.member_indexes].clip(1)))
             deviation /= DAY_COUNT**0.5
         request, increments = decode_request(broadcast.request), result.increments
+        if request.fold_index is not None:  # It counts the values of single columns.
+            continue
         sums = len(rows) * compute_mean_vector(request, scores.blocks[0], class_index, generator)
         sums += generator.normal(0, deviation, request.length)
         rounds.append(OpenedRound(request, sums, deviation, join_increments(increments[-1:])))
