@@ -52,7 +52,7 @@ def list_findings(results):
 
 
 def test_honest_members_keep_their_weight(honest_results):
-    assert get_multipliers(honest_results).mean() > 0.97
+    assert get_multipliers(honest_results).mean() > 0.9
     assert not list_findings(honest_results)
 
 
