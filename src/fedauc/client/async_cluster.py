@@ -204,7 +204,7 @@ class AsyncCluster:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
         from fedauc.client.job_upload import JobUpload
 
-        member_count = len(self._connection.config.read_roster())
+        roster = self._connection.config.read_roster()
         while True:
             parent, promoted = await self._get_job_models(spec)
             try:
@@ -215,7 +215,7 @@ class AsyncCluster:
                     parent,
                     promoted,
                     enrollment,
-                    member_count,
+                    roster,
                 )
                 return await upload.submit_job(request_id)
             except RequestError as error:

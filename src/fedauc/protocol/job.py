@@ -74,7 +74,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
 
 
 class ExplicitDefaultModelJobSpec(JobSpec, frozen=True, kw_only=True):
-    """A job file whose `[model]` keys equal the defaults, so a warm start must not replace them.
+    """A job file whose `[model]` keys equal the defaults, so no other size may replace them.
 
     A field would change the encoding of `JobSpec`, and so the digests of stored requests.
     """
@@ -89,7 +89,7 @@ def load_job_spec(path: Path) -> JobSpec:
         spec = convert_settings(fields, JobSpec)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise JobFileError(f"{path}: {error}") from error
-    if spec.warm_start_version and fields.get("model") and spec.model == JobSpec().model:
+    if fields.get("model") and spec.model == JobSpec().model:
         spec = ExplicitDefaultModelJobSpec(**msgspec.structs.asdict(spec))
     holdout, reference = (
         name and str(path.parent / name) for name in (spec.holdout, spec.reference)
