@@ -62,13 +62,18 @@ def run_boosting(
     class_scores: Sequence[FloatArray],
     noise_factor: float = 0.0,
     seed: int = 0,
+    step_row_count: int | None = None,
 ) -> Iterator[BoostingRound]:
-    """Yield each round. The rows are both the members' and the reference rows.
+    """Yield each round. The first `step_row_count` rows of each class are also the step rows.
 
     The noise's deviation in a sum is `noise_factor` times a row's largest norm.
     """
     generator = np.random.default_rng(seed)
-    growth = start_growth(features, class_rows, seed)
+    step_rows = [
+        ScoredRows(rows[:step_row_count], scores[:step_row_count], is_training=True)
+        for rows, scores in zip(class_rows, class_scores, strict=True)
+    ]
+    growth = start_growth(features, [rows.rows for rows in step_rows], seed)
     classes = [
         ScoredRows(rows, scores, is_training=True)
         for rows, scores in zip(class_rows, class_scores, strict=True)
@@ -77,7 +82,7 @@ def run_boosting(
     class_indexes = np.repeat([0, 1], row_counts)
     row_weights = 1 / np.repeat(row_counts, row_counts)
     while not growth.is_finished:
-        for rows in classes:
+        for rows in (*classes, *step_rows):
             rows.apply_increment(growth.increment)
         scores = np.concatenate([rows.scores for rows in classes])
         histograms = compute_histograms(scores, row_weights, class_indexes)
@@ -92,7 +97,7 @@ def run_boosting(
             ],
             np.float32,
         )
-        growth = apply_sums(growth.state, request, classes, means, row_counts, deviations)
+        growth = apply_sums(growth.state, request, step_rows, means, row_counts, deviations)
         ensemble = join_ensembles([ensemble, growth.increment])
         yield BoostingRound(request, means, growth, ensemble)
 

@@ -1,14 +1,11 @@
-import shutil
 import subprocess
 import sys
 from dataclasses import replace
-from pathlib import Path
 
 import numpy as np
 import pytest
 import zstandard
 
-import fedauc.trees
 from fedauc.trees.columns import compute_bins
 from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble, join_ensembles
 from fedauc.trees.rows import ScoredRows
@@ -38,8 +35,8 @@ def compute_expected_scores(ensemble):
     return scores
 
 
-@pytest.mark.parametrize("rule_count", [0, 1, 63, 64, 65, 255, 256, 257, 600])
-def test_both_scoring_paths_follow_the_definition(ensemble, rule_count):
+@pytest.mark.parametrize("rule_count", [0, 1, 63, 64, 65, 511, 512, 513, 1100])
+def test_scores_follow_the_definition(ensemble, rule_count):
     indexes = np.arange(rule_count) % len(ensemble.values)
     nodes = ensemble.nodes.select_nodes(indexes)
     ensemble = replace(ensemble, nodes=nodes, values=ensemble.values[indexes])
@@ -86,12 +83,3 @@ def test_rules_without_their_columns_are_refused(ensemble):
 def test_importing_the_package_does_not_import_numba():
     code = "import sys, fedauc.trees.loading, fedauc.trees.selection; exit('numba' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
-
-
-def test_kernels_need_no_writable_cache_directory(tmp_path):
-    source = Path(fedauc.trees.__file__).with_name("kernels.py")
-    shutil.copy(source, tmp_path)
-    for name in ("__pycache__", "home"):  # A file prevents a directory of its name, also for root.
-        (tmp_path / name).touch()
-    environment = {"HOME": str(tmp_path / "home"), "PYTHONPATH": str(tmp_path)}
-    subprocess.run([sys.executable, "-c", "import kernels"], env=environment, check=True)

@@ -87,3 +87,19 @@ def test_uninformative_columns_give_finite_scores_within_the_length_limit(input_
     rounds = list(islice(run_boosting(list_plain_inputs(input_width), class_rows, scores), 10))
     assert max(item.request.length for item in rounds) <= MAX_LENGTH
     assert np.isfinite(rounds[-1].ensemble.compute_scores(class_rows[0], scores[0])).all()
+
+
+def test_stage_ends_early_only_if_it_finds_nothing():
+    class_rows = [draw_rule_rows(count, False, seed) for seed, count in enumerate(ROW_COUNTS)]
+    scores = [np.zeros(count, np.float32) for count in ROW_COUNTS]
+    assert len(list(run_boosting(RULE_FEATURES, class_rows, scores))) <= 12
+    assert len(list(run_boosting(RULE_FEATURES, *draw_classes(seed=0)))) > 30
+
+
+def test_copies_of_a_column_do_not_make_the_steps_overshoot():
+    generator = np.random.default_rng(0)
+    class_rows = [generator.normal(mean, 1, (20_000, 1)).repeat(60, 1) for mean in (1, 0)]
+    class_rows, scores = np.float32(class_rows), np.zeros((2, 20_000), np.float32)
+    for item in islice(run_boosting(list_plain_inputs(60), class_rows, scores), 2, 8):
+        metrics = compute_metrics(*map(item.ensemble.compute_scores, class_rows, scores))
+        assert metrics.auc > 0.74  # The best possible is 0.76.

@@ -6,7 +6,7 @@ and their columns and rules are appended, so a round's record holds only what th
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import msgspec
 import numpy as np
@@ -19,8 +19,6 @@ from fedauc.trees.nodes import NO_NODES, Nodes, decode_nodes, join_nodes
 
 FORMAT_VERSION = 1
 MAX_MAGNITUDE = 1000.0  # Of a value and of `network_weight`. It keeps every score finite.
-# Below this count of conditions times rows, NumPy is faster than loading the compiled code.
-MAX_UNCOMPILED_TEST_COUNT = 2**23
 
 
 @dataclass(frozen=True, eq=False)
@@ -34,22 +32,20 @@ class Ensemble:
         """The ensemble must be complete: the first increment, or a join that starts with it."""
         bins = compute_bins(self.columns, rows)
         scores = self.network_weight * network_scores.astype(np.float64)
-        if len(rows) * len(self.nodes.columns) <= MAX_UNCOMPILED_TEST_COUNT:
-            scores += self.match_rules(bins) @ self.values.astype(np.float64)
-        else:
-            self.add_rule_values(bins, scores)
+        self.add_rule_values(bins, scores)
         return scores.astype(np.float32)
-
-    def match_rules(self, bins: Bins) -> NDArray[np.bool_]:
-        """Return [row_count, rule_count]."""
-        return self.nodes.match_rows(bins)
 
     def add_rule_values(self, bins: Bins, scores: NDArray[np.float64]) -> None:
         if len(self.values):
             from fedauc.trees import kernels
 
             self.nodes.check_columns(bins.shape[1])
-            kernels.add_rule_values(bins, *self.nodes.match_table, self.values, scores)
+            bins = np.ascontiguousarray(bins)
+            kernels.add_rule_values(bins, *self.nodes.compact_table, self._padded_values, scores)
+
+    @cached_property
+    def _padded_values(self) -> NDArray[np.float64]:
+        return self.nodes.compact_table.pad_values(self.values)
 
     def check_inputs(self, input_width: int) -> None:
         """Raise `ValueError` unless the ensemble is complete and reads only such inputs."""

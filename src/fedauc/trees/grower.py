@@ -35,13 +35,14 @@ from fedauc.trees.statistics import (
     create_statistic_columns,
 )
 
-NETWORK_WEIGHT = 0.85
-PRIORITY_DECAY = 0.8  # Per round in the queue.
-MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS = 150, 150_000
-DECAY_ROUND_COUNT = (
-    10  # The weight falls gradually, so that no version is much worse than the last.
-)
-NULL_GAIN = 10
+# The network's weight falls gradually, so that trees refit part of its score while they gain.
+NETWORK_WEIGHT, DECAY_ROUND_COUNT = 0.7, 50
+MAX_PROBE_SHARE = 0.6  # A larger node resembles the root, and costs members as much time.
+PRIORITY_DECAY = 0.93  # Per round in the queue.
+MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35
+# The stage ends after its first rounds if their mean gain is lower than this.
+TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
+NULL_GAIN = 10  # The squared z-score that the best of a probe's splits reaches by chance.
 CONSTANT_COLUMN = CategoryColumn(0, 0, NO_INPUT, 0, bytes(1), False)  # For a job without another.
 
 
@@ -94,7 +95,10 @@ def apply_sums(
     row_counts: tuple[float, float],
     noise_deviations: tuple[float, float] = (0, 0),
 ) -> Growth:
-    """`means` is [2, request.length]. `noise_deviations` are those of `means * row_counts`."""
+    """`means` is [2, request.length], over the members' rows and the leader's `step_rows`.
+
+    `noise_deviations` are those of `means * row_counts`.
+    """
     grower = decode_state(state)
     class_sums = means * np.array(row_counts, float)[:, None]
     if grower.counts:
@@ -118,16 +122,19 @@ def apply_sums(
             splitting.create_value_nodes(grower, request, sums, generator),
         ]
     )
+    queue.priorities[queue.shares > MAX_PROBE_SHARE] = 0
     order = np.argsort(-queue.priorities, kind="stable")[: 4 * len(request.segment_counts) + 100]
     grower.queue = queue.select_nodes(order[queue.priorities[order] > 1e-9])
     grower.round_index += 1
-    return Growth(
-        encode_state(grower), increment, len(grower.gains) >= compute_round_limit(row_counts[0])
-    )
+    return Growth(encode_state(grower), increment, _is_finished(grower.gains, row_counts[0]))
 
 
-def compute_round_limit(fraud_row_count: float) -> int:
-    return round(MAX_ROUND_COUNT * math.pow(min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1), 0.4))
+def _is_finished(gains: list[float], fraud_row_count: float) -> bool:
+    """Later gains are too small to measure, in the members' sums and in the validation rows."""
+    if len(gains) >= TRIAL_ROUND_COUNT and np.mean(gains[:TRIAL_ROUND_COUNT]) < MIN_TRIAL_GAIN:
+        return True
+    size = min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1)
+    return len(gains) >= MAX_ROUND_COUNT * math.pow(size, ROUND_COUNT_EXPONENT)
 
 
 def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: bool) -> None:
@@ -179,6 +186,7 @@ def _open_sums(
 
 
 def _compute_gain(request: RoundRequest, sums: OpenedSums) -> float:
+    """Return the loss that the leaves could remove beyond chance, over the total mass."""
     end = 2 * len(request.proposed_values)
     residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(0) + RIDGE
     variances = request.dispersion * masses + sums.noise_variances[: len(masses)]

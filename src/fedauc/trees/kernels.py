@@ -1,7 +1,7 @@
 """The compiled loops. Importing Numba is slow, so callers import this module on first use.
 
-Rows are matched against 256 nodes at once, as in QuickScorer (Lucchese et al., SIGIR 2015): the
-matching nodes are the AND of one bitset per column. See `MatchTable`.
+Rows are matched against 512 nodes at once, as in QuickScorer (Lucchese et al., SIGIR 2015): the
+matching nodes are the AND of one bitset per column. See `CompactTable`.
 """
 
 import math
@@ -11,27 +11,45 @@ from typing import Any
 
 import numpy as np
 from numba import njit
+from numba.core.caching import FunctionCache
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from fedauc.algorithms.scores import GRID_POINTS_PER_UNIT, SCORE_LIMIT
+from fedauc.trees.intrinsics import WORD_COUNT, add_to_matched_sums, match_block, sum_matched_values
 
-BLOCK_NODE_COUNT = 256
+BLOCK_NODE_COUNT = 256  # Of a `MatchTable`.
 ONE, ALL_BITS = np.uint64(1), np.uint64(2**64 - 1)
 INTERVAL_PENALTY, SUBSET_PENALTY = 3.0, 1.4  # In squared standard deviations.
 
 
+class _OptionalCache(FunctionCache):
+    """Numba writes its cache without a sync, so a power loss or a full disk can damage it."""
+
+    def load_overload(self, signature, target_context):
+        try:
+            return super().load_overload(signature, target_context)
+        except Exception:  # Unpickling can raise anything.
+            with suppress(OSError):
+                self.flush()
+            return None
+
+    def save_overload(self, signature, result):
+        with suppress(Exception):
+            super().save_overload(signature, result)
+
+
 def compile_loop(function: Callable[..., Any]) -> Callable[..., Any]:
-    """Without a writable cache directory, each process compiles the function itself."""
+    """Without a usable cache, each process compiles the function itself."""
     dispatcher = njit(function, nogil=True, error_model="numpy")
-    with suppress(RuntimeError):
-        dispatcher.enable_caching()
+    with suppress(RuntimeError):  # No directory is writable.
+        dispatcher._cache = _OptionalCache(function)
     return dispatcher
 
 
 @compile_loop
 def clear_excluded_bins(words, starts, column_indexes, masks):
     for node in range(len(starts) - 1):
-        block, word, bit = node >> 8, node >> 6 & 3, np.uint64(node & 63)
+        (block, word), bit = divmod(node >> 6, words.shape[3]), np.uint64(node & 63)
         for condition in range(starts[node], starts[node + 1]):
             index = column_indexes[condition]
             for value in range(256):
@@ -40,43 +58,19 @@ def clear_excluded_bins(words, starts, column_indexes, masks):
 
 
 @compile_loop
-def list_matches(bins, row, columns, words, block, node_count, matches, count):
-    """Append the block's nodes that match `row` to `matches[:count]`, and return the new count."""
-    first = second = third = fourth = ALL_BITS
-    for index in range(len(columns)):
-        value = bins[row, columns[index]]
-        first &= words[block, index, value, 0]
-        second &= words[block, index, value, 1]
-        third &= words[block, index, value, 2]
-        fourth &= words[block, index, value, 3]
-    start = BLOCK_NODE_COUNT * block
-    for word in (first, second, third, fourth):
-        if start + 64 > node_count:
-            word &= (ONE << np.uint64(max(node_count - start, 0))) - ONE
-        while word:
-            matches[np.uint32(count)] = start + np.int64(trailing_zeros(word))
-            word, count = word & (word - ONE), count + 1
-        start += 64
-    return count
-
-
-@compile_loop
-def add_rule_values(bins, columns, words, values, scores):
-    matches = np.empty(BLOCK_NODE_COUNT, np.uint32)
-    for block in range(len(words)):
+def add_rule_values(bins, columns, indexes, words, values, scores):
+    """`values` is padded to whole blocks."""
+    bitsets = np.empty((len(indexes), WORD_COUNT), np.uint64)
+    for block in range(len(indexes)):
         for row in range(len(bins)):
-            count = list_matches(
-                bins, row, columns, words, block, len(values), matches, np.int64(0)
-            )
-            total = 0.0
-            for index in range(count):
-                total += values[matches[index]]
-            scores[row] += total
+            match_block(bitsets, block, bins, row, columns, indexes, words)
+            scores[row] += sum_matched_values(bitsets, block, values)
 
 
 @compile_loop
 def add_row_terms(
     sums,
+    leaf_sums,
     row_weights,
     bins,
     scores,
@@ -85,17 +79,30 @@ def add_row_terms(
     sampling_offset,
     is_sampled,
     norm_limit,
-    columns,
-    words,
+    leaf_columns,
+    leaf_indexes,
+    leaf_words,
     proposed_values,
-    scales,
+    leaf_squares,
+    probe_columns,
+    probe_indexes,
+    probe_words,
+    probe_squares,
+    probe_scales,
     segment_starts,
     segment_columns,
     cell_starts,
     cell_maps,
 ):
-    """Add the clipped terms of a sample, which is systematic if `is_sampled` is empty."""
-    matches, leaf_count = np.empty(len(scales), np.uint32), len(proposed_values)
+    """Add the clipped terms of a sample, which is systematic if `is_sampled` is empty.
+
+    `leaf_sums` gets the leaves' even and odd coordinates without scales. The `squares` are each
+    node's part of a row's squared norm. Those and `proposed_values` are padded to whole blocks.
+    """
+    leaves = np.empty((len(leaf_indexes), WORD_COUNT), np.uint64)
+    probes = np.empty((len(probe_indexes), WORD_COUNT), np.uint64)
+    weight_sums, step_sums, leaf_flags = leaf_sums[0], leaf_sums[1], leaf_squares[1]
+    scale_squares = leaf_squares[0]
     for row in range(len(bins)):
         position = (scores[row] + SCORE_LIMIT) * GRID_POINTS_PER_UNIT + 0.5
         weight = float(table[int(min(position, len(table) - 1)) if position > 0 else 0])
@@ -108,34 +115,32 @@ def add_row_terms(
             if sampling_offset < 1:
                 continue
             sampling_offset, weight = sampling_offset - 1, floor
-        count = np.int64(0)
-        for block in range(len(words)):
-            count = list_matches(bins, row, columns, words, block, len(scales), matches, count)
-        step, squared_norm, matched_leaf_count = 0.0, 0.0, 0
-        for index in range(count):
-            node = np.int64(matches[index])
-            coordinate_count = 1
-            if node < leaf_count:
-                step += proposed_values[node]
-                matched_leaf_count += 1
-            else:
-                probe = node - leaf_count
-                coordinate_count = np.int64(segment_starts[probe + 1] - segment_starts[probe])
-            squared_norm += coordinate_count * scales[node] ** 2
-        weight *= min(norm_limit / math.sqrt(squared_norm + matched_leaf_count * step**2), 1.0)
+        step = squared_norm = leaf_count = 0.0
+        for block in range(len(leaves)):
+            match_block(leaves, block, bins, row, leaf_columns, leaf_indexes, leaf_words)
+            step += sum_matched_values(leaves, block, proposed_values)
+            squared_norm += sum_matched_values(leaves, block, scale_squares)
+            leaf_count += sum_matched_values(leaves, block, leaf_flags)
+        for block in range(len(probes)):
+            match_block(probes, block, bins, row, probe_columns, probe_indexes, probe_words)
+            squared_norm += sum_matched_values(probes, block, probe_squares)
+        weight *= min(norm_limit / math.sqrt(squared_norm + leaf_count * step**2), 1.0)
         if len(row_weights):
             row_weights[row] = weight
-        for index in range(count):
-            node = np.int64(matches[index])
-            scaled_weight = weight * scales[node]
-            if node < leaf_count:
-                sums[2 * node] += scaled_weight
-                sums[2 * node + 1] += weight * step
-                continue
-            probe = node - leaf_count
-            for segment in range(segment_starts[probe], segment_starts[probe + 1]):
-                cell = cell_maps[segment, bins[row, segment_columns[segment]]]
-                sums[cell_starts[segment] + cell] += scaled_weight
+        for block in range(len(leaves)):
+            add_to_matched_sums(leaves, block, weight_sums, weight)
+            add_to_matched_sums(leaves, block, step_sums, weight * step)
+        for start in range(0, len(probe_scales), 64):
+            word = probes[start // 64 // WORD_COUNT, start // 64 % WORD_COUNT]
+            if start + 64 > len(probe_scales):
+                word &= (ONE << np.uint64(len(probe_scales) - start)) - ONE
+            while word:
+                probe = np.uint64(start) + trailing_zeros(word)
+                word &= word - ONE
+                scaled_weight = weight * probe_scales[probe]
+                for segment in range(segment_starts[probe], segment_starts[probe + ONE]):
+                    cell = cell_maps[segment, bins[np.uint64(row), segment_columns[segment]]]
+                    sums[cell_starts[segment] + cell] += scaled_weight
 
 
 @compile_loop

@@ -17,8 +17,8 @@ MAX_ROOT_LENGTH = 4000
 NOMINAL_FRAUD_ROWS = 40_000
 NOMINAL_PROBE_COUNT = 100  # The limit at `NOMINAL_FRAUD_ROWS`.
 PROBE_COLUMN_COUNT = 14
-ORDERED_CELL_COUNT = 6
-LEAF_SCALE = 3.0  # A leaf's sum sets a value, so it gets less relative noise than a cell.
+ORDERED_CELL_COUNT = 10
+LEAF_SCALE = 1.5  # A leaf's sum sets a value, so it gets less relative noise than a cell.
 SCALE_EXPONENT = 0.25
 MIN_SCALED_SHARE = 0.003
 

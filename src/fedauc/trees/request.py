@@ -100,10 +100,15 @@ class RoundRequest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields
     @cached_property
     def kernel_arguments(self) -> tuple[np.ndarray, ...]:
         """The arguments of `kernels.add_row_terms` that all members and classes share."""
+        leaves, probes = self.leaves.compact_table, self.probes.compact_table
+        leaf_scales, probe_scales = np.split(self.scales.astype(np.float64), [len(self.leaves)])
         return (
-            *self.nodes.match_table,
-            self.proposed_values.astype(np.float32),
-            self.scales.astype(np.float32),
+            *leaves,
+            leaves.pad_values(self.proposed_values),
+            np.array([leaves.pad_values(leaf_scales**power) for power in (2, 0)]),
+            *probes,
+            probes.pad_values(self.segment_counts * probe_scales**2),
+            probe_scales,
             self.segment_starts,
             self.segments.columns.astype(np.uint32),
             self.cell_starts,

@@ -16,10 +16,12 @@ from fedauc.trees.planning import draw_order
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.state import Candidates, GrowerState
 
-RIDGE = 10.0  # In fraud rows.
+RIDGE = 20.0  # In fraud rows.
 ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
 PROBE_SPLIT_COUNT = 2
-REPEATED_PRIORITY_SHARE = 0.5  # Of a probe's best gain: its other columns may have more.
+MIN_SPLIT_GAIN = 4.0  # In squared standard deviations, after the search penalties.
+MAX_SPLIT_COUNT = 256  # Their children fill one block of a `CompactTable`.
+REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
 GENERALIZATION_PROBABILITY = 0.5
 RETEST_GAIN = 1000  # Makes a probe include the column whose condition it has lost.
@@ -43,6 +45,9 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     gains, is_selected = _find_splits(state, request, sums, probe_indexes)
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
     segments, priorities = _select_segments(request, gains, len(state.last_bins))
+    node_masses = np.add.reduceat(sums.masses, request.cell_starts[request.segment_starts[:-1]])
+    measured_shares = node_masses / request.segment_counts / sums.total_mass
+    state.queue.shares[request.queue_indexes] = measured_shares[1:]
     best_gains = np.zeros(len(probes), np.float32)
     np.maximum.at(best_gains, probe_indexes[segments], priorities)
     state.queue.priorities[request.queue_indexes] = REPEATED_PRIORITY_SHARE * best_gains[1:]
@@ -74,7 +79,7 @@ def generalize_nodes(nodes: Candidates, generator: np.random.Generator) -> Candi
     nodes.column_gains[indexes, nodes.columns[indexes, 0]] = RETEST_GAIN
     for array, unused in (nodes.columns, NO_COLUMN), (nodes.masks, 255):
         array[indexes, :-1], array[indexes, -1] = array[indexes, 1:], unused
-    nodes.shares[indexes] *= 4
+    nodes.shares[indexes] **= 0.6
     return nodes
 
 
@@ -140,11 +145,12 @@ def _select_segments(
         for index in np.argsort(-discounted, kind="stable")[
             : PROBE_SPLIT_COUNT if start else ROOT_SPLIT_COUNT
         ]:
-            if discounted[index] > 0:
+            if gains[start + index] > MIN_SPLIT_GAIN:
                 divisors[columns[start + index]] += 1
                 segments.append(start + index)
                 priorities.append(discounted[index])
-    return np.array(segments, np.intp), np.array(priorities)
+    kept = np.sort(np.argsort(-np.array(priorities), kind="stable")[:MAX_SPLIT_COUNT])
+    return np.array(segments, np.intp)[kept], np.array(priorities)[kept]
 
 
 def _add_conditions(

@@ -33,8 +33,11 @@ def compute_mean_vector(
     if request.fold_index is not None:
         folds = compute_folds(rows.rows) if rows.folds is None else rows.folds
         is_sampled = folds == request.fold_index
+    leaf_count = len(request.proposed_values)
+    leaf_sums = np.zeros((2, request.leaves.compact_table.padded_count))
     kernels.add_row_terms(
         sums,
+        leaf_sums,
         np.empty(0, np.float32) if row_weights is None else row_weights,
         rows.bins,
         rows.exact_scores,
@@ -45,4 +48,6 @@ def compute_mean_vector(
         request.norm_limit,
         *request.kernel_arguments,
     )
+    sums[: 2 * leaf_count : 2] = leaf_sums[0, :leaf_count] * request.scales[:leaf_count]
+    sums[1 : 2 * leaf_count : 2] = leaf_sums[1, :leaf_count]
     return np.multiply(sums, 1 / max(len(rows), 1), dtype=np.float32)

@@ -1,0 +1,70 @@
+from itertools import islice
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.metrics import compute_metrics
+from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.trees.columns import FOLD_COUNT, list_plain_inputs
+from fedauc.trees.rows import ScoredRows
+from fedauc.trees.selection import finish_ensemble
+from testing.boosting import run_boosting
+
+MERCHANT_COUNT = 4000
+FEATURES = list_plain_inputs(2, [(1, MERCHANT_COUNT)])
+STEP_ROW_COUNT = 1000
+
+
+def draw_classes(seed, risky_merchants=None):
+    """Half of the fraud rows are at `risky_merchants`, if given."""
+    generator, class_rows = np.random.default_rng(seed), []
+    for row_count in (6000, 20_000):
+        merchants = generator.integers(MERCHANT_COUNT, size=row_count)
+        if risky_merchants is not None and not class_rows:
+            merchants[::2] = generator.choice(risky_merchants, row_count // 2)
+        numbers = generator.normal(size=row_count)
+        class_rows.append(np.float32([numbers, merchants * LOOKUP_INPUT_UNIT]).T.copy())
+    return class_rows
+
+
+def list_zero_scores(class_rows):
+    return [np.zeros(len(rows), np.float32) for rows in class_rows]
+
+
+def run_rounds(class_rows, round_count):
+    scores = list_zero_scores(class_rows)
+    rounds = run_boosting(FEATURES, class_rows, scores, step_row_count=STEP_ROW_COUNT)
+    return list(islice(rounds, round_count))
+
+
+def list_fold_columns(rounds):
+    return [column for column in rounds[-1].growth.increment.columns if column.fold_bins]
+
+
+def test_rules_learn_merchants_that_the_step_rows_lack():
+    risky_merchants = np.arange(0, MERCHANT_COUNT, 10)
+    ensemble = run_rounds(draw_classes(0, risky_merchants), 15)[-1].ensemble
+    ensemble, test_rows = finish_ensemble(ensemble, None, None), draw_classes(1, risky_merchants)
+    scores = map(ensemble.compute_scores, test_rows, list_zero_scores(test_rows))
+    assert compute_metrics(*scores).auc > 0.71  # The best possible is 0.725.
+    assert not any(getattr(column, "fold_bins", b"") for column in ensemble.columns)
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+def test_only_bins_from_other_folds_are_independent_of_the_label(is_training):
+    class_rows, bins = draw_classes(seed=0), []
+    ensemble = run_rounds(class_rows, FOLD_COUNT)[-1].ensemble
+    index = next(i for i, column in enumerate(ensemble.columns) if getattr(column, "fold_bins", 0))
+    for rows, scores in zip(class_rows, list_zero_scores(class_rows), strict=True):
+        scored = ScoredRows(rows, scores, is_training)
+        scored.apply_increment(ensemble)
+        bins.append(scored.bins[:, index].astype(np.float32))
+    assert (abs(compute_metrics(*bins).auc - 0.5) < 0.02) == is_training
+
+
+def test_fraud_rate_of_bursts_is_not_used():
+    """The members' risky merchants are not those of the step rows."""
+    persistent, bursts = draw_classes(0, np.arange(400)), draw_classes(0, np.arange(400))
+    bursts[0][:STEP_ROW_COUNT] = draw_classes(1, np.arange(400, 800))[0][:STEP_ROW_COUNT]
+    assert len(list_fold_columns(run_rounds(persistent, FOLD_COUNT))) == 2
+    assert len(list_fold_columns(run_rounds(bursts, FOLD_COUNT))) == 1
