@@ -73,6 +73,7 @@ class Predictor:
             None if false_positive_rate is None else model.get_threshold(false_positive_rate)
         )
         self._explainer = Explainer(self._scorer, reason_count) if reason_count else None
+        # This also loads the rules' compiled code, before the first row and before any fork.
         no_inputs = np.empty((0, model.feature_spec.input_width), np.float32)
         self._empty_columns = self._compute_columns(no_inputs)
 

@@ -88,9 +88,6 @@ class Scorer:
         map_items, worker_limit = map_on_threads, MAX_THREAD_COUNT
         if self._may_fork and core_count > MAX_THREAD_COUNT:
             map_items, worker_limit = map_on_processes, MAX_PROCESS_COUNT
-            if ensemble := self._ensemble:  # The workers inherit its compiled code and its tables.
-                no_bins = np.empty((0, len(ensemble.columns)), np.uint8)
-                ensemble.add_rule_values(no_bins, np.empty(0))
         batches = source.read_batches()
         for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
             sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
