@@ -25,6 +25,7 @@ from fedauc.deployment.provisioning import (
     enroll_applicants,
     get_output_directory,
 )
+from fedauc.deployment.roster import load_roster
 from fedauc.pki.authority import create_signing_request, decode_key
 from fedauc.pki.certificates import Credentials
 from testing.credentials import shift_wall_clock
@@ -67,6 +68,15 @@ def assert_key_is_replaced(deployment, credentials):
     assert credentials.get_pem_files().key != revoked_key
     with Cluster(credentials.directory, TIMEOUT_SECONDS) as client:
         assert client.list_jobs() == []
+
+
+def test_renewal_from_an_outdated_roster_keeps_the_committed_models(cluster, deployment, tmp_path):
+    name, newer = "member_0007", tmp_path / "newer"
+    shutil.copytree(deployment / "operator", newer / "operator")
+    options = {"max_fraud_rows": 3, "max_legitimate_rows": 4, "output": newer / "first"}
+    enroll_identity(newer, name, model="mule", leave_model="default", **options)
+    enroll_identity(deployment, name, output=deployment / "second")
+    assert load_roster(deployment / "operator").members[name].list_models() == {"mule": (3, 4)}
 
 
 def test_enroll_replaces_the_admin_key_that_the_replicas_refuse(tmp_path):

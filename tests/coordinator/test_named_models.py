@@ -103,6 +103,11 @@ def test_each_model_has_its_own_versions_members_and_files(cluster, tmp_path):
 def test_each_model_has_its_own_request_ids(cluster):
     assert submit_mule_job(cluster, "today", rounds=3).job_id == 1
     assert cluster.submit_job("today", rounds=2, quorum_fraction=1).job_id == 2
+    for options, job_id in ([], 2), (["--model", "mule"], 1):
+        result = cluster.run_command("job", "report", "--request-id", "today", "--json", *options)
+        assert json.loads(result.stdout)["job"]["job_id"] == job_id
+    result = cluster.run_command("job", "status", "--request-id", "never")
+    assert "no job has been submitted with request ID 'never'" in result.stderr
 
 
 def test_unknown_model_is_named_and_changes_nothing(cluster, tmp_path):
@@ -123,6 +128,7 @@ def test_queue_survives_a_failover_and_holds_up_no_other_model(cluster):
     daily = submit_mule_job(cluster, rounds=2)
     assert [job.state for job in (blocker, trial, daily)] == ["running", "queued", "queued"]
     assert client.list_models()[1].queued_job_ids == [daily.job_id, trial.job_id]
+    assert "job 2 (retrain) finished" in cluster.run_command("job", "status").stdout
     client.wait_for_job(cluster.submit_job(rounds=2).job_id)
 
     cluster.processes[cluster.get_leader().replica_id].kill()

@@ -96,7 +96,7 @@ def enroll_identity(
         raise FedaucError("--address requires --role worker or --role replica")
 
     def enroll_applicants(applicants: list[Applicant]) -> None:
-        allowlist = None
+        allowlist = members = None
         applicants = [
             replace(item, model_name=model, former_model_name=leave_model) for item in applicants
         ]
@@ -106,8 +106,10 @@ def enroll_identity(
             allowlist = key_changes.fetch_allowlist(directory / "operator")
             if allowlist is None and role != "replica":
                 print(OFFLINE_NOTE)
+            if allowlist is not None and role == "member":
+                members = key_changes.fetch_members(directory / "operator")
         rekeyed_applicants = provisioning.enroll_applicants(
-            directory, applicants, timedelta(days=days), allowlist
+            directory, applicants, timedelta(days=days), allowlist, members
         )
         for item in rekeyed_applicants:
             print(

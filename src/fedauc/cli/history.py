@@ -4,24 +4,21 @@ from typing import Annotated
 
 import typer
 
+from fedauc.cli.job_selection import ModelOption, RequestIdOption, select_job_id
 from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json, print_table
-from fedauc.errors import FedaucError
 
 
 def show_history(
     operator: OperatorDirectory,
-    job: Annotated[int | None, typer.Option(help="Default: the newest job.")] = None,
-    model: Annotated[str | None, typer.Option(help="Select this model's newest job.")] = None,
+    job: Annotated[int | None, typer.Option(help="Default: the model's newest job.")] = None,
+    model: ModelOption = None,
+    request_id: RequestIdOption = None,
     is_json_output: JsonOutput = False,
 ) -> None:
     """List a job's committed versions with their held-out metrics."""
     with open_cluster(operator) as cluster:
-        if model is not None:
-            jobs = [item for item in cluster.list_jobs(model) if job in (None, item.job_id)]
-            if not jobs:
-                raise FedaucError(f"model {model!r} has no job{'' if job is None else f' {job}'}")
-            job = max(jobs, key=lambda item: (item.has_started, item.start_index)).job_id
-        versions = cluster.list_versions(job)
+        job_id = select_job_id(cluster, job, model, request_id, prefers_started=True)
+        versions = cluster.list_versions(job_id)
     if is_json_output:
         print_json(versions)
         return

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedauc.cli.job_selection import JobArgument, ModelOption, RequestIdOption, select_job_id
 from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json
 from fedauc.errors import escape_text
 
@@ -70,26 +71,32 @@ def submit_job(
 @app.command("status")
 def show_job_status(
     operator: OperatorDirectory,
-    job_id: Annotated[int | None, typer.Argument(help="Default: the newest job.")] = None,
+    job_id: JobArgument = None,
+    model: ModelOption = None,
+    request_id: RequestIdOption = None,
     wait: Annotated[bool, typer.Option(help="Show the progress until the job ends.")] = False,
     is_json_output: JsonOutput = False,
 ) -> None:
     """Show a job's state and what it waits for. Exits with 3 if it failed and 4 if cancelled."""
     with open_cluster(operator) as cluster:
-        _report_job(cluster, cluster.get_job_status(job_id).job.job_id, wait, is_json_output)
+        _report_job(
+            cluster, select_job_id(cluster, job_id, model, request_id), wait, is_json_output
+        )
 
 
 @app.command("report")
 def show_job_report(
     operator: OperatorDirectory,
-    job_id: Annotated[int | None, typer.Argument(help="Default: the newest job.")] = None,
+    job_id: JobArgument = None,
+    model: ModelOption = None,
+    request_id: RequestIdOption = None,
     is_json_output: JsonOutput = False,
 ) -> None:
     """Show a job's lineage, its promotion decision, and each member's data and outcome."""
     from fedauc.cli.job_report import print_job_report
 
     with open_cluster(operator) as cluster:
-        report = cluster.get_job_report(job_id)
+        report = cluster.get_job_report(select_job_id(cluster, job_id, model, request_id))
     if is_json_output:
         print_json(report)
     else:

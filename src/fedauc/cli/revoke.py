@@ -57,7 +57,7 @@ def _revoke_keys(operator_directory: Path, role: Role, name: str) -> None:
             "enrolled after it is NOT revoked; run the command again only to revoke that too"
         )
     if not roster.list_certificates(role, name) and not (
-        role == "member" and name in key_changes.fetch_member_names(operator_directory)
+        role == "member" and name in key_changes.fetch_members(operator_directory)
     ):
         raise RosterError(f"{operator_directory / ROSTER_FILE} has no {role} named {name!r}")
     serials = mark_revoked(operator_directory, role, name)

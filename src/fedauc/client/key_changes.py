@@ -19,6 +19,7 @@ from fedauc.deployment.config import OperatorConfig
 from fedauc.deployment.roster import ROSTER_FILE, edit_roster, load_roster
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist, KeyChange
+from fedauc.pki.identity import Enrollment
 from fedauc.protocol import operator_messages as api
 from fedauc.timeouts import TIMEOUTS
 
@@ -104,11 +105,12 @@ def publish_enrollments(operator_directory: Path) -> None:
     _call_as_authority(operator_directory, send_enrollments)
 
 
-def fetch_member_names(operator_directory: Path) -> list[str]:
-    """Return each name that the log has enrolled."""
-    return _call_as_authority(
+def fetch_members(operator_directory: Path) -> dict[str, Enrollment]:
+    """Return the log's newest enrollment of each name."""
+    keys = _call_as_authority(
         operator_directory, lambda connection: connection.call_leader(api.GetKeys(), api.Keys)
-    ).member_names
+    )
+    return {member.name: member for member in keys.members}
 
 
 def fetch_allowlist(operator_directory: Path) -> Allowlist | None:

@@ -5,7 +5,6 @@ from pathlib import Path
 import msgspec
 
 from fedauc.deployment.config import ReplicaAddress
-from fedauc.deployment.roster import Roster
 from fedauc.errors import FedaucError
 from fedauc.files import is_temporary_file
 from fedauc.pki.authority import (
@@ -14,6 +13,7 @@ from fedauc.pki.authority import (
 from fedauc.pki.identity import (
     DEFAULT_MODEL,
     MAX_MODELS_PER_MEMBER,
+    Enrollment,
     Role,
     RowCeilings,
     validate_model_name,
@@ -39,11 +39,10 @@ class Applicant(msgspec.Struct, frozen=True):
     former_model_name: str | None = None  # For a member to leave.
 
 
-def select_models(applicant: Applicant, roster: Roster) -> dict[str, RowCeilings]:
-    """Return the member's ceilings by model. A revocation does not change its named models."""
+def select_models(applicant: Applicant, enrolled: Enrollment | None) -> dict[str, RowCeilings]:
+    """Return the member's ceilings by model. Without `model_name`, a renewal keeps its models."""
     if applicant.role != "member":
         return {}
-    enrolled = roster.members.get(applicant.name) or roster.revoked_members.get(applicant.name)
     models, name = dict(enrolled.list_models()) if enrolled else {}, applicant.model_name
     if (former_name := applicant.former_model_name) is not None:
         if former_name not in models:

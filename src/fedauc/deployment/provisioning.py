@@ -11,7 +11,7 @@
 """
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 
@@ -100,6 +100,7 @@ def enroll_applicants(
     applicants: Sequence[Applicant],
     lifetime: timedelta = DEFAULT_LIFETIME,
     cluster_allowlist: Allowlist | None = None,
+    cluster_members: Mapping[str, Enrollment] | None = None,
 ) -> list[Applicant]:
     """Issue a certificate to each applicant, or to none if one is invalid.
 
@@ -116,10 +117,15 @@ def enroll_applicants(
             )
         if cluster_allowlist is not None:
             roster.allowlist = roster.allowlist.merge_newer(cluster_allowlist)
+        known_serials = {item.identity.serial for item in roster.certificates}
+        enrollments = roster.revoked_members | roster.members
+        for name, member in (cluster_members or {}).items():
+            if member.serial not in known_serials:  # This roster is older than that enrollment.
+                enrollments[name] = member
         selector = KeySelector(roster, operator.directory)
         for applicant in applicants:
             validate_name(applicant.name)
-            models = select_models(applicant, roster)
+            models = select_models(applicant, enrollments.get(applicant.name))
             config = create_config(get_output_directory(directory, applicant), applicant, operator)
             if isinstance(config, MemberConfig) and DEFAULT_MODEL not in models:
                 config.model_name = next(iter(models), DEFAULT_MODEL)

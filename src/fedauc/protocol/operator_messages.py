@@ -217,7 +217,7 @@ class Submission(msgspec.Struct, frozen=True):
 
 class Keys(msgspec.Struct, frozen=True):
     allowlist: Allowlist
-    member_names: list[str]  # Also the revoked ones.
+    members: list[Enrollment]  # Also the revoked ones.
 
 
 class EnrollmentResult(msgspec.Struct, frozen=True):
