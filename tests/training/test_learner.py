@@ -78,7 +78,8 @@ def parent_weights(consortium):
 def test_job_publishes_the_pattern_of_a_slow_member_after_few_waiting_rounds(
     consortium, parent_weights
 ):
-    results = list(run_rounds(consortium, SETTINGS, slow_members=[HOLDER_INDEX]))
+    settings = msgspec.structs.replace(SETTINGS, boosting_rounds=0)  # The network stage alone.
+    results = list(run_rounds(consortium, settings, slow_members=[HOLDER_INDEX]))
     versions = [result.version for result in results if HOLDER_INDEX in result.member_indexes]
     states = [decode_trainer_state(results[index].snapshot.state) for index in (0, -1)]
     assert [state.learner.schedule.has_missing_members for state in states] == [True, False]
