@@ -83,6 +83,22 @@ def test_stage_waits_briefly_unless_members_are_slow():
     assert list_waiting_flags(0, 300, 20, has_slow_members=True) == [False] * 20 + [True] * 12
 
 
+@pytest.mark.parametrize(
+    ("compute_auc", "expected_count"),
+    [
+        (lambda index: 0.9, 15),
+        (lambda index: 0.9 - 0.0001 * index, 15),
+        (lambda index: 0.9 + 0.001 * min(index, 20), 56),
+        (lambda index: 0.95 - 0.05 / (index + 5), 300),
+    ],
+)
+def test_stage_ends_at_the_plateau_of_its_validation_auc(compute_auc, expected_count):
+    state = schedule.create_schedule(0, 300)
+    while not state.record_round(True, True, True):
+        state.aucs.append(compute_auc(state.round_index))
+    assert state.round_index == expected_count
+
+
 def test_stage_without_sums_ends():
     flags = list_waiting_flags(0, 300, 300, has_sum=False)
     assert len(flags) == schedule.MAX_EMPTY_ROUND_COUNT + schedule.MIN_WAITING_ROUND_COUNT

@@ -177,6 +177,9 @@ class BoostingTrainer:
         for scores in (self._step, self._validation, self._probe):
             scores.add_increments(self._increments[-1:])
         self._plan_round(screened.decision.excluded_members.tolist())
+        validation = self._create_validation(step)
+        if self._state.rule_count and screened.has_both_classes:
+            self._state.schedule.aucs.append(validation.auc)
         snapshot = Snapshot(
             weights=b"",
             broadcast=b"",
@@ -190,7 +193,7 @@ class BoostingTrainer:
             aggregate=b"",
             findings=[],
             is_final=False,
-            validation=self._create_validation(step),
+            validation=validation,
             rule_count=self._state.rule_count,
         )
         snapshot = self._add_next_round(screened.record_outcome(snapshot), snapshot.gradient_norms)
