@@ -22,6 +22,7 @@ from testing.in_process import Consortium, run_rounds
 from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
 
 SETTINGS = TrainingSettings(
+    boosting_rounds=0,  # `Learner` trains the network.
     model=ModelSettings(unit_count=8, head_count=1, head_size=8),
     positive_batch_rows=4000,
     negative_batch_rows=4000,
@@ -78,8 +79,7 @@ def parent_weights(consortium):
 def test_job_publishes_the_pattern_of_a_slow_member_after_few_waiting_rounds(
     consortium, parent_weights
 ):
-    settings = msgspec.structs.replace(SETTINGS, boosting_rounds=0)  # The network stage alone.
-    results = list(run_rounds(consortium, settings, slow_members=[HOLDER_INDEX]))
+    results = list(run_rounds(consortium, SETTINGS, slow_members=[HOLDER_INDEX]))
     versions = [result.version for result in results if HOLDER_INDEX in result.member_indexes]
     states = [decode_trainer_state(results[index].snapshot.state) for index in (0, -1)]
     assert [state.learner.schedule.has_missing_members for state in states] == [True, False]
@@ -95,6 +95,20 @@ def test_absent_members_pattern_survives_one_job_and_fades_over_several(
         chain.append(train_weights(other_members, chain[-1]))
     assert compute_learned_share(chain[1], parent_weights) > 0.85
     assert compute_learned_share(chain[-1], parent_weights) < 0.5
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_boosting_keeps_the_pattern_of_a_slow_or_absent_member(
+    consortium, other_members, parent_weights, is_absent
+):
+    settings = msgspec.structs.replace(SETTINGS, boosting_rounds=None)
+    if is_absent:
+        *_, final = run_rounds(other_members, settings, initial_weights=parent_weights)
+    else:
+        *_, final = run_rounds(consortium, settings, slow_members=[HOLDER_INDEX])
+    class_rows = draw_pattern_rows(3, 500), draw_rows(np.random.default_rng(4), 2000, False)
+    auc = compute_metrics(*(final.compute_scores(MODEL, rows) for rows in class_rows)).auc
+    assert (auc - 0.5) / (compute_pattern_auc(parent_weights) - 0.5) > 0.85
 
 
 def test_warm_start_learns_a_new_pattern(consortium, other_members, parent_weights):
