@@ -19,6 +19,7 @@ test: .venv/development.stamp
 .venv/runtime.stamp: pyproject.toml
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint requirements-dev.txt --editable .
+	$(BIN)/python -c "from fedauc.trees.loading import load_kernels; load_kernels()"
 	touch $@
 
 .venv/development.stamp: .venv/runtime.stamp requirements-dev.txt requirements-oracles.txt

@@ -52,8 +52,11 @@ def run_job(data_directory, draw_class_rows, member_count=MEMBER_COUNT, id_colum
 
 
 def measure_clipping_loss(data_directory, draw_class_rows):
+    """Return what the network stage's row clipping and noise cost."""
     expected, actual = (
-        run_job(data_directory, draw_class_rows, sum_noise=sum_noise)[-1].metrics.auc
+        run_job(data_directory, draw_class_rows, sum_noise=sum_noise, boosting_rounds=0)[
+            -1
+        ].metrics.auc
         for sum_noise in (0, 1)
     )
     return expected - actual
