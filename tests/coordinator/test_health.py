@@ -61,7 +61,7 @@ def test_members_of_a_worker_without_a_roster_count_at_a_peer():
                 identity=SimpleNamespace(name=member_name), is_stalled=False, receive_time=math.inf
             )
         }
-        worker = Mock(_connections=connections, _member_indexes={})
+        worker = Mock(_connections=connections, _member_indexes={}, _contacts={})
         worker._config.credentials.pin.conflicts = {}
         peer = Health(Mock(), lambda bits: bool(bits & 1), lambda: ROSTER)
         for _ in range(UNREACHABLE_INTERVALS + 1):
