@@ -26,5 +26,5 @@ Wider heads gained nothing. 96 units gained .001 in both comparisons and ended i
 
 ## Where the size is selected
 
-The operator's client selects it from the roster's ceilings, as it resolves a warm start's settings. The leader knows the ceilings too, but cannot tell an explicit
+The operator's client selects it from the ceilings in the log, as it resolves a warm start's settings. A first version read the local roster, which only the authority has, so an analyst's trial got a smaller network than the daily job. The leader knows the ceilings too, but cannot tell an explicit
 `unit_count = 40` from the default. A warm start keeps its parent's size. Without ceilings, the network stays small.

@@ -123,6 +123,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     queued_job_ids: list[int]  # In the order in which they will start.
     # Whether the newest result of a job that may promote is a failure or a refused promotion.
     has_retrain_failed: bool = False
+    fraud_ceiling: int = 0  # The total of the members that `member_count` counts.
 
 
 class MemberFinding(msgspec.Struct, frozen=True):

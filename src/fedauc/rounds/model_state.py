@@ -108,9 +108,12 @@ class ModelState(msgspec.Struct):
             if job.state in ("finished", "failed") and not job.is_trial
         )
         retrain = max(retrains, key=lambda job: job.job_id, default=None)
+        ceilings = [
+            self.roster[index].row_ceilings for index in self.list_active_members().values()
+        ]
         return ModelSummary(
             self.name,
-            len(self.list_active_members()),
+            len(ceilings),
             self.version,
             self.promoted_version or None,
             self.jobs[-1].job_id if self.jobs else None,
@@ -119,6 +122,7 @@ class ModelState(msgspec.Struct):
             bool(
                 retrain and (not retrain.promotion or retrain.promotion.outcome == "not promoted")
             ),
+            sum(pair[0] for pair in ceilings if pair),
         )
 
     def is_newest_job_loadable(self) -> bool:
