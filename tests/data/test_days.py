@@ -1,4 +1,4 @@
-from datetime import UTC, datetime
+from datetime import datetime, timedelta, timezone
 
 import numpy as np
 import pyarrow as pa
@@ -8,15 +8,16 @@ from fedauc.data.batch import Batch
 from fedauc.data.days import MISSING_DAY, read_days
 
 SECONDS = np.random.default_rng(0).integers(1_600_000_000, 1_900_000_000, 300)
-FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%S+02:00", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]
+FORMATS = ["%Y-%m-%d", "%Y-%m-%dT%H:%M:%SZ", "%Y/%m/%d %H:%M", "%d.%m.%Y %H:%M", "%Y%m%d"]
 
 
 def read_column(values):
     return read_days(Batch("table", pa.table({"time": values}), np.arange(len(values))), "time")
 
 
-def format_times(pattern):
-    return [datetime.fromtimestamp(value, UTC).strftime(pattern) for value in SECONDS.tolist()]
+def format_times(pattern, offset_minutes=0):
+    zone = timezone(timedelta(minutes=offset_minutes))
+    return [datetime.fromtimestamp(value, zone).strftime(pattern) for value in SECONDS.tolist()]
 
 
 @pytest.mark.parametrize(
@@ -25,7 +26,12 @@ def format_times(pattern):
         SECONDS.astype("M8[s]"),
         SECONDS.astype("M8[s]").astype("M8[D]"),
         pa.array(SECONDS * 10**9, pa.timestamp("ns", "UTC")),
-        pa.array(SECONDS - 7200, pa.timestamp("s", "+02:00")),
+        pa.array(SECONDS, pa.timestamp("s", "+02:00")),
+        pa.array(SECONDS * 1000, pa.timestamp("ms", "Asia/Tokyo")),
+        format_times("%Y-%m-%dT%H:%M:%S+02:00", 120),
+        format_times("%Y-%m-%d %H:%M:%S.%f%z", -210),
+        format_times("%d.%m.%Y %H:%M +05:45", 345),
+        format_times("%Y-%m-%d %H:%M:%S-08", -480),
         *map(format_times, FORMATS),
         pa.array(format_times("%Y-%m-%d")).dictionary_encode(),
         list(map(int, format_times("%Y%m%d%H%M%S"))),

@@ -57,7 +57,7 @@ def test_lagging_and_resampled_tables_report_no_row_that_a_member_trained_on(tmp
         spec, report_ids = holdout.spec, list_part_ids(table, holdout)[0]
         assert (holdout.warm_start_error, holdout.baseline_caveat) == ("", "")
         assert not day or holdout.is_compared.sum() == len(report_ids)
-        assert spec.report_filter is None and len(report_ids) > 0.15 * len(table)
+        assert len(report_ids) > 0.15 * len(table)
 
         rows, path = create_window(day, 20), tmp_path / f"member.{'csv' if day % 2 else 'parquet'}"
         (pyarrow.csv.write_csv if day % 2 else pa.parquet.write_table)(rows, path)
@@ -103,6 +103,18 @@ def test_shared_rows_allow_a_warm_start_without_new_rows_or_by_declaration(
         tmp_path, table, parent_spec=spec, id_column=ID_COLUMN, has_member_rows=has_member_rows
     )
     assert not holdout.warm_start_error
+
+
+def test_members_whose_days_differ_from_the_tables_end_warm_starts(tmp_path):
+    settings = {"id_column": ID_COLUMN, **DECLARED}
+    holdout = read_table(tmp_path, WINDOW[:4000], **settings)
+    times = WINDOW["event_time"].to_numpy() + np.timedelta64(9, "h")
+    path = write_table(tmp_path / "member.parquet", set_column(WINDOW, "event_time", times))
+    trained_rows = load_member_rows(path, holdout.spec, "label", (6000, 6000), 0).positive
+    report_rows = holdout.features[mark_parts(holdout)[0]]
+    assert not set(map(bytes, trained_rows)) & set(map(bytes, report_rows))
+    later = read_table(tmp_path, WINDOW, parent_spec=mark_as_shared(holdout.spec), **settings)
+    assert "but not the day of 'event_time'" in later.warm_start_error
 
 
 def test_first_job_with_the_declaration_starts_cold(tmp_path):

@@ -6,7 +6,7 @@ import pytest
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.model import ModelSettings
-from fedauc.algorithms.pool import GROUP_DTYPE, Segment
+from fedauc.algorithms.pool import GROUP_DTYPE, Segment, decode_segment
 from fedauc.algorithms.scores import quantize_scores
 from fedauc.data.rows import MemberRows
 from fedauc.protocol.data_report import DataFinding
@@ -172,6 +172,30 @@ def test_gain_on_a_table_that_leaks_its_labels_is_refused(
     promotion = review_with_member_aucs(system, monkeypatch, aucs, auc=auc)
     assert promotion.is_promoted == is_promoted
     assert ("fell from 0.930 to 0.840 on the members' rows" in promotion.reason) != is_promoted
+
+
+@pytest.mark.parametrize(("removed_count", "is_promoted"), [(1, True), (6, False)])
+def test_gain_needs_the_members_that_screening_has_removed(
+    system, monkeypatch, removed_count, is_promoted
+):
+    run_job(system)
+    monkeypatch.setattr("fedauc.rounds.promotion._check_member_auc", lambda *arguments: ())
+    records, coordinator = system.list_records(), system.coordinator
+    segment = decode_segment(records[-1].snapshot.pool_entries)
+    groups = segment.groups.copy()
+    groups["weight"][np.isin(groups["member_index"], range(1, removed_count + 1))] = 0
+    entries = Segment(groups, segment.codes).encode_entries()
+    record = msgspec.structs.replace(
+        records[-1],
+        metrics=msgspec.structs.replace(records[-1].metrics, auc=records[3].metrics.auc + 0.02),
+        snapshot=msgspec.structs.replace(records[-1].snapshot, pool_entries=entries),
+    )
+    monkeypatch.setattr("fedauc.rounds.promotion._list_final_versions", lambda *_: [record])
+    promotion = review_promotion(
+        record, coordinator.get_model().state, coordinator.get_model().archive, []
+    ).promotion
+    assert promotion.is_promoted == is_promoted
+    assert ("screening removed" in promotion.reason) != is_promoted
 
 
 def test_training_noise_of_the_first_rounds_does_not_prevent_a_promotion(system, monkeypatch):

@@ -1,4 +1,7 @@
-"""A timestamp has one calendar day, the one that it spells, whichever type and format hold it."""
+"""An instant has one calendar day, that of UTC, whichever type, format and time zone hold it.
+
+A timestamp without a zone has the day that it spells.
+"""
 
 import re
 
@@ -22,6 +25,10 @@ _DATE_PATTERNS = (
     r"^\s*(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})(?:\D|$)",
     r"^\s*(?P<year>20\d\d)(?P<month>\d\d)(?P<day>\d\d)(?:\d{6})?(?:\D|$)",
 )
+_ZONED_TIME = (
+    r"[T ](?P<hour>\d\d?):(?P<minute>\d\d)(?::[\d.,]+)? ?"
+    r"(?P<zone_hours>[+-]\d\d):?(?P<zone_minutes>\d\d)?\s*$"
+)
 _UNIX_SECONDS_RANGE = 1e9, 4e9  # From 2001 to 2096.
 _SECONDS_PER_DAY = 86_400
 
@@ -41,10 +48,12 @@ def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
     if isinstance(values, pa.DictionaryArray):
         values = values.dictionary_decode()
     try:
-        if isinstance(values, pa.TimestampArray | pa.Date32Array | pa.Date64Array):
+        if isinstance(values, pa.TimestampArray):
+            return _count_days(values.cast(pa.timestamp(values.type.unit)))
+        if isinstance(values, pa.Date32Array | pa.Date64Array):
             return _count_days(values)
         texts = values.cast(pa.string())
-    except pa.ArrowException:  # The type has no text form, or its time zone is unknown.
+    except pa.ArrowException:  # The type has no text form.
         return np.full(len(batch), MISSING_DAY, np.int32)
     days = np.full(len(batch), MISSING_DAY, np.int32)
     for pattern in _DATE_PATTERNS:
@@ -53,12 +62,25 @@ def read_days(batch: Batch, column: str) -> NDArray[np.int32]:
         fields = (pc.struct_field(matches, name) for name in ("year", "month", "day"))
         dates = pc.binary_join_element_wise(*fields, "-")
         days[rows] = _count_days(pc.strptime(dates, "%Y-%m-%d", "s", error_is_null=True))
+    days += _compute_zone_shifts(texts) * (days != MISSING_DAY)
     if len(rows := np.flatnonzero(days == MISSING_DAY)):
         numbers, (low, high) = batch.take_rows(rows).parse_numbers(column)[0], _UNIX_SECONDS_RANGE
         for unit in (1, 1e3, 1e6, 1e9):
             is_time = (low * unit <= numbers) & (numbers < high * unit)
             days[rows[is_time]] = numbers[is_time] // (unit * _SECONDS_PER_DAY)
     return days
+
+
+def _compute_zone_shifts(texts: pa.Array) -> NDArray[np.int32]:
+    """Return each text's day in UTC minus the day that it spells."""
+    shifts, matches = np.zeros(len(texts), np.int32), pc.extract_regex(texts, _ZONED_TIME)
+    hour, minute, zone_hours, zone_minutes = (
+        np.asarray(pc.utf8_lpad(field, 1, "0").cast(pa.float32()))
+        for field in matches.drop_null().flatten()
+    )
+    offsets = 60 * zone_hours + np.copysign(zone_minutes, zone_hours)
+    shifts[np.asarray(matches.is_valid())] = (60 * hour + minute - offsets) // (24 * 60)
+    return shifts
 
 
 def _count_days(times: pa.Array) -> NDArray[np.int32]:

@@ -63,7 +63,7 @@ def split_table(
             is_moved = _find_moved_rows(table, rule, parent)
             is_exposed = _find_exposed_rows(table, settings, parent)
             if count := (is_exposed & ~table.mark_selected_rows(rule)).sum():
-                raise RowIdentityError(_describe_exposure(count, settings))
+                raise RowIdentityError(_describe_exposure(count, settings, parent))
         except RowIdentityError as error:
             rule, parent, warm_start_error = None, None, str(error)
             is_moved = np.zeros_like(table.labels)
@@ -97,7 +97,8 @@ def split_table(
     if settings.has_member_rows:
         split = replace(split, last_day=None)  # Members also train on the selected later days.
         member_spec = replace(spec, split=split, member_rule=create_member_rule(rule))
-        return dataclasses.replace(holdout, spec=member_spec)
+        # The filter then only verifies that members' keys equal those of the table.
+        holdout = dataclasses.replace(holdout, spec=member_spec)
     return _set_report_filter(holdout, is_report, [table.labels])
 
 
@@ -138,10 +139,8 @@ def _find_exposed_rows(table: HashedTable, settings: SplitSettings, model: Featu
     If members hold the table's rows, those are all that the filter of its job did not match.
     """
     is_exposed, split = np.zeros_like(table.labels), model.split or Split()
-    is_shared = (
-        split.has_member_rows if settings.has_member_rows is None else settings.has_member_rows
-    )
-    if not is_shared or model.member_rule or not split.table_digest:
+    is_shared = split.has_member_rows or (settings.has_member_rows and not model.member_rule)
+    if settings.has_member_rows is False or not is_shared or not split.table_digest:
         return is_exposed
     if split.table_digest == table.compute_digest(split.rules[0]):
         return is_exposed
@@ -155,8 +154,10 @@ def _find_exposed_rows(table: HashedTable, settings: SplitSettings, model: Featu
     return is_exposed
 
 
-def _describe_exposure(row_count: int, settings: SplitSettings) -> str:
+def _describe_exposure(row_count: int, settings: SplitSettings, model: FeatureSpec) -> str:
     remedy = "" if settings.has_member_rows else "; set has_member_rows = true"
+    if rule := model.member_rule:
+        remedy = f", but not {rule.describe_key()}; see the finding shared_rows"
     return (
         f"may have trained on {row_count:,} of the report's fraud rows at members, whose files "
         f"share rows with the table{remedy}"
@@ -193,7 +194,7 @@ def _find_promoted_rows(
         is_exposed = _find_exposed_rows(table, settings, promoted) & is_report & ~is_found
         if is_exposed.any():
             if (table.labels & is_report & ~is_found & ~is_exposed).sum() < MIN_COMPARED_COUNT:
-                raise RowIdentityError(_describe_exposure(is_exposed.sum(), settings))
+                raise RowIdentityError(_describe_exposure(is_exposed.sum(), settings, promoted))
             is_trained |= is_exposed
         if not split.table_digest:
             raise RowIdentityError(

@@ -206,7 +206,7 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     split: Split | None = None
     id_column: str | None = None  # The transaction ID. It is never a feature.
     report_filter: HashFilter | None = None  # Only for a job's members: see `report_filter.py`.
-    member_rule: SplitRule | None = None  # Replaces `report_filter`: see `member_rule.py`.
+    member_rule: SplitRule | None = None  # Members train only on its rows: see `member_rule.py`.
     ranges: Ranges = {}  # A member leaves out a file with a value outside its column's range.
 
     def __post_init__(self) -> None:

@@ -87,6 +87,16 @@ def estimate_member_auc(
     return compute_weighted_auc(segments[0], weights)
 
 
+def compute_kept_share(first_entries: bytes, entries: bytes, member_indexes: list[int]) -> float:
+    """Return the share of these members' fraud weight in `first_entries` that `entries` keeps."""
+    shares = []
+    for groups in (decode_segment(data).groups for data in (first_entries, entries)):
+        groups = groups[groups["class_index"] == 0]
+        weights = np.bincount(groups["member_index"], groups["weight"], max(member_indexes) + 1)
+        shares.append(weights[member_indexes] / (weights[member_indexes].sum() or 1))
+    return float(np.minimum(*shares).sum()) if shares[0].any() else 1.0
+
+
 def compute_fraud_shares(
     updates: Iterable[UpdateRecord],
     row_ceilings: list[tuple[int, int] | None],

@@ -38,6 +38,7 @@ from fedauc.rounds.member_evidence import (
     LARGE_HOLDER_SHARE,
     FindingKey,
     compute_fraud_shares,
+    compute_kept_share,
     count_affected_rows,
     estimate_member_auc,
     get_finding_key,
@@ -71,6 +72,7 @@ MAX_LOST_LABEL_SHARE = 0.1  # Of a holder's share, which also varies from day to
 # A job's first rounds can have more input noise and dropout, which lower the members' AUC.
 NOISY_ROUND_COUNT = 2
 MAX_SHARED_SHARE = 0.05  # Of the report's fraud rows, in members' files. Fewer barely move the AUC.
+MIN_KEPT_WEIGHT_SHARE = 0.75  # Of the fraud class after screening, to confirm a gain.
 MAX_LISTED_OBJECTIONS = 3
 SAMPLED_CHUNK_COUNT = 24  # On which the effect of the optional columns is measured.
 OPTIONAL_COLUMN = "optional_column"
@@ -374,14 +376,16 @@ def _check_recorded_aucs(
         return
     job = archive.get_job(record.job_id)
     old_versions, new_versions = (_list_final_versions(item, archive) for item in (earlier, record))
-    if difference.low > 0 and job.parent_version == version:
-        # A new fraud pattern also lowers both AUCs. But it already does so in the job's first
-        # round, in which members score their current rows with the promoted weights.
-        first_version = job.start_version + 1
-        first = archive.read_version(first_version)[0] if first_version < record.version else record
-        assert isinstance(first, VersionCommitted)
-        if estimate_member_auc(first.snapshot.pool_entries):
-            old_versions = [first]
+    first_version = job.start_version + 1
+    first = archive.read_version(first_version)[0] if first_version < record.version else record
+    assert isinstance(first, VersionCommitted)
+    if record.metrics.auc > earlier.metrics.auc:
+        yield from _check_kept_weight(first, new_versions)
+    # A new fraud pattern also lowers both AUCs. But it already does so in the job's first round, in
+    # which members score their current rows with the promoted weights.
+    is_better_warm_start = difference.low > 0 and job.parent_version == version
+    if is_better_warm_start and estimate_member_auc(first.snapshot.pool_entries):
+        old_versions = [first]
     if not (comparison := _compare_member_aucs(old_versions, new_versions)):
         return
     old, new, standard_error = comparison
@@ -390,6 +394,20 @@ def _check_recorded_aucs(
             f"since version {version}, the AUC went from {earlier.metrics.auc:.3f} to "
             f"{record.metrics.auc:.3f} on the held-out table, and fell from {old:.3f} to "
             f"{new:.3f} on the members' rows"
+        )
+
+
+def _check_kept_weight(first: VersionCommitted, versions: list[VersionCommitted]) -> Iterator[str]:
+    """Screening trusts the table, so it can remove the members that would contradict a gain."""
+    shares = [
+        compute_kept_share(first.snapshot.pool_entries, item.snapshot.pool_entries, indexes)
+        for item in versions
+        if (indexes := [update.member_index for update in item.updates])
+    ]
+    if (share := max(shares, default=1)) < MIN_KEPT_WEIGHT_SHARE:
+        yield (
+            f"held-out table: the AUC rose on it, but screening removed {1 - share:.0%} of the "
+            "members' fraud weight, so their rows cannot confirm that"
         )
 
 
