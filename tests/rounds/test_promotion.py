@@ -371,19 +371,3 @@ def test_large_holder_that_reports_lost_labels_must_keep_its_share(
     promotion = finish_with_promotion(system)
     assert promotion.is_promoted == is_promoted
     assert promotion.absent_members == ([] if is_promoted else ["bank_0"])
-
-
-@pytest.mark.parametrize(
-    ("lost_count", "value", "is_promoted"), [(40, -1e-4, False), (40, 1e-4, True), (9, -1e-4, True)]
-)
-def test_lower_auc_is_not_tolerated_while_labels_are_lost(
-    system, monkeypatch, lost_count, value, is_promoted
-):
-    difference = Estimate(value, 0.002, value - 0.004, value + 0.004)
-    monkeypatch.setattr("fedauc.rounds.promotion.compare_auc", lambda *scores: difference)
-    start_job(system)
-    finding = DataFinding(kind="label_rate", text="lost", fraud_count=lost_count)
-    report_data(system.members[0], findings=[finding])
-    promotion = finish_with_promotion(system)
-    assert promotion.is_promoted == is_promoted
-    assert ("40 fraud labels, most of them at bank_0" in promotion.reason) != is_promoted

@@ -5,8 +5,7 @@
 2. Not worse: neither the AUC nor the recall is lower on those rows.
 3. Control: the promoted model's AUC and alert rates on those rows match its record.
 4. Members agree: their rows and their findings do not contradict the held-out table.
-5. Holders present: no large holder of fraud rows is newly absent, or has lost many labels. While
-   labels are lost, rule 2 tolerates no loss of AUC.
+5. Holders present: no large holder of fraud rows is newly absent, or has lost many labels.
 
 The promoted model may have another feature spec, and only the operator has the raw held-out table.
 So the client scores the report rows with that model, and submits the scores and the findings of
@@ -34,7 +33,6 @@ from fedauc.protocol.data_report import LABEL_RATE, SHARED_ROWS, DataFinding, Da
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive, ArchiveCopy
 from fedauc.rounds.member_evidence import (
-    LARGE_HOLDER_ROW_COUNT,
     LARGE_HOLDER_SHARE,
     FindingKey,
     compute_fraud_shares,
@@ -242,7 +240,6 @@ def review_promotion(
     accepted_columns = _list_accepted_columns(promotion, state, archive)
     optional_keys = [key for key in promotion.column_faults if key[0] == OPTIONAL_COLUMN]
     absent_shares = _find_absent_holders(record, job, reports, state, archive)
-    ceilings = {member.name: member.row_ceilings for member in state.roster}
     objections = [
         *([] if job.spec.promote else ["the job has promote = false"]),
         # Rules 1 and 3.
@@ -261,8 +258,8 @@ def review_promotion(
         *_check_recorded_aucs(record, promotion, archive),
         # Rule 5.
         *(_describe_lost_share(name, *shares) for name, shares in absent_shares.items()),
-        *_check_lost_labels(promotion, reports, ceilings),
     ]
+    ceilings = {member.name: member.row_ceilings for member in state.roster}
     shared_count = sum(
         count_affected_rows(report, SHARED_ROWS, ceilings.get(name))
         for name, report in reports.items()
@@ -464,23 +461,6 @@ def _describe_lost_share(name: str, earlier_share: float, share: float) -> str:
         f"the job lacks {name}, which held {earlier_share:.0%} of the promoted version's fraud "
         "rows (if it has left, run `fedauc revoke`)"
     )
-
-
-def _check_lost_labels(
-    promotion: Promotion,
-    reports: Mapping[str, DataReport],
-    ceilings: Mapping[str, tuple[int, int] | None],
-) -> Iterator[str]:
-    """Rule 2 tolerates a loss that may be chance. With lost labels, it has a likelier cause."""
-    counts = {n: count_affected_rows(r, LABEL_RATE, ceilings.get(n)) for n, r in reports.items()}
-    fraud_count = sum(report.row_counts[0] for report in reports.values())
-    min_count = max(LARGE_HOLDER_SHARE * fraud_count, LARGE_HOLDER_ROW_COUNT)
-    difference, lost_count = promotion.auc_difference, sum(counts.values())
-    if promotion.is_promoted and difference and difference.value < 0 and lost_count >= min_count:
-        yield (
-            f"the AUC is lower, and members lack about {lost_count:,} fraud labels, most of them "
-            f"at {max(counts, key=counts.__getitem__)}"
-        )
 
 
 def _find_absent_holders(
