@@ -6,6 +6,7 @@
 DATA_DIR is a window preset of `fedauc synth`. `benchmarks.quality.window.compare` gives pooled
 LightGBM's figures. The target is those less 0.002 and 0.01, or with hostile members less 0.005 and
 0.03. Versions are scored after the job has ended. The exit status is 1 if a run misses the target.
+Each run also prints the profile of its stages, which `stage_profile` describes.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 
+from benchmarks.speed.stage_profile import print_stages, sample_cpu_usage
 from benchmarks.speed.time_to_target import measure_replica_disk_bytes, open_run, print_runs
 from benchmarks.target import HONEST_MARGIN, HOSTILE_MARGIN
 from fedauc.algorithms.metrics import Metrics, compute_metrics
@@ -54,26 +56,31 @@ def measure_model(model: TrainedModel, test_path: Path) -> Metrics:
 def measure_run(
     run_directory: Path, test_path: Path, lightgbm: list[float], stride: int
 ) -> dict[str, float | None]:
-    report, target_version, results = read_report(run_directory / REPORT_FILE), None, []
+    report, results = read_report(run_directory / REPORT_FILE), []
+    target_version = auc_target_version = None
     target = np.subtract(lightgbm, HOSTILE_MARGINS if report.hostile_members else HONEST_MARGINS)
     with restart_cluster(run_directory) as cluster:
         for version in report.versions[::-stride]:
             results.append(metrics := measure_model(cluster.get_model(version.version), test_path))
-            if metrics.auc < target[0] or metrics.recall_at_0_1_percent < target[1]:
+            if metrics.auc < target[0]:
                 break
-            target_version = version
+            auc_target_version = version
+            if all(result.recall_at_0_1_percent >= target[1] for result in results):
+                target_version = version
     seconds = [version.seconds for version in report.versions]
     return {
         "seed": report.seed,
         "time_to_target_seconds": target_version and target_version.seconds,
         "rounds_to_target": target_version and target_version.version,
+        "time_to_auc_target_seconds": auc_target_version and auc_target_version.seconds,
         "test_auc": results[0].auc,
         "test_recall_at_0_1_percent": results[0].recall_at_0_1_percent,
         "round_count": len(seconds),
         "first_commit_seconds": seconds[0],
         "job_seconds": seconds[-1],
-        "early_commit_gap_ms": 1000 * np.median(np.diff(seconds[:11])),
-        "late_commit_gap_ms": 1000 * np.median(np.diff(seconds[len(seconds) // 2 :])),
+        "upload_kb_per_member_round": report.upload_bytes_per_member_round / 1e3,
+        "download_kb_per_member_round": report.download_bytes_per_member_round / 1e3,
+        "peak_memory_gigabytes": report.peak_memory_bytes / 1e9,
         "replica_disk_mebibytes": measure_replica_disk_bytes(run_directory) / 2**20,
         "election_count": report.election_count,
         "excluded_member_count": len(report.excluded_members),
@@ -95,7 +102,11 @@ def main() -> None:
     test_path, runs = arguments.data_directory / TEST_TABLE_NAME, []
     for seed in arguments.seeds:
         options = ["--seed", seed, "--no-audit", *simulate_options]
-        with open_run(arguments.data_directory, options) as run_directory:
+        with (
+            sample_cpu_usage() as samples,
+            open_run(arguments.data_directory, options) as run_directory,
+        ):
+            print_stages(run_directory, samples)
             runs.append(measure_run(run_directory, test_path, arguments.lightgbm, arguments.stride))
     print_runs(runs)
     sys.exit(any(run["time_to_target_seconds"] is None for run in runs))
