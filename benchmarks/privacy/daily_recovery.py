@@ -112,7 +112,7 @@ def load_jobs(source, arguments):
         jobs, weights = [], None
         for day in range(DAY_COUNT):
             seed, weights = (day, None) if arguments.different_seeds else (0, weights)
-            settings = TrainingSettings(seed=seed, sum_noise=arguments.sum_noise)
+            settings = TrainingSettings(seed=seed, sum_noise=arguments.sum_noise, boosting_rounds=0)
             consortium = select_day(source, day, arguments.window_days)
             rounds, weights = record_day(consortium, settings, day, weights)
             jobs.append(rounds)

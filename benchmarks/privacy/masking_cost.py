@@ -49,7 +49,7 @@ def sum_exactly(epoch, trainer, version, snapshot, updates, generator, has_scree
 
 
 def run_job(directory, mode, seed):
-    settings = TrainingSettings(seed=seed)
+    settings = TrainingSettings(seed=seed, boosting_rounds=0)
     versions = range(settings.get_round_limit() if mode == "two replicas" else 0)
     with ExitStack() as stack:
         if mode == "exact":
