@@ -28,6 +28,11 @@ and the peers' path prefix with its confirmation byte. A mismatch is now a refus
 `fedauc members` reads soft state of the leader. A log record per connection was rejected: a reconnection storm of 10,000 members would become commits, and
 a refused member could grow the log.
 
+## The frozen record
+
+`member-messages-0.5.0.xz` has every message type of one real member. The test decodes each message and encodes it again, and requires every old field and no new non-nil
+instruction. A new setting with a default, a renamed field and a removed feature each fail it. Running the released member in the suite was the alternative, but it needs a second installation.
+
 ## Wrong guesses
 
 - Replicas first ignored unknown message types of members. That let an operator's request on the member port pass silently, and bypassed the allowance of messages. A member learns
