@@ -86,3 +86,26 @@ one round showed 1.9 CPU seconds over all roles, of which the two compiled loops
 Every round waits for the largest member, which samples 454,000 rows. It now divides them among three threads, if its machine has four cores or more.
 Alone, three alternating runs of its update took 0.28 to 0.33 s on one thread and 0.10 to 0.11 s on three, with a peak of 797 MiB. In a whole simulation on a
 machine with a load of 60, the change was not measurable: a round took 0.7 to 1.1 s either way.
+
+## When the stage ends
+
+The grower's first rule was a round limit by the count of fraud rows. It ran 45 to 60 rounds on two tables where rules gain nothing. So the schedule also ends the stage
+when the mean validation AUC of its last third exceeds that of its middle third by less than a threshold. Each cell has the rounds and the gain in held-out AUC, from one
+recorded job per table, cut where the rule would end it.
+
+| Table | Round limit alone | 0.00005 (chosen) | 0.0001 | 0.0003 |
+|---|---|---|---|---|
+| The demo's | 63; +.0009 | 54; +.0004 | 51; +.0005 | 22; +.0004 |
+| mixed, 4,000 fraud rows | 38; -.0008 | 17; -.0007 | 17; -.0007 | 17; -.0007 |
+| bank_pilot | 42; +.0019 | 42; +.0019 | 42; +.0019 | 21; +.0017 |
+| census | 63; +.0025 | 63; +.0025 | 21; +.0017 | 20; +.0016 |
+| stops | 30; +.0005 | 21; +.0001 | 21; +.0001 | 20; +.0001 |
+
+A higher threshold would shorten the demo, whose 250 validation fraud rows drift by more than that, but it costs census a third of its gain. These gains are before the final blend.
+
+## What the default changed in the tests
+
+A trial of the whole suite with the stage on had 12 failures that the stage caused. Nine read the network's state or broadcast from every version, or its round limit.
+Two compared a job with and without noise, on tables of fixed prices. With 250 prices, the network has an AUC of .7025 without noise and .6996 with it, and the boosted
+model .8828 and .8752. So noise costs the whole job .008 there, above those tests' limit of .005, while boosting gains .18. They now measure the network stage alone.
+The last was a finding against an honest member by the first, simple screen.
