@@ -33,7 +33,7 @@ def list_cells(arguments: argparse.Namespace) -> Iterator[Cell]:
     for key in product(names, arguments.objectives, arguments.seeds, arguments.conditions):
         yield Cell(*key, "none", "")
         for hostile_set, attack in product(arguments.hostile_sets, ["absent", *attacks]):
-            if (hostile_set, attack) != ("small", "absent"):  # Its baseline is the honest run.
+            if attack != "absent" or hostile_set.startswith("large"):  # A large set's baseline.
                 yield Cell(*key, hostile_set, attack)
 
 

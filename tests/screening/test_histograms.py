@@ -52,7 +52,7 @@ def list_findings(results):
 
 
 def test_honest_members_keep_their_weight(honest_results):
-    assert get_multipliers(honest_results).mean() > 0.9
+    assert get_multipliers(honest_results).mean() > 0.94
     assert not list_findings(honest_results)
 
 
@@ -78,6 +78,21 @@ def test_member_that_the_network_stage_named_keeps_its_low_weight(consortium):
     attacks = ["sign_flip", f"stop@{NETWORK_ROUND_COUNT}"]
     results = run_stage(consortium, attacks, start_version=0, rounds=14, boosting_rounds=8)
     assert get_multipliers(results)[:, HOSTILE_MEMBERS].max() <= 1 / 16
+
+
+@pytest.mark.parametrize(
+    "row_counts",
+    [
+        [(300, 30_000), (0, 3000), (0, 300), (400, 0), (100, 1000), (50, 500)],
+        [(9000, 9000), (300, 300)],
+        [(3000, 3000)] * 3,
+    ],
+    ids=["dominant", "two", "three"],
+)
+def test_few_honest_members_are_never_excluded(row_counts):
+    results = run_stage(create_rule_consortium(row_counts), [])
+    assert get_multipliers(results).min() >= 0.25
+    assert not list_findings(results)
 
 
 def test_every_attack_runs_in_a_boosting_round():

@@ -15,6 +15,10 @@ from fedauc.screening.vectors import TINY
 PENALTY_PER_COSINE, PENALTY_DECAY = 32, 31 / 32
 # The weight falls from 1 to 1/16 between these penalties. Chance explains the first.
 PENALTY_RANGE, LOG_FACTORS = (32, 112), (0, -4)
+# A member's own half counts, as in a likelihood ratio. But one with this share of a class can
+# hold a signal alone, so only the other members' sum is evidence against it.
+LARGE_SHARE = 0.05
+TOLERATED_OPPOSITION = 0.2  # Colluders could otherwise cancel every proposed value.
 
 
 def compute_alignment_factors(penalties: NDArray[np.uint8]) -> Vector:
@@ -22,11 +26,16 @@ def compute_alignment_factors(penalties: NDArray[np.uint8]) -> Vector:
 
 
 def record_alignments(
-    penalties: NDArray[np.uint8], products: Vector, weights: Vector, typical_norms: Vector
+    penalties: NDArray[np.uint8],
+    products: Vector,
+    weights: Vector,
+    typical_norms: Vector,
+    oppositions: Vector,
 ) -> None:
     """Update `penalties` in place. `products` are those with random vectors.
 
     `weights` are the terms' weights after screening, and `typical_norms` are by term.
+    `oppositions` say how far each update pulls against the proposed values, relative to its limit.
     """
     shares = weights / (weights.sum(axis=0) + TINY)
     means = np.einsum("uc,uck->ck", shares, products)
@@ -34,12 +43,14 @@ def record_alignments(
     scales = np.array([means[1] @ means[1], -means[0] @ means[1]])
     difference = scales @ means
     contributions = np.einsum("uc,uck->uk", shares * scales, products - means)
-    others = difference - contributions / 2
+    smallness = (1 - shares.max(axis=1) / LARGE_SHARE).clip(0)
+    others = difference - (1 - smallness[:, None] / 2) * contributions
     # Colluders could dilute their cosines by offsets that cancel, so a norm counts only so far.
     limits = np.linalg.norm(shares * scales * typical_norms, axis=1) * products.shape[2] ** 0.5
     norms = np.minimum(np.linalg.norm(contributions, axis=1), limits)
     norms *= np.linalg.norm(others, axis=1)
     products = (contributions * others).sum(axis=1)
     cosines = np.divide(products, norms, out=np.zeros(len(norms)), where=norms > 0).clip(-1, 1)
-    sums = np.rint(PENALTY_DECAY * penalties + PENALTY_PER_COSINE * cosines)
+    evidence = cosines + smallness * (oppositions - TOLERATED_OPPOSITION).clip(0, 1)
+    sums = np.rint(PENALTY_DECAY * penalties + PENALTY_PER_COSINE * evidence)
     penalties[:] = sums.clip(0, PENALTY_RANGE[1])

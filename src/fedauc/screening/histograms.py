@@ -23,12 +23,16 @@ from fedauc.screening.vectors import TINY
 # Of the 16ths of each member's weight that the network stage removed, among the penalties.
 INHERITED_KEY = "inherited"
 # A large member differs from the consortium like a sample of one of these sizes. It is fitted.
-HETEROGENEITY_ROW_COUNTS = np.geomspace(32, 32_768, 11)
+HETEROGENEITY_ROW_COUNTS = np.geomspace(8, 32_768, 13)
 # The vectors: random ones on the probes' cells, random ones on the leaves, and the proposed values.
 CELLS, LEAVES, SUPPORT = slice(11), slice(11, 15), slice(15, 16)
-MAX_RATIOS = 2.0, 3.0, 6.0  # Of each part's norm to its median. Fewer vectors vary more by chance.
+MAX_RATIOS = 3.0, 4.5, 10.0  # Of each part's norm to its median. Fewer vectors vary more by chance.
+MIN_TYPICAL_RATIO = 1 / 3  # Of a part's typical distance to the cells', which have more noise.
 MIN_COUNTED_SHARE = 0.5  # Of the mean share. A lighter group may move the sum as if it had this.
-PENALTY_FACTOR, MAX_PENALTY = 2**-0.25, 24  # A penalty falls by 1 in each round.
+# Up to this multiple of a limit, an update keeps the effect of one at the limit. With less, the
+# model would fit an unusual honest member worse, and its excess would grow.
+MAX_CLIPPED_EXCESS = 3.0
+MIN_EVIDENCE_EXCESS = 4.0
 LEAST_MULTIPLIER = 1 / MULTIPLIER_DENOMINATOR
 
 
@@ -38,6 +42,7 @@ class Terms(NamedTuple):
     distances: Vector  # How far each term moves its sum.
     limits: Vector  # How far it may.
     typical_norms: Vector  # Of the term's own residual in the cells.
+    supports: Vector  # Its signed product with the proposed values, on the scale of `distances`.
     is_grouped: NDArray[np.bool_]
 
 
@@ -50,11 +55,8 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
         multipliers *= compute_alignment_factors(states[NoiseScreen.name])
     terms = _measure_terms(updates, products, multipliers)
     if NormScreen.name in states:
-        excesses, penalties = _compute_excesses(terms, True), states[NormScreen.name]
-        # The square makes exceeding a limit useless.
-        factors = np.minimum(excesses.clip(1) ** -2, PENALTY_FACTOR**penalties)
-        penalties[:] = (np.log(factors) / np.log(PENALTY_FACTOR) - 0.5).clip(0, MAX_PENALTY)
-        multipliers *= factors
+        excesses = _compute_ratios(terms, True).max(axis=1)
+        multipliers /= excesses.clip(1) * (excesses / MAX_CLIPPED_EXCESS).clip(1)
         floors[LEAST_MULTIPLIER * excesses > 1] = 0  # Even the least multiplier would exceed it.
         reasons = _record_findings(terms, states[EVIDENCE_KEY])
     numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers.clip(floors)).astype(np.uint8)
@@ -63,31 +65,39 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
             numerators[has_class] = 1
     if NoiseScreen.name in states:
         weights = updates["class_weights"] * numerators[:, None].astype(np.float64)
-        record_alignments(
-            states[NoiseScreen.name], products[..., CELLS], weights, terms.typical_norms
-        )
+        oppositions = terms.supports @ (-1, 1) / (np.hypot(*terms.limits[..., -1].T) + TINY)
+        arguments = products[..., CELLS], weights, terms.typical_norms, oppositions
+        record_alignments(states[NoiseScreen.name], *arguments)
     return Reply(numerators.tobytes(), {key: row.tobytes() for key, row in states.items()}, reasons)
 
 
-def _compute_excesses(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vector:
-    """Return each update's larger ratio to its limits, from the terms that are counted."""
+def _compute_ratios(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vector:
+    """Return each update's ratio to each of its limits, from the terms that are counted."""
     distances = np.linalg.norm(terms.distances * np.expand_dims(is_counted, -1), axis=1)
-    return np.asarray((distances / (np.linalg.norm(terms.limits, axis=1) + TINY)).max(axis=1))
+    return np.asarray(distances / (np.linalg.norm(terms.limits, axis=1) + TINY))
 
 
 def _record_findings(terms: Terms, evidence_counts: NDArray[np.uint8]) -> dict[int, str]:
-    """Name a member whose own terms keep leaving it at most the least multiplier."""
-    has_evidence = LEAST_MULTIPLIER * _compute_excesses(terms, ~terms.is_grouped) ** 2 > 1
+    """Name a member whose own norms keep exceeding their limits by `MIN_EVIDENCE_EXCESS`.
+
+    The support is no evidence, because a large honest member proposes much of the values itself.
+    """
+    own_excesses, legitimate_excesses = (
+        _compute_ratios(terms, is_counted)[:, :-1].max(axis=1)
+        for is_counted in (~terms.is_grouped, np.array([False, True]))
+    )
+    has_evidence = own_excesses > MIN_EVIDENCE_EXCESS
     is_finding = record_evidence(evidence_counts, has_evidence, np.zeros_like(has_evidence))
     # A pattern's holder has unusual fraud rows, but ordinary legitimate ones.
-    is_finding &= has_evidence & (_compute_excesses(terms, np.array([False, True])) > 1)
+    is_finding &= has_evidence & (legitimate_excesses > 1)
     return dict.fromkeys(np.flatnonzero(is_finding).tolist(), NormScreen.reason)
 
 
 def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -> Terms:
     weights = updates["class_weights"].astype(np.float64)
     distances, limits = np.zeros((2, *weights.shape, len(MAX_RATIOS)))
-    terms = Terms(distances, limits, np.zeros(weights.shape), np.zeros(weights.shape, np.bool_))
+    typical_norms, supports = np.zeros((2, *weights.shape))
+    terms = Terms(distances, limits, typical_norms, supports, np.zeros(weights.shape, np.bool_))
     for class_index in np.flatnonzero(weights.any(axis=0)):
         holders = np.flatnonzero(weights[:, class_index]), class_index
         groups = np.unique_all(updates["group_indexes"][holders])
@@ -98,23 +108,31 @@ def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -
         votes = shares * multipliers[holders[0]] + TINY
         centre = _compute_median(products[holders], votes)
         residuals = products[holders] - centre
-        typical = _fit_distances(_compute_distances(residuals), row_counts, votes / row_counts**0.5)
-        terms.typical_norms[holders] = typical[:, 0]
+        # A dominant group is mostly the median itself, so its distance is no sample.
+        votes = votes / row_counts**0.5 * ((residuals == 0).mean(axis=1) < 1 / 2) + TINY
+        typical = _fit_distances(_compute_distances(residuals), row_counts, votes)
+        typical_norms[holders] = typical[:, 0]
         allowances = (MIN_COUNTED_SHARE / len(groups.values) / group_shares).clip(1)
         # Each class is relative to its own centre, because the step gives both the same total.
         scales = shares[:, None] / (_compute_distances(centre)[0] + TINY)
         distances[holders] = scales * _compute_distances(residuals)
+        supports[holders] = (scales * residuals[:, SUPPORT])[:, 0]
         limits[holders] = scales * allowances[:, None] * typical * MAX_RATIOS
     return terms
 
 
 def _fit_distances(distances: Vector, row_counts: Vector, votes: Vector) -> Vector:
-    """Fit `sqrt(a / row_count + b)` to the cells' norms, and its multiples to the other two."""
+    """Fit `sqrt(a / row_count + b)` to each part's distances.
+
+    All parts have about the same sampling error. The cells' many vectors measure it best, so their
+    fit gives a lower bound for the other two.
+    """
     units = np.sqrt(1 / row_counts[:, None] + 1 / HETEROGENEITY_ROW_COUNTS)
-    logarithms = np.log(distances[:, :1] / units + TINY)
-    errors = votes @ abs(logarithms - _compute_median(logarithms, votes))
-    unit = units[:, [errors.argmin()]]
-    return np.asarray(unit * _compute_median(distances / unit, votes))
+    logarithms = np.log(distances[..., None] / units[:, None] + TINY)
+    medians = _compute_median(logarithms, votes)
+    indexes = np.tensordot(votes, abs(logarithms - medians), 1).argmin(axis=1)
+    typical = units[:, indexes] * np.exp(medians[np.arange(len(indexes)), indexes])
+    return np.asarray(np.maximum(typical, MIN_TYPICAL_RATIO * typical[:, :1]))
 
 
 def _compute_median(values: Vector, votes: Vector) -> Vector:

@@ -26,7 +26,8 @@ def create_histogram_vectors(
     leaf_scales, cell_scales = scales[: len(values)], scales[len(values) :]
     cell_scales = cell_scales.repeat(np.diff(probe_starts))
     leaf_shares = means[:end:2] / leaf_scales + MIN_CELL_SHARE
-    squared_steps = np.square(means[1:end:2] / leaf_shares) + leaf_shares @ values**2 + 1e-3
+    step_variance = leaf_shares @ values**2 + 1e-3
+    squared_steps = np.square(means[1:end:2] / leaf_shares) + step_variance
     cell_variances = cell_scales**2 * (means[end:] / cell_scales + MIN_CELL_SHARE)
     vectors = np.zeros((VECTOR_COUNT, request.length), np.float32)
     for block, variances in (
@@ -35,7 +36,7 @@ def create_histogram_vectors(
         (vectors[LEAVES, 1:end:2], squared_steps * leaf_shares / OVERLAP_VARIANCE_SHARE),
     ):
         block[:] = generator.standard_normal(block.shape) / np.sqrt(len(variances) * variances)
-    vectors[SUPPORT, :end:2] = values / leaf_scales
+    vectors[SUPPORT, :end:2] = values / leaf_scales / step_variance**0.5
     return vectors
 
 
