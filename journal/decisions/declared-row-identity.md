@@ -80,7 +80,7 @@ A reserved range of keys needs no filter, but the operator would have to sample 
 
 **Open:** a filter covers only its own table. If each day's table is a new sample of the members' files, or lags behind them, earlier jobs have trained on today's report rows.
 An independent model tester drew a new 40% sample daily. The recorded minus the test AUC drifted from -.004 to +.007, and two of three jobs were wrongly not promoted.
-With a stable sample, all three were right. The runbook now asks for one. The fix is the reserved range as an option: members would then omit every ID that can ever be held out.
+With a stable sample, all three were right. The runbook now asks for one. [reserved-rows.md](reserved-rows.md) has the fix, and shows that the misses on this page are sampling error.
 
 ## Cost in quality
 

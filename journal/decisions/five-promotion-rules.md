@@ -29,6 +29,24 @@ for harm. The deleted gain rule would not have applied to it: its paired gain wa
 
 The acceptance of optional columns lost its path for models of 0.3, which scored the old weights again. Such a cluster needs one `fedauc promote`.
 
+## Tables that leak their labels
+
+Seed 71 then promoted one of 22 harmful models. A column that was scaled only in the fraud rows raised the table's AUC to .994, and the model had .840 on correct rows.
+So the deleted gain rule had been needed. Eight more such tables on that seed showed a second cause.
+
+| Change to rule 4 | Result |
+|---|---|
+| Compare the members' AUC whenever the table's has moved by .01, and not only if it has fallen | Of seven harmful models, one was promoted, at .784. That table was promoted again in four of five jobs |
+| After a rise, screening must have left three quarters of the fraud weight | None of five jobs on that table was promoted |
+
+Screening trusts the reference rows. It had removed 35% to 63% of the fraud weight, the model had overfitted the remaining members, and their scores gave an AUC of .99.
+Members that are rightly screened out and hold a quarter of the fraud rows now withhold such a promotion too, until they are revoked.
+
+| Unused seed | Rules | Jobs | Harmful models; promoted |
+|---|---|---|---|
+| 72 | With the first change, without trees | 44 | 21; 0 |
+| 73, `--repeats 1` | With both, and the boosting stage | 22 | 13; 0 |
+
 ## Former expected failures
 
 | Test | Outcome |

@@ -59,4 +59,21 @@ That covers a single file too. Seeds that had no part in this choice:
 With the days used, seeds 51 and 53 gave .9359 and .9406. So all five cold starts were as good or better with those days than without them, and three of four warm starts were worse.
 
 The wait ends after three held-out tables, as for an absent holder, and a gradual loss never starts it, because each promotion renews the
-recorded shares. A wait without an end would keep a model that misses every new fraud pattern. A chain of ten daily jobs with a growing loss was not measured.
+recorded shares. A wait without an end would keep a model that misses every new fraud pattern.
+
+## A loss that grows each day
+
+`python -m benchmarks.quality.month.lost_label_chain` runs eleven daily jobs, and loses one more day before each of the last ten. These are single runs, without trees.
+
+| Seed, start | Promoted | Next-day AUC minus the replaced model's | Minus that of a chain on correct files |
+|---|---|---|---|
+| 43, warm | 10 of 10 | +.0001 to +.0046 | +.0009 on the first day, falling to -.0056 |
+| 61, warm | 10 of 10 | +.0010 to +.0048 | -.0018 to +.0019 |
+
+So no promotion made the served model worse, but on seed 43 it fell over .003 behind the correct chain. No promotion rule can prevent that, because the older model is worse still.
+
+**Failed: no tolerance while labels are lost.** Rule 2 was made to refuse any lower AUC on the table. In a chain of cold starts (seed 63), it alone refused five models that were
+.004 to .019 better on the next day, which a table that lags by eight days cannot show. The promoted job's shares grew old meanwhile, so the wait of rule 5 refused three more,
+which were .011 to .015 better. The rule was removed. That run also shows the price of the wait itself.
+
+A member now also compares its fraud rate with the median of its last 30 jobs. A window in a single file thus keeps its finding, and a growing loss gets one at about a fifth of the fraud rows.
