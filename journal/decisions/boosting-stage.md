@@ -109,3 +109,18 @@ A trial of the whole suite with the stage on had 12 failures that the stage caus
 Two compared a job with and without noise, on tables of fixed prices. With 250 prices, the network has an AUC of .7025 without noise and .6996 with it, and the boosted
 model .8828 and .8752. So noise costs the whole job .008 there, above those tests' limit of .005, while boosting gains .18. They now measure the network stage alone.
 The last was a finding against an honest member by the first, simple screen.
+
+## Whole jobs
+
+Single runs of `fedauc simulate` with `benchmarks/three_sites.toml`, on a 32-core machine with a load of 50 to 75. The times are upper bounds.
+
+| Table | Network | Boosting | Held-out AUC | Log |
+|---|---|---|---|---|
+| card_window | 43 rounds, 185 s | 27 rounds, 28 s; 0.63 to 0.81 s a round | .9448 to .9464 | 158 MiB |
+| bank_pilot | 31 rounds, about 38 s | 34 rounds, about 23 s; 0.44 to 0.52 s a round | .9316 to .9378 | 50 MiB |
+
+The network stage is most of both the time and the log. On card_window, the plateau rule ended the stage while it still gained: 4,096 validation fraud rows cannot
+resolve its late gains.
+
+The check of exported models in the fault schedules first required bit-equal metrics. One seed then failed by one float32 step in a score, because the workers add
+the increments in another order than a whole ensemble does. It now allows a relative error of 0.00001.

@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 
+import msgspec
 import numpy as np
 
 from fedauc.algorithms.factory import create_spec_model
@@ -34,7 +35,9 @@ def check_boosted_versions(
             ensemble.compute_scores(rows, compute_precise_scores(network, weights, rows))
             for rows in consortium.report_rows
         )
-        if compute_metrics(fraud, legitimate) != record.metrics:
+        # The workers add the same float64 terms in another order, which can change a last bit.
+        expected, actual = map(_list_numbers, (compute_metrics(fraud, legitimate), record.metrics))
+        if len(expected) != len(actual) or not np.allclose(expected, actual, rtol=1e-5, atol=1e-6):
             raise ViolationError(f"version {version} does not record its exported model's metrics")
         if (snapshot.rule_count or 0) != len(ensemble.values):
             raise ViolationError(f"version {version} records rule_count={snapshot.rule_count}")
@@ -45,3 +48,11 @@ def check_boosted_versions(
             count = parent.snapshot.increment_count
             counts["boosting round of a new leader or helper"] += count > 0
             counts["first boosting round of a new leader or helper"] += count == 1
+
+
+def _list_numbers(value: object) -> list[float]:
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.astuple(value)
+    if isinstance(value, list | tuple):
+        return [number for item in value for number in _list_numbers(item)]
+    return [value] if isinstance(value, int | float) else []
