@@ -3,7 +3,10 @@ BIN := .venv/bin
 # A seeded training run repeats only with the same BLAS kernel.
 BLAS_KERNEL := $(shell grep -qw avx2 /proc/cpuinfo && echo OPENBLAS_CORETYPE=Haswell)
 
-.PHONY: demo test
+PYTEST := $(BLAS_KERNEL) OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest \
+	--numprocesses $(shell nproc) --maxprocesses 12 --dist loadfile --no-loadscope-reorder
+
+.PHONY: demo test test-fast
 
 demo: .venv/runtime.stamp
 	$(BIN)/fedauc demo
@@ -13,8 +16,11 @@ test: .venv/development.stamp
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BLAS_KERNEL) OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(shell nproc) --maxprocesses 8 \
-		--dist loadfile --no-loadscope-reorder
+	$(PYTEST)
+
+# Omits the test modules that take over 10 s.
+test-fast: .venv/development.stamp
+	@$(PYTEST) $(addprefix --ignore=,$(shell cat tests/slow_modules.txt))
 
 .venv/runtime.stamp: pyproject.toml
 	$(PYTHON) -m venv .venv
