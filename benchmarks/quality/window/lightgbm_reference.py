@@ -22,14 +22,24 @@ MAX_TREE_COUNT, STOPPING_TREE_COUNT = 1000, 50
 Scorer = Callable[[pa.Table], np.ndarray]
 
 
+def assign_folds(table: pa.Table) -> np.ndarray:
+    """The folds are days, so that a burst stays in one."""
+    if "event_time" not in table.column_names:
+        return np.arange(len(table)) % FOLD_COUNT
+    return table["event_time"].to_numpy().astype("M8[D]").astype(int) % FOLD_COUNT
+
+
+def find_largest_member(data_directory: Path) -> Path:
+    paths = loading.list_member_files(data_directory).values()
+    return max(paths, key=lambda path: pq.read_metadata(path).num_rows)
+
+
 class TableEncoder:
-    """Training rows get out-of-fold rates. The folds are days, so that a burst stays in one."""
+    """Training rows get out-of-fold rates."""
 
     def __init__(self, training: pa.Table) -> None:
-        labels, groups = training["label"].to_numpy(), np.arange(len(training))
-        if "event_time" in training.column_names:
-            groups = training["event_time"].to_numpy().astype("M8[D]").astype(int)
-        self.training_folds, self._rates = groups % FOLD_COUNT, {}
+        labels = training["label"].to_numpy()
+        self.training_folds, self._rates = assign_folds(training), {}
         self.columns = [name for name in training.column_names if name not in NON_FEATURE_COLUMNS]
         self.categories = {
             name: training[name].unique()
@@ -76,8 +86,7 @@ def train_pooled(data_directory: Path, thread_count: int) -> Scorer:
 
 def train_largest_member(data_directory: Path, thread_count: int) -> Scorer:
     """Train on the member with the most rows. The validation rows only select the settings."""
-    paths = loading.list_member_files(data_directory).values()
-    training = pq.read_table(max(paths, key=lambda path: pq.read_metadata(path).num_rows))
+    training = pq.read_table(find_largest_member(data_directory))
     return _train_trees(training, read_reference_rows(data_directory)[1], thread_count)
 
 

@@ -36,6 +36,7 @@ loaded_rows: ClassRows
 
 class JobResult(NamedTuple):
     metrics: Metrics  # Of the last version.
+    network_metrics: Metrics  # Of its network without the rules.
     version_count: int
     losses: np.ndarray  # In the units of `MAX_LOSSES`.
     standard_errors: np.ndarray
@@ -69,9 +70,10 @@ def run_job(seed: int, scores_every_version: bool) -> JobResult:
     curve = [compute_metrics(*scores) for scores in versions]
     peak_indexes = np.argmax([(item.auc, item.recall_at_0_1_percent) for item in curve], axis=0)
     compared = [versions[index] for index in (*peak_indexes, -1)]
-    return JobResult(
-        curve[-1], result.version, compute_losses(compared), estimate_standard_errors(compared)
-    )
+    weights = np.frombuffer(result.snapshot.weights, np.float32)
+    network = compute_metrics(*(model.compute_scores(weights, rows) for rows in loaded_rows))
+    errors = estimate_standard_errors(compared)
+    return JobResult(curve[-1], network, result.version, compute_losses(compared), errors)
 
 
 def run_jobs(
@@ -109,7 +111,7 @@ def main() -> None:
     )
     for directory in arguments.data_directories:
         jobs = run_jobs(directory, arguments.seeds, arguments.processes, True)
-        runs, version_counts, losses, errors = zip(*jobs, strict=True)
+        runs, _, version_counts, losses, errors = zip(*jobs, strict=True)
         failure_count = (np.array(losses) - 2 * np.array(errors) > MAX_LOSSES).any(axis=1).sum()
         auc_loss, recall_loss = np.max(losses, axis=0)
         has_failed |= failure_count > 0
