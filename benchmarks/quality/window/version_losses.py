@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fedauc.algorithms.comparison import ClassScores
@@ -83,7 +84,8 @@ def run_jobs(
     loaded_consortium = load_consortium(directory, TrainingSettings())
     if (path := directory / TEST_TABLE_NAME).exists():
         row_counts = count_member_rows(path, "label")
-        rows = load_member_rows(path, loaded_consortium.spec, "label", row_counts, 0)
+        spec = msgspec.structs.replace(loaded_consortium.spec, report_filter=None)
+        rows = load_member_rows(path, spec, "label", row_counts, 0)
         loaded_rows = rows.positive, rows.negative
     else:
         report, _ = loaded_consortium.split_holdout(TrainingSettings())

@@ -26,7 +26,12 @@ class Aggregate(NamedTuple):
     gradients: NDArray[np.float32]  # [2, encoded_length]: each class's weighted mean gradient.
     coefficients: NDArray[np.float32]  # [update_count, 2]. A class's sum is 1, or 0 if it is empty.
     gradient_norms: tuple[float, float]  # The scale of the next round's updates.
-    rounding_variance: float = 0.0  # Of one entry of the sum of both `gradients`.
+    rounding_variances: tuple[float, float] = 0.0, 0.0  # Of one entry of each class's gradient.
+
+    @property
+    def rounding_variance(self) -> float:
+        """Of one entry of the sum of both `gradients`."""
+        return sum(self.rounding_variances)
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,7 +74,7 @@ class UpdateCodec:
             gradients.astype(np.float32),
             (coefficients * factors).astype(np.float32),
             tuple(norms.clip(MIN_GRADIENT_NORM).tolist()),
-            float(squares.sum() / 6 + squares.max(axis=0, initial=0).sum() / 12),
+            tuple((squares.sum(axis=0) / 6 + squares.max(axis=0, initial=0) / 12).tolist()),
         )
 
     def create_empty_aggregate(self, update_count: int) -> Aggregate:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.objectives import PAIRWISE_TAIL_SCALE, compute_pairwise_tail
 
 TAIL_RATIO_PER_ROW_RATIO, MIN_TAIL_RATIO, MAX_TAIL_RATIO = 1.5, 6.0, 45.0
-BATCH_ROWS_PER_FRAUD_ROW, MIN_BATCH_ROWS, MAX_BATCH_ROWS = 3, 64_000, 300_000  # Per class.
+BATCH_ROWS_PER_FRAUD_ROW, MIN_BATCH_ROWS, MAX_BATCH_ROWS = 3, 64_000, 600_000  # Per class.
 FLOORS = np.geomspace(0.02, 10, 60)
 
 

@@ -36,7 +36,7 @@ from fedauc.trees.statistics import (
 )
 
 # The network's weight falls gradually, so that trees refit part of its score while they gain.
-NETWORK_WEIGHT, DECAY_ROUND_COUNT = 0.7, 50
+NETWORK_WEIGHT, DECAY_ROUND_COUNT = 0.75, 50
 MAX_PROBE_SHARE = 0.6  # A larger node resembles the root, and costs members as much time.
 PRIORITY_DECAY = 0.93  # Per round in the queue.
 MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35

@@ -21,7 +21,7 @@ from fedauc.trees.splitting import RIDGE, OpenedSums
 
 RATE = 0.7
 # An isolated leaf takes this share of its Newton step at `NOMINAL_FRAUD_ROWS`.
-NOMINAL_LEARNING_RATE, LEARNING_RATE_EXPONENT = 0.25, 0.2
+NOMINAL_LEARNING_RATE, LEARNING_RATE_EXPONENT = 0.22, 0.05
 NOMINAL_FRAUD_ROWS = 40_000
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.

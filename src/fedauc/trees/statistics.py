@@ -38,6 +38,8 @@ LOG_RESOLUTION = 0.1
 # Bursts and drift make a fraud rate separate the counted rows better than new ones. A rate is used
 # if it keeps this share of its separation on the step rows.
 MIN_GENERAL_SHARE = 0.7
+# The separation must also be significant, if this many rows of a value may be a single burst.
+MIN_STANDARD_ERRORS, MAX_CLUSTER_SIZE = 3.0, 30
 
 Array = NDArray[np.float64]
 
@@ -101,8 +103,13 @@ def create_statistic_columns(counts: Counts, step_fraud_rows: FloatArray) -> lis
         estimates = _estimate_values(sums, deviations)
         columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
         columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
-        if _is_rate_general(sums, deviations, step_folds, compute_codes(feature, step_fraud_rows)):
-            columns.append(_create_ordered_column(feature, estimates.rates, estimates.weights))
+        # Rates come from the members' fraud rows alone, so that the step rows can test them.
+        # Each step row has the weight 1 in `sums`.
+        step_codes = compute_codes(feature, step_fraud_rows)
+        np.subtract.at(sums[:, 0], (step_folds, step_codes), 1)
+        rates = _estimate_values(sums, deviations).rates
+        if _is_rate_general(rates, sums, step_codes):
+            columns.append(_create_ordered_column(feature, rates, estimates.weights))
     return columns
 
 
@@ -127,19 +134,14 @@ def _estimate_values(sums: Array, deviations: Array) -> ValueEstimates:
     )
 
 
-def _is_rate_general(
-    sums: Array, deviations: Array, step_folds: NDArray[np.uint8], step_codes: NDArray[np.intp]
-) -> bool:
-    """Test the rates of the members' fraud rows alone on the step fraud rows."""
-    sums = sums.copy()
-    np.subtract.at(sums[:, 0], (step_folds, step_codes), 1)
-    rates = _estimate_values(sums, deviations).rates
+def _is_rate_general(rates: Array, sums: Array, step_codes: NDArray[np.intp]) -> bool:
     totals = sums.sum(axis=(0, 2)).clip(1)
     member_mean, legitimate_mean = (sums * rates[:-1, None]).sum(axis=(0, 2)) / totals
-    step_mean = rates[-1, step_codes].sum() / max(len(step_codes), 1)
-    return bool(
-        step_mean - legitimate_mean > MIN_GENERAL_SHARE * abs(member_mean - legitimate_mean)
-    )
+    step_rates = rates[-1, step_codes] - legitimate_mean
+    cluster_sizes = np.bincount(step_codes)[step_codes].clip(max=MAX_CLUSTER_SIZE)
+    error = np.sqrt(cluster_sizes @ (step_rates - step_rates.mean()) ** 2) / len(step_codes)
+    required = MIN_GENERAL_SHARE * abs(member_mean - legitimate_mean)
+    return bool(step_rates.mean() > max(required, MIN_STANDARD_ERRORS * error))
 
 
 def _create_ordered_column(feature: FeatureInputs, values: Array, weights: Array) -> Column:

@@ -105,6 +105,22 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         fraud_count, legitimate_count = 1 / (share**2 / member_rows + (1 - share) ** 2 / step_rows)
         return share, (float(fraud_count), float(legitimate_count))
 
+    def _weigh_counts(
+        self, noise: HistogramNoise | None
+    ) -> tuple[NDArray[np.float64], tuple[float, float]]:
+        """Replace `weigh_sources` in a round that counts values. Each step row then counts once.
+
+        Counts only define columns, so each class has its own share. A small consortium then knows
+        its merchants' frequencies from all legitimate rows, although its fraud counts are noisy.
+        """
+        member_rows = self.count_sampled_rows()
+        if noise:
+            norms = [item.max_row_norm for item in noise.classes]
+            multipliers = member_rows * self._expect_deviations(noise) / norms
+            member_rows = np.array(list(map(count_useful_rows, member_rows, multipliers)))
+        fraud_count, legitimate_count = totals = member_rows + self._step_row_counts
+        return member_rows / totals, (float(fraud_count), float(legitimate_count))
+
     def create_broadcast(
         self, round_index: int, request: RoundRequest, step_rows: Sequence[ScoredRows]
     ) -> BoostingBroadcast:
@@ -135,9 +151,12 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         self, planned: PlannedSum[PreparedHistograms], aggregate: Aggregate
     ) -> ClassMeans:
         problem = planned.prepared.problem
-        member_share, row_counts = self.weigh_sources(problem.broadcast.sum_noise)
-        values = problem.step_means + member_share * (aggregate.gradients - problem.step_means)
-        variances = np.full(2, aggregate.rounding_variance / 2)
+        is_counting = problem.request.fold_index is not None
+        weigh_sources = self._weigh_counts if is_counting else self.weigh_sources
+        member_share, row_counts = weigh_sources(problem.broadcast.sum_noise)
+        differences = aggregate.gradients - problem.step_means
+        values = problem.step_means + np.reshape(member_share, (-1, 1)) * differences
+        variances = np.array(aggregate.rounding_variances)
         if noise := problem.broadcast.sum_noise:
             held_rows = self.participation.class_weights[planned.plan.member_indexes].clip(1)
             effective_counts = 1 / (np.square(aggregate.coefficients) / held_rows).sum(axis=0)
