@@ -42,6 +42,7 @@ PRIORITY_DECAY = 0.93  # Per round in the queue.
 MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35
 # The stage ends after its first rounds if their mean gain is lower than this.
 TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
+MIN_MEASURED_GAIN = 0.0003
 NULL_GAIN = 10  # The squared z-score that the best of a probe's splits reaches by chance.
 CONSTANT_COLUMN = CategoryColumn(0, 0, NO_INPUT, 0, bytes(1), False)  # For a job without another.
 
@@ -50,6 +51,8 @@ class Growth(NamedTuple):
     state: bytes
     increment: Ensemble
     is_finished: bool
+    # The sums prove a recent gain. They have far more rows than the validation set.
+    has_measured_gain: bool = False
 
 
 def start_growth(
@@ -126,7 +129,9 @@ def apply_sums(
     order = np.argsort(-queue.priorities, kind="stable")[: 4 * len(request.segment_counts) + 100]
     grower.queue = queue.select_nodes(order[queue.priorities[order] > 1e-9])
     grower.round_index += 1
-    return Growth(encode_state(grower), increment, _is_finished(grower.gains, row_counts[0]))
+    is_finished = _is_finished(grower.gains, row_counts[0])
+    has_measured_gain = bool(np.mean(grower.gains[-TRIAL_ROUND_COUNT:]) > MIN_MEASURED_GAIN)
+    return Growth(encode_state(grower), increment, is_finished, has_measured_gain)
 
 
 def _is_finished(gains: list[float], fraud_row_count: float) -> bool:

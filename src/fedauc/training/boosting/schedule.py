@@ -27,13 +27,16 @@ class BoostingSchedule(msgspec.Struct):
         """The prompt members alone may have too few rows for a sum."""
         return self.round_index >= self.first_waiting_index or self.empty_round_count > 1
 
-    def record_round(self, has_sum: bool, has_same_members: bool, is_gaining: bool) -> bool:
+    def record_round(
+        self, has_sum: bool, has_same_members: bool, is_gaining: bool, ignores_plateau: bool = False
+    ) -> bool:
         """Return whether the round is the job's last."""
         if self.round_index == self.first_waiting_index and not has_same_members:
             self.round_limit = max(self.round_limit, self.extended_limit)
         self.round_index += 1
         self.empty_round_count = 0 if has_sum else self.empty_round_count + 1
-        is_gaining &= self.empty_round_count < MAX_EMPTY_ROUND_COUNT and not has_plateau(self.aucs)
+        is_gaining &= self.empty_round_count < MAX_EMPTY_ROUND_COUNT
+        is_gaining &= ignores_plateau or not has_plateau(self.aucs)
         limit = self.round_index + MIN_WAITING_ROUND_COUNT
         is_prompt = self.round_index < self.first_waiting_index
         if is_prompt and not is_gaining and limit >= self.min_round_count:

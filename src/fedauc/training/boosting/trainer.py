@@ -147,17 +147,17 @@ class BoostingTrainer:
         self, planned: PlannedSum[PreparedHistograms], prepared_step: None, opened: OpenedSum
     ) -> BoostingStep:
         state, screened = self._state, self._planner.screen_sum(planned, opened, self._version)
-        new_rules, is_gaining = Ensemble(), True
+        new_rules, is_gaining, has_measured_gain = Ensemble(), True, False
         if screened.has_both_classes:
             means = self._planner.compute_class_means(planned, screened.aggregate)
             request = planned.prepared.problem.request
             growth = apply_sums(state.growth, request, self._step.blocks, *means)
             state.growth, new_rules = growth.state, growth.increment
-            is_gaining = not growth.is_finished
+            is_gaining, has_measured_gain = not growth.is_finished, growth.has_measured_gain
         self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
         state.rule_count += len(new_rules.values)
         outcome = screened.has_both_classes, planned.has_same_members, is_gaining
-        if not state.schedule.record_round(*outcome):
+        if not state.schedule.record_round(*outcome, ignores_plateau=has_measured_gain):
             return BoostingStep(screened, self._weights, self._increments, None)
         ensemble = finish_ensemble(
             join_increments(self._increments),
