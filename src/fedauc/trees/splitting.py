@@ -19,8 +19,9 @@ from fedauc.trees.state import Candidates, GrowerState
 RIDGE = 20.0  # In fraud rows.
 ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
 PROBE_SPLIT_COUNT = 2
-MIN_SPLIT_GAIN = 4.0  # In squared standard deviations, after the search penalties.
-MAX_SPLIT_COUNT = 256  # Their children fill one block of a `CompactTable`.
+# A split needs this gain, in squared standard deviations after the search penalties, unless it is
+# among the round's best `MIN_SPLIT_COUNT`. The most children fill one block of a `CompactTable`.
+MIN_SPLIT_GAIN, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT = 4.0, 40, 256
 REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
 GENERALIZATION_PROBABILITY = 0.5
@@ -145,12 +146,14 @@ def _select_segments(
         for index in np.argsort(-discounted, kind="stable")[
             : PROBE_SPLIT_COUNT if start else ROOT_SPLIT_COUNT
         ]:
-            if gains[start + index] > MIN_SPLIT_GAIN:
+            if discounted[index] > 0:
                 divisors[columns[start + index]] += 1
                 segments.append(start + index)
                 priorities.append(discounted[index])
-    kept = np.sort(np.argsort(-np.array(priorities), kind="stable")[:MAX_SPLIT_COUNT])
-    return np.array(segments, np.intp)[kept], np.array(priorities)[kept]
+    indexes = np.array(segments, np.intp)
+    count = np.clip((gains[indexes] > MIN_SPLIT_GAIN).sum(), MIN_SPLIT_COUNT, MAX_SPLIT_COUNT)
+    kept = np.sort(np.argsort(-gains[indexes], kind="stable")[:count])
+    return indexes[kept], np.array(priorities)[kept]
 
 
 def _add_conditions(
