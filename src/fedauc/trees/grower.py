@@ -20,7 +20,7 @@ from fedauc.trees.leaf_values import compute_leaf_values
 from fedauc.trees.planning import create_request
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
-from fedauc.trees.splitting import RIDGE, OpenedSums
+from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import (
     Candidates,
     Counts,
@@ -35,8 +35,10 @@ from fedauc.trees.statistics import (
     create_statistic_columns,
 )
 
+# journal/decisions/boosting.md has the measurements behind this package's constants.
 # The network's weight falls gradually, so that trees refit part of its score while they gain.
 NETWORK_WEIGHT, DECAY_ROUND_COUNT = 0.75, 50
+RIDGE_FACTOR, MIN_RIDGE, MAX_RIDGE = 0.2, 5.0, 20.0  # Of the square root of the total mass.
 MAX_PROBE_SHARE = 0.6  # A larger node resembles the root, and costs members as much time.
 PRIORITY_DECAY = 0.93  # Per round in the queue.
 MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35
@@ -108,7 +110,7 @@ def apply_sums(
         return _apply_counts(grower, grower.counts, step_rows[0].rows, class_sums, noise_deviations)
     sums = _open_sums(request, class_sums, noise_deviations)
     generator = grower.create_generator(1)
-    values = compute_leaf_values(request, sums, row_counts[0], step_rows, generator)
+    values = compute_leaf_values(request, sums, step_rows, generator)
     is_kept = values != 0
     nodes = request.leaves.select_nodes(is_kept)
     is_decaying = 0 < len(grower.gains) <= DECAY_ROUND_COUNT
@@ -187,12 +189,15 @@ def _open_sums(
     factors = totals.mean() / totals
     fraud, legitimate = sums * factors[:, None]
     noise_variances = np.square(factors * noise_deviations).sum() / scales**2
-    return OpenedSums(fraud - legitimate, (fraud + legitimate) / 2, noise_variances, totals.mean())
+    ridge = float(np.clip(RIDGE_FACTOR * totals.mean() ** 0.5, MIN_RIDGE, MAX_RIDGE))
+    return OpenedSums(
+        fraud - legitimate, (fraud + legitimate) / 2, noise_variances, totals.mean(), ridge
+    )
 
 
 def _compute_gain(request: RoundRequest, sums: OpenedSums) -> float:
     """Return the loss that the leaves could remove beyond chance, over the total mass."""
     end = 2 * len(request.proposed_values)
-    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(0) + RIDGE
+    residuals, masses = sums.residuals[:end:2], sums.masses[:end:2].clip(0) + sums.ridge
     variances = request.dispersion * masses + sums.noise_variances[: len(masses)]
     return float(((residuals**2 - NULL_GAIN * variances).clip(0) / masses).sum() / sums.total_mass)

@@ -17,12 +17,10 @@ from fedauc.algorithms.scores import interpolate_table
 from fedauc.trees.nodes import Nodes
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
-from fedauc.trees.splitting import RIDGE, OpenedSums
+from fedauc.trees.splitting import OpenedSums
 
-RATE = 0.7
-# An isolated leaf takes this share of its Newton step at `NOMINAL_FRAUD_ROWS`.
-NOMINAL_LEARNING_RATE, LEARNING_RATE_EXPONENT = 0.22, 0.05
-NOMINAL_FRAUD_ROWS = 40_000
+# The shares of the Newton step that many equal leaves take together, and that an isolated one takes.
+JOINT_RATE, LEARNING_RATE = 0.7, 0.25
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.
 MASS_THRESHOLD = 2.0  # In standard deviations of a residual's noise.
@@ -32,7 +30,6 @@ CORRELATION_ROW_COUNT = 1500  # Per class.
 def compute_leaf_values(
     request: RoundRequest,
     sums: OpenedSums,
-    fraud_row_count: float,
     step_rows: Sequence[ScoredRows],
     generator: np.random.Generator,
 ) -> NDArray[np.float64]:
@@ -46,17 +43,15 @@ def compute_leaf_values(
     # A mass that the noise could have produced is no evidence of any row.
     shrinkages *= (1 - MASS_THRESHOLD**2 * noise_variances / masses**2).clip(0)
     kept = np.flatnonzero(shrinkages)
-    curvatures = (masses * complements + RIDGE)[kept]
+    curvatures = (masses * complements + sums.ridge)[kept]
     steps = ((shrinkages * residuals)[kept] / curvatures).clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
 
-    size = fraud_row_count / NOMINAL_FRAUD_ROWS
-    learning_rate = min(NOMINAL_LEARNING_RATE * size**LEARNING_RATE_EXPONENT, 0.8 * RATE)
     matrix = _estimate_correlations(
         request, request.leaves.select_nodes(kept), step_rows, generator
     )
-    np.fill_diagonal(matrix, RATE / learning_rate)
+    np.fill_diagonal(matrix, JOINT_RATE / LEARNING_RATE)
     values, roots = np.zeros(len(masses)), np.sqrt(curvatures)
-    values[kept] = RATE * np.linalg.solve(matrix, roots * steps) / roots
+    values[kept] = JOINT_RATE * np.linalg.solve(matrix, roots * steps) / roots
     return values.clip(-MAX_NEWTON_STEP, MAX_NEWTON_STEP)
 
 

@@ -16,6 +16,7 @@ MAX_LENGTH = 16_000
 MAX_ROOT_LENGTH = 4000
 NOMINAL_FRAUD_ROWS = 40_000
 NOMINAL_PROBE_COUNT = 100  # The limit at `NOMINAL_FRAUD_ROWS`.
+MIN_PROBE_COUNT = 40
 PROBE_COLUMN_COUNT = 14
 ORDERED_CELL_COUNT = 10
 LEAF_SCALE = 1.5  # A leaf's sum sets a value, so it gets less relative noise than a cell.
@@ -28,7 +29,9 @@ def create_request(
 ) -> RoundRequest:
     generator, leaves = state.create_generator(0), state.leaves
     probe_limit = round(NOMINAL_PROBE_COUNT * (row_counts[0] / NOMINAL_FRAUD_ROWS) ** 0.5)
-    queue_indexes = draw_order(state.queue.priorities, generator)[:probe_limit]
+    queue_indexes = draw_order(state.queue.priorities, generator)[
+        : max(probe_limit, MIN_PROBE_COUNT)
+    ]
     probes = state.list_probes(queue_indexes)
 
     lows, highs = _compute_bin_ranges(state, probes)

@@ -16,7 +16,6 @@ from fedauc.trees.planning import draw_order
 from fedauc.trees.request import RoundRequest
 from fedauc.trees.state import Candidates, GrowerState
 
-RIDGE = 20.0  # In fraud rows.
 ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
 PROBE_SPLIT_COUNT = 2
 # A split needs this gain, in squared standard deviations after the search penalties, unless it is
@@ -37,6 +36,7 @@ class OpenedSums(NamedTuple):
     masses: NDArray[np.float64]  # By coordinate: their mean.
     noise_variances: NDArray[np.float64]  # By leaf, then by probe: of one residual.
     total_mass: float
+    ridge: float  # Is added to a node's mass.
 
 
 def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) -> Candidates:
@@ -67,7 +67,7 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     other_shares = masses[:, ::-1] / masses.sum(axis=1, keepdims=True)
     children.priorities[:] = (priorities[:, None] * other_shares.clip(MIN_PRIORITY_SHARE)).ravel()
     children.shares[:] = masses.ravel() / sums.total_mass
-    children.proposed_values[:] = (residuals / (masses + RIDGE)).clip(-2, 2).ravel()
+    children.proposed_values[:] = (residuals / (masses + sums.ridge)).clip(-2, 2).ravel()
     return children
 
 
@@ -116,7 +116,9 @@ def _find_splits(
     residuals = residuals - masses * (totals[0] / (totals[1] + 1e-9))[segments]
     noise_variances = sums.noise_variances[len(request.proposed_values) + probe_indexes]
     is_ordered = state.is_ordered[request.segments.columns]
-    z_scores = residuals / np.sqrt(request.dispersion * masses + noise_variances[segments] + RIDGE)
+    z_scores = residuals / np.sqrt(
+        request.dispersion * masses + noise_variances[segments] + sums.ridge
+    )
     order = np.lexsort([z_scores * ~is_ordered[segments], segments])
     gains, is_sorted_selected = kernels.find_splits(
         residuals[order],
@@ -125,7 +127,7 @@ def _find_splits(
         is_ordered,
         request.dispersion,
         noise_variances,
-        RIDGE,
+        sums.ridge,
     )
     is_selected = np.zeros(request.length, np.bool_)
     is_selected[first + order] = is_sorted_selected
