@@ -22,6 +22,7 @@ from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
 from fedauc.trees.state import (
+    TRIAL_ROUND_COUNT,
     Candidates,
     Counts,
     GrowerState,
@@ -42,8 +43,6 @@ RIDGE_FACTOR, MIN_RIDGE, MAX_RIDGE = 0.2, 5.0, 20.0  # Of the square root of the
 MAX_PROBE_SHARE = 0.6  # A larger node resembles the root, and costs members as much time.
 PRIORITY_DECAY = 0.93  # Per round in the queue.
 MAX_ROUND_COUNT, MAX_ROUND_FRAUD_ROWS, ROUND_COUNT_EXPONENT = 150, 150_000, 0.35
-# The stage ends after its first rounds if their mean gain is lower than this.
-TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
 MIN_MEASURED_GAIN = 0.0003
 NULL_GAIN = 10  # The squared z-score that the best of a probe's splits reaches by chance.
 CONSTANT_COLUMN = CategoryColumn(0, 0, NO_INPUT, 0, bytes(1), False)  # For a job without another.
@@ -131,17 +130,17 @@ def apply_sums(
     order = np.argsort(-queue.priorities, kind="stable")[: 4 * len(request.segment_counts) + 100]
     grower.queue = queue.select_nodes(order[queue.priorities[order] > 1e-9])
     grower.round_index += 1
-    is_finished = _is_finished(grower.gains, row_counts[0])
+    is_finished = _is_finished(grower, row_counts[0])
     has_measured_gain = bool(np.mean(grower.gains[-TRIAL_ROUND_COUNT:]) > MIN_MEASURED_GAIN)
     return Growth(encode_state(grower), increment, is_finished, has_measured_gain)
 
 
-def _is_finished(gains: list[float], fraud_row_count: float) -> bool:
+def _is_finished(state: GrowerState, fraud_row_count: float) -> bool:
     """Later gains are too small to measure, in the members' sums and in the validation rows."""
-    if len(gains) >= TRIAL_ROUND_COUNT and np.mean(gains[:TRIAL_ROUND_COUNT]) < MIN_TRIAL_GAIN:
+    if len(state.gains) >= TRIAL_ROUND_COUNT and not state.has_found_gain():
         return True
     size = min(fraud_row_count / MAX_ROUND_FRAUD_ROWS, 1)
-    return len(gains) >= MAX_ROUND_COUNT * math.pow(size, ROUND_COUNT_EXPONENT)
+    return len(state.gains) >= MAX_ROUND_COUNT * math.pow(size, ROUND_COUNT_EXPONENT)
 
 
 def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: bool) -> None:

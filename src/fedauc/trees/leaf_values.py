@@ -19,7 +19,7 @@ from fedauc.trees.request import RoundRequest
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.splitting import OpenedSums
 
-# The shares of the Newton step that many equal leaves take together, and that an isolated one takes.
+# The shares of the Newton step that many equal leaves take together, and that a lone one takes.
 JOINT_RATE, LEARNING_RATE = 0.7, 0.25
 MAX_NEWTON_STEP = 2.0
 LEAF_THRESHOLD = 1.0  # In standard deviations. A leaf with a smaller residual becomes no rule.

@@ -21,6 +21,7 @@ PROBE_SPLIT_COUNT = 2
 # A split needs this gain, in squared standard deviations after the search penalties, unless it is
 # among the round's best `MIN_SPLIT_COUNT`. The most children fill one block of a `CompactTable`.
 MIN_SPLIT_GAIN, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT = 4.0, 40, 256
+MASS_PER_WEAK_SPLIT = 5  # Lowers `MIN_SPLIT_COUNT`, which is 0 until the stage has found a gain.
 REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
 GENERALIZATION_PROBABILITY = 0.5
@@ -45,7 +46,9 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     probe_indexes = np.arange(len(probes)).repeat(request.segment_counts)
     gains, is_selected = _find_splits(state, request, sums, probe_indexes)
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
-    segments, priorities = _select_segments(request, gains, len(state.last_bins))
+    min_count = min(MIN_SPLIT_COUNT, round(sums.total_mass / MASS_PER_WEAK_SPLIT))
+    min_count *= state.has_found_gain()
+    segments, priorities = _select_segments(request, gains, len(state.last_bins), min_count)
     node_masses = np.add.reduceat(sums.masses, request.cell_starts[request.segment_starts[:-1]])
     measured_shares = node_masses / request.segment_counts / sums.total_mass
     state.queue.shares[request.queue_indexes] = measured_shares[1:]
@@ -135,7 +138,7 @@ def _find_splits(
 
 
 def _select_segments(
-    request: RoundRequest, gains: NDArray[np.float64], column_count: int
+    request: RoundRequest, gains: NDArray[np.float64], column_count: int, min_count: int
 ) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
     """Return the segments to split, and their gains after a discount for repeated columns.
 
@@ -153,7 +156,7 @@ def _select_segments(
                 segments.append(start + index)
                 priorities.append(discounted[index])
     indexes = np.array(segments, np.intp)
-    count = np.clip((gains[indexes] > MIN_SPLIT_GAIN).sum(), MIN_SPLIT_COUNT, MAX_SPLIT_COUNT)
+    count = np.clip((gains[indexes] > MIN_SPLIT_GAIN).sum(), min_count, MAX_SPLIT_COUNT)
     kept = np.sort(np.argsort(-gains[indexes], kind="stable")[:count])
     return indexes[kept], np.array(priorities)[kept]
 
