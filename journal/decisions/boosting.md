@@ -124,6 +124,10 @@ for 43 rounds, together with a limit on a probe's share of the rows. These times
 The masked sum's rounding variance was divided equally between the classes, although the fraud class's unit is up to 20 times larger. The legitimate noise was overstated four times, which hid
 splits. Correcting it raised `instant_scams` at round 40 from .9317; .244 to .9337; .266, together with the change to the counting rounds.
 
+With a million fraud rows, the rounding error itself was 3.6 times the privacy noise. `card_window` had .9434; .380 at round 40, and the simulation reproduced that: .9434; .376 with
+such an error, and .9449; .397 without. Larger scales for small nodes recovered only .0004. The fixed-point scale lets one coordinate have a sum's whole norm, but a histogram's largest has
+under a fifth of it, or 0.8 in a counting round. So large jobs use up to four times that scale.
+
 ## Not reached
 
 - Under the noise that hides rows, tables with under about 3,000 fraud rows boost on their step rows alone. Of ten such public tables, eight changed by under .001. With a noise of 0.36,

@@ -16,7 +16,7 @@ from fedauc.algorithms.comparison import compute_shares_below
 from fedauc.algorithms.model import Model
 from fedauc.masking.codec import MIN_GRADIENT_NORM
 from fedauc.masking.summaries import Summaries
-from fedauc.training.boosting.broadcast import decode_boosting_broadcast
+from fedauc.training.boosting.broadcast import BoostingBroadcast, decode_boosting_broadcast
 from fedauc.training.boosting.protection import (
     BoostingPlanner,
     BoostingProblem,
@@ -43,6 +43,10 @@ from fedauc.trees.loading import load_kernels
 from fedauc.trees.request import decode_request
 from fedauc.trees.selection import finish_ensemble
 from fedauc.trees.sums import compute_mean_vector
+
+# From this many fraud rows, the fixed-point rounding error would approach the sums' other noise.
+PRECISE_FRAUD_ROW_COUNT, MAX_PRECISION_GAIN = 50_000, 4.0
+GROWING_ROUND_COUNT = 8  # In the first rounds with probes, a sum's norm can multiply.
 
 
 class BoostingState(msgspec.Struct):
@@ -196,7 +200,9 @@ class BoostingTrainer:
             validation=validation,
             rule_count=self._state.rule_count,
         )
-        snapshot = self._add_next_round(screened.record_outcome(snapshot), snapshot.gradient_norms)
+        snapshot = self._add_next_round(
+            screened.record_outcome(snapshot), snapshot.gradient_norms, screened.has_both_classes
+        )
         if step.final_ensemble is None:
             return snapshot
         return msgspec.structs.replace(
@@ -231,10 +237,16 @@ class BoostingTrainer:
         broadcast = planner.create_broadcast(round_index, request, step_rows)
         self._broadcast = msgspec.msgpack.encode(broadcast)
 
-    def _add_next_round(self, snapshot: Snapshot, gradient_norms: tuple[float, float]) -> Snapshot:
+    def _add_next_round(
+        self, snapshot: Snapshot, gradient_norms: tuple[float, float], is_measured: bool = True
+    ) -> Snapshot:
+        """Unless `is_measured`, `gradient_norms` derive from the last round's scale."""
         state, broadcast = self._state, decode_boosting_broadcast(self._broadcast)
         # The noise grows with the request, in the first rounds faster than the scale would follow.
-        norms = np.maximum(gradient_norms, self._planner.compute_noise_norms(broadcast))
+        gain = _compute_precision_gain(broadcast) if is_measured else 1
+        norms = np.maximum(
+            np.divide(gradient_norms, gain), self._planner.compute_noise_norms(broadcast)
+        )
         state.planner, state.score_tables = (
             self._planner.create_state(),
             self._tables.encode_state(),
@@ -293,3 +305,14 @@ def start_boosting(
 
 def decode_boosting_state(data: bytes) -> BoostingState:
     return msgspec.msgpack.decode(zstandard.decompress(data), type=BoostingState)
+
+
+def _compute_precision_gain(broadcast: BoostingBroadcast) -> float:
+    """Return the factor by which the fixed-point scale may exceed the one for the sum's norm.
+
+    That one allows a single coordinate to have the whole norm, which a histogram's cell never has.
+    """
+    request = decode_request(broadcast.request)
+    if request.fold_index is None and request.round_index < GROWING_ROUND_COUNT:
+        return 1.0
+    return min(max(broadcast.class_totals[0] / PRECISE_FRAUD_ROW_COUNT, 1), MAX_PRECISION_GAIN)
