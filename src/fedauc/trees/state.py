@@ -15,7 +15,7 @@ from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import MASK_BYTES, MAX_DEPTH, NO_COLUMN, Nodes
 
 FORMAT_VERSION = 1
-# The stage has found a gain if its first rounds have this mean.
+# The stage has found a gain once its total equals that of this many rounds with this gain.
 TRIAL_ROUND_COUNT, MIN_TRIAL_GAIN = 8, 0.001
 
 
@@ -80,7 +80,7 @@ class GrowerState(msgspec.Struct, kw_only=True):
     gains: list[float] = []  # By round: see `grower.py`.
 
     def has_found_gain(self) -> bool:
-        return sum(self.gains[:TRIAL_ROUND_COUNT]) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN
+        return sum(self.gains) >= TRIAL_ROUND_COUNT * MIN_TRIAL_GAIN
 
     def create_generator(self, purpose: int) -> np.random.Generator:
         return np.random.default_rng([self.seed, self.round_index, purpose])
