@@ -103,7 +103,8 @@ The defaults are .25, .75 and 600,000. At 40 to 50 rounds, `card_window` stayed 
 random condition in place of the oldest. Tail ratios of 2 and 20, against 6, lost .0003 and .0007. So the rows and the hashed merchants limit it, more than the search.
 
 **The minimum gain first cost small tables:** .009 AUC on one with 1,800 fraud rows. So a round keeps its best 40 splits. Done unconditionally, that lost .03 with 30 step
-fraud rows, which ten validation rows did not notice. So it starts once the stage has found a gain, and needs a mass of 5 per split. On eight small public tables with little noise,
+fraud rows, which ten validation rows did not notice. Starting after the first measured gain still lost .007 on a smooth signal. So they need
+a gain in one of the last two rounds, and a mass of 5 per split. On eight small public tables with little noise,
 a ridge of 6 in place of 20 gained .0035, and 2.5 times the probes .0031.
 
 ### The stop rule

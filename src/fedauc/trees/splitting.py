@@ -21,7 +21,9 @@ PROBE_SPLIT_COUNT = 2
 # A split needs this gain, in squared standard deviations after the search penalties, unless it is
 # among the round's best `MIN_SPLIT_COUNT`. The most children fill one block of a `CompactTable`.
 MIN_SPLIT_GAIN, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT = 4.0, 40, 256
-MASS_PER_WEAK_SPLIT = 5  # Lowers `MIN_SPLIT_COUNT`, which is 0 until the stage has found a gain.
+# Weak splits overfit a smooth signal. So each needs this mass, and one of the last two rounds must
+# have had this measured gain.
+MASS_PER_WEAK_SPLIT, MIN_WEAK_SPLIT_GAIN = 5, 0.01
 REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
 GENERALIZATION_PROBABILITY = 0.5
@@ -47,7 +49,7 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     gains, is_selected = _find_splits(state, request, sums, probe_indexes)
     probes.column_gains[probe_indexes, columns] = gains.clip(max=MAX_STORED_GAIN)
     min_count = min(MIN_SPLIT_COUNT, round(sums.total_mass / MASS_PER_WEAK_SPLIT))
-    min_count *= state.has_found_gain()
+    min_count *= max(state.gains[-2:]) > MIN_WEAK_SPLIT_GAIN
     segments, priorities = _select_segments(request, gains, len(state.last_bins), min_count)
     node_masses = np.add.reduceat(sums.masses, request.cell_starts[request.segment_starts[:-1]])
     measured_shares = node_masses / request.segment_counts / sums.total_mass
