@@ -41,3 +41,9 @@ A warm start on reversed labels could lose its fallback to the parent, because t
 | `test_clipping_costs_little_auc_with_a_coarse_pattern_that_the_reference_lacks` | Selection publishes an arbitrary early version, from .72 to .85 AUC, with and without noise | It compares the last trained versions, with half the limit |
 
 The second shows an open fault: the trained version has .86, and the published one as little as .74. `tests/known_issues/test_discarded_patterns.py` now has it.
+
+## The boosting stage
+
+Its final blend was first selected by the AUC alone, and one small job's recall at 1% fell from .108 to .062. A job now keeps the network alone if the
+rules lose a fifth of its recall, by the rule above. Only the validation rows count, because the rules fit the step rows closely. That job was not run again, and a loss of its size
+can be within the sampling error of a small table.

@@ -8,7 +8,7 @@ from fedauc.algorithms.metrics import compute_metrics
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.local import create_local_trainer
-from fedauc.trees.ensemble import decode_ensemble
+from fedauc.trees.ensemble import Ensemble, decode_ensemble
 from testing.aggregation import InProcessEpoch
 from testing.boosted_jobs import (
     ROW_COUNTS,
@@ -46,6 +46,15 @@ def test_rules_raise_the_auc_in_exactly_the_given_rounds(results):
     assert [result.version for result in results] == list(range(1, SETTINGS.rounds + 1))
     assert results[-1].metrics.auc > results[NETWORK_ROUND_COUNT - 1].metrics.auc + 0.02
     assert not any(result.snapshot.findings for result in results[NETWORK_ROUND_COUNT:])
+
+
+def test_job_keeps_the_network_alone_if_the_rules_lose_recall(consortium, results, monkeypatch):
+    def reverse_ensemble(ensemble, *_):
+        return Ensemble(0.0, ensemble.columns, ensemble.nodes, -ensemble.values)
+
+    monkeypatch.setattr("fedauc.training.boosting.trainer.finish_ensemble", reverse_ensemble)
+    *_, last = run_rounds(consortium, SETTINGS)
+    assert last.metrics == results[NETWORK_ROUND_COUNT - 1].metrics
 
 
 def test_network_stage_equals_a_job_without_boosting(consortium, results):

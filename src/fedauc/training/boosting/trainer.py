@@ -32,10 +32,12 @@ from fedauc.training.boosting.scoring import (
 )
 from fedauc.training.increments import Increment, Increments, select_stored_increments
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingPlan, Validation
+from fedauc.training.recall_guard import estimate_recalls, has_recall_loss
 from fedauc.training.reference import CoordinatorRows
 from fedauc.training.score_tables import ScoreTables
 from fedauc.training.sum_planner import PlannedSum, PlannerState, ScreenedSum
 from fedauc.training.trainer import FORMAT_VERSION, decode_trainer_state
+from fedauc.training.validation import MAX_SELECTED_RECALL_LOSS
 from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.grower import apply_sums, plan_round, start_growth
@@ -168,7 +170,7 @@ class BoostingTrainer:
             self._rows.validation,
             self._validation.network_scores,
         )
-        state.rule_count = len(ensemble.values)
+        state.rule_count = 0 if self._loses_recall(ensemble) else len(ensemble.values)
         if not state.rule_count:
             return BoostingStep(screened, self._weights, (), b"")
         increments = split_model(self._weights, ensemble)
@@ -216,6 +218,12 @@ class BoostingTrainer:
 
     def _is_waiting_round(self) -> bool:
         return self._state.schedule.is_waiting_round() or self._planner.needs_late_members()
+
+    def _loses_recall(self, ensemble: Ensemble) -> bool:
+        network_scores = self._validation.network_scores
+        scores = map(ensemble.compute_scores, self._rows.validation or (), network_scores)
+        recalls = estimate_recalls(*network_scores), estimate_recalls(*scores)
+        return has_recall_loss(*recalls, MAX_SELECTED_RECALL_LOSS)
 
     def _plan_round(self, excluded_members: list[int]) -> None:
         """Compute the newest version's score histograms, and its broadcast."""
