@@ -20,6 +20,8 @@ All runs used bank_pilot's 13 columns, the fraud class, one seed and 150 rounds.
 The last run is inconclusive: its excess is 1.8 standard errors, and both shares were still rising. Started at the true rows, the fit kept 38 of them
 for 15 sweeps at a noise of 3, and 26 at 6, and was still losing them. The legitimate class was not fitted.
 
+With the stage's own round limit and seed 5, 40 sweeps matched 0 of 999 and 1 of 3,960 rows, none exactly, and 0 of 5,004 others. The fit skips the counting rounds.
+
 **Wrong guess:** that a few times the noise would do. Up to 1.5, the search limits the fit and the noise does not. No noise that leaves a small table's sums useful hides its rows.
 
 **Decision.** The noise is `4,000 / H` times the norm limit, between 0.36 and 16. `H` is the class's total coefficient over its largest one: about 0.4 times

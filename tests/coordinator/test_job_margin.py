@@ -68,6 +68,11 @@ def test_no_margin_is_stated_without_ceilings(get_margin_text):
     assert "1 of the 6 members" in get_margin_text({}, row_ceilings=[None] + [(50, 200)] * 5)
 
 
+def test_recall_margin_is_stated_only_where_it_was_measured(get_margin_text):
+    assert "0.009 AUC and 40% of the recall" in get_margin_text({})
+    assert "recall" not in get_margin_text({}, 250)
+
+
 def test_working_set_has_its_own_margin(get_margin_text):
     knots = tuple(np.linspace(-3, 3, 9).tolist())
     spec = FeatureSpec(tuple(NumericFeature(f"x{index}", knots, knots) for index in range(400)))

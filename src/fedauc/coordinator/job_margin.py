@@ -22,10 +22,17 @@ def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
     prefix = f"With {reference_fraud_row_count:,} reference fraud rows"
     prefix += " and a working set" * is_wide
     if margin := get_margin(reference_fraud_row_count, is_wide):
-        return (
+        text = (
             f"{prefix}, the margin against 5% hostile members is {margin.large_set} AUC, relative "
             "to a job without those members."
         )
+        if margin.recall_share:
+            text += (
+                f" If they hold at most a tenth of each class, it is {margin.small_set} AUC and "
+                f"{margin.recall_share:.0%} of the recall at 0.1% false positives, relative to an "
+                "all-honest job."
+            )
+        return text
     min_row_count = (WORKING_SET_MARGINS if is_wide else MARGINS)[-1].min_row_count
     return (
         f"{prefix}, no margin applies against hostile members; that requires {min_row_count:,} or "
