@@ -55,10 +55,13 @@ The first real run showed three long steps, each of which can exceed a 3 s limit
 
 A split needs a member's rows in one round, and the rule's value needs them in the next. So waiting in every eighth round, the first idea,
 would almost never give a rule of theirs. The waiting rounds are consecutive, and come last. Two always run, and cost nothing without slow members.
-If the first adds members, there are 12.
+If one adds members, there are 12.
 
 The test for this failed at first, with an AUC of 0.45 on the slow members' pattern. The schedule was right, but the norm screen had excluded the holders of a
 pattern that the reference lacks.
+
+A run of card_window with 10% slow members then showed that none of them reached a boosting round. A member computed its first update in the executor,
+discarded it, and computed it again. Two delays of 3 s exceeded the 6 s that a round waits. The member now sends the executor's result if its model is still the newest.
 
 ## The step rows' weight
 
@@ -118,8 +121,9 @@ Single runs of `fedauc simulate` with `benchmarks/three_sites.toml`, on a 32-cor
 |---|---|---|---|---|
 | card_window | 43 rounds, 185 s | 27 rounds, 28 s; 0.63 to 0.81 s a round | .9448 to .9464 | 158 MiB |
 | bank_pilot | 31 rounds, about 38 s | 34 rounds, about 23 s; 0.44 to 0.52 s a round | .9316 to .9378 | 50 MiB |
+| instant_scams, at a load of 20 to 30 | 30 rounds, 118 s | 153 rounds, 166 s; 0.8 to 1.4 s a round | .9410 to .9485 | 126 MiB |
 
-The network stage is most of both the time and the log. On card_window, the plateau rule ended the stage while it still gained: 4,096 validation fraud rows cannot
+On card_window, the network stage is most of both the time and the log. There, the plateau rule ended the stage while it still gained: 4,096 validation fraud rows cannot
 resolve its late gains.
 
 The check of exported models in the fault schedules first required bit-equal metrics. One seed then failed by one float32 step in a score, because the workers add

@@ -99,6 +99,13 @@ def test_stage_ends_at_the_plateau_of_its_validation_auc(compute_auc, expected_c
     assert state.round_index == expected_count
 
 
+def test_members_that_miss_the_first_waiting_round_still_extend_the_stage():
+    state = schedule.create_schedule(0, 300)
+    while not state.record_round(True, state.round_index != 21, state.round_index < 19):
+        pass
+    assert (state.first_waiting_index, state.round_index) == (20, 32)
+
+
 def test_stage_without_sums_ends():
     flags = list_waiting_flags(0, 300, 300, has_sum=False)
     assert len(flags) == schedule.MAX_EMPTY_ROUND_COUNT + schedule.MIN_WAITING_ROUND_COUNT

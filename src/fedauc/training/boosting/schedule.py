@@ -6,7 +6,7 @@ round without those rows would undo the rule. So the waiting rounds are consecut
 
 import msgspec
 
-# The first shows whether any members are slow. If some are, the stage has the second count.
+# The first rounds show whether any members are slow. If some are, the stage has the second count.
 MIN_WAITING_ROUND_COUNT, SLOW_MEMBER_ROUND_COUNT = 2, 12
 MAX_EMPTY_ROUND_COUNT = 8  # Consecutive rounds without a sum end an automatic stage.
 # The stage has a plateau if the mean validation AUC of its last third exceeds that of its middle
@@ -20,7 +20,7 @@ class BoostingSchedule(msgspec.Struct):
     first_waiting_index: int
     round_index: int = 0  # Of the next round, counted from the start of the stage.
     empty_round_count: int = 0  # Since the last opened sum.
-    extended_limit: int = 0  # Replaces `round_limit` if the first waiting round adds members.
+    extended_limit: int = 0  # Replaces `round_limit` if a waiting round adds members.
     aucs: list[float] = []  # On the validation rows, of each version that has rules.
 
     def is_waiting_round(self) -> bool:
@@ -31,7 +31,7 @@ class BoostingSchedule(msgspec.Struct):
         self, has_sum: bool, has_same_members: bool, is_gaining: bool, ignores_plateau: bool = False
     ) -> bool:
         """Return whether the round is the job's last."""
-        if self.round_index == self.first_waiting_index and not has_same_members:
+        if self.round_index >= self.first_waiting_index and not has_same_members:
             self.round_limit = max(self.round_limit, self.extended_limit)
         self.round_index += 1
         self.empty_round_count = 0 if has_sum else self.empty_round_count + 1
