@@ -128,3 +128,9 @@ resolve its late gains.
 
 The check of exported models in the fault schedules first required bit-equal metrics. One seed then failed by one float32 step in a score, because the workers add
 the increments in another order than a whole ensemble does. It now allows a relative error of 0.00001.
+
+## Open: slow and hostile members together
+
+With 10% slow members, 5% `ipm` members and a leader crash, card_window's boosting versions had a held-out AUC near .937, below the network's .9436. That run's final blend
+had .9430, after 132 s. In a second run, with the plateau rule ignored while the members' sums show a gain, the versions were still near .937 after 115 rounds. It was stopped
+at 235 s, before its waiting rounds. Whether the absent or the hostile members cause the loss was not measured. A validation AUC clearly below the network's should end the stage.
