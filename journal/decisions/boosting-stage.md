@@ -134,3 +134,9 @@ the increments in another order than a whole ensemble does. It now allows a rela
 With 10% slow members, 5% `ipm` members and a leader crash, card_window's boosting versions had a held-out AUC near .937, below the network's .9436. That run's final blend
 had .9430, after 132 s. In a second run, with the plateau rule ignored while the members' sums show a gain, the versions were still near .937 after 115 rounds. It was stopped
 at 235 s, before its waiting rounds. Whether the absent or the hostile members cause the loss was not measured. A validation AUC clearly below the network's should end the stage.
+
+## A stage below the network
+
+With 10% slow members, 5% `ipm` attackers and a leader crash, card_window's boosting versions had a held-out AUC near .937, against the network's .944. The sums still
+showed a gain, which overrides the validation plateau, so the stage ran for over 115 rounds. That gain now counts only while the validation AUC is within 0.002 of
+the network's. This ends such a stage; it does not remove the loss, whose cause is not isolated. That job was not run again.

@@ -1,5 +1,7 @@
 """Whole jobs with a boosting stage, under the real masks, noise and screening."""
 
+from itertools import islice
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,6 +11,7 @@ from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.engine import TrainingEngine
 from fedauc.training.local import create_local_trainer
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
+from fedauc.trees.grower import apply_sums
 from testing.aggregation import InProcessEpoch
 from testing.boosted_jobs import (
     ROW_COUNTS,
@@ -136,6 +139,19 @@ def test_trainer_that_resumes_in_every_round_computes_the_same_versions(consorti
         return snapshots
 
     assert run_from(NETWORK_ROUND_COUNT - 2, True) == run_from(NETWORK_ROUND_COUNT - 2, False)
+
+
+def test_stage_below_the_network_ends_although_its_sums_report_a_gain(consortium, monkeypatch):
+    def apply_harmful_sums(*arguments):
+        growth = apply_sums(*arguments)
+        rules = growth.increment
+        reversed_rules = Ensemble(rules.network_weight, rules.columns, rules.nodes, -rules.values)
+        return growth._replace(increment=reversed_rules, is_finished=False, has_measured_gain=True)
+
+    monkeypatch.setattr("fedauc.training.boosting.trainer.apply_sums", apply_harmful_sums)
+    results = run_rounds(consortium, create_settings(), evaluation_interval=1000)
+    boosting_results = (result for result in results if result.snapshot.increment_count)
+    assert len(list(islice(boosting_results, 30))) < 30
 
 
 def test_job_keeps_the_network_alone_if_the_rules_do_harm(consortium):

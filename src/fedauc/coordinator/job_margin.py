@@ -56,7 +56,7 @@ def _list_unmeasured_conditions(job: JobDescription) -> Iterator[str]:
         if settings[name] != getattr(defaults, name):
             yield f"{name} is not the default"
     if job.model_settings != defaults.model:
-        yield "[model] is not the default"
+        yield f"[model] is not the network of {defaults.model.unit_count} units"
     if job.feature_spec.list_lookup_inputs():
         yield "the table has a lookup column"
     if count := sum(job.row_ceilings[index] is None for index in job.members.values()):

@@ -37,7 +37,7 @@ from fedauc.training.reference import CoordinatorRows
 from fedauc.training.score_tables import ScoreTables
 from fedauc.training.sum_planner import PlannedSum, PlannerState, ScreenedSum
 from fedauc.training.trainer import FORMAT_VERSION, decode_trainer_state
-from fedauc.training.validation import MAX_SELECTED_RECALL_LOSS
+from fedauc.training.validation import MAX_SELECTED_RECALL_LOSS, REJECTED_AUC_LOSS
 from fedauc.trees.columns import list_plain_inputs
 from fedauc.trees.ensemble import Ensemble, encode_ensemble
 from fedauc.trees.grower import apply_sums, plan_round, start_growth
@@ -163,6 +163,9 @@ class BoostingTrainer:
         self._increments += (msgspec.msgpack.encode(Increment(encode_ensemble(new_rules))),)
         state.rule_count += len(new_rules.values)
         outcome = screened.has_both_classes, planned.has_same_members, is_gaining
+        # Hostile or absent members can give the sums a gain that harms the model.
+        min_auc = state.network_validation.auc - REJECTED_AUC_LOSS
+        has_measured_gain &= all(auc >= min_auc for auc in state.schedule.aucs[-1:])
         if not state.schedule.record_round(*outcome, ignores_plateau=has_measured_gain):
             return BoostingStep(screened, self._weights, self._increments, None)
         ensemble = finish_ensemble(
