@@ -19,6 +19,8 @@ class ScoredRows:
         self.folds = compute_folds(rows) if is_training else None
         self.bins = np.empty((len(rows), 0), np.uint8)
         self.exact_scores = np.zeros(len(rows))
+        # Separate sums round equally whether increments are applied one by one or joined.
+        self._network_weight, self._rule_sums = 0.0, np.zeros(len(rows))
 
     def __len__(self) -> int:
         return len(self.rows)
@@ -31,6 +33,7 @@ class ScoredRows:
         if increment.columns:
             bins = compute_bins(increment.columns, self.rows, self.folds)
             self.bins = np.hstack([self.bins, bins])
-        if increment.network_weight:
-            self.exact_scores += increment.network_weight * self.network_scores.astype(np.float64)
-        increment.add_rule_values(self.bins, self.exact_scores)
+        self._network_weight += increment.network_weight
+        increment.add_rule_values(self.bins, self._rule_sums)
+        self.exact_scores = self._network_weight * self.network_scores.astype(np.float64)
+        self.exact_scores += self._rule_sums
