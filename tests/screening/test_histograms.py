@@ -135,6 +135,11 @@ def test_offsets_within_the_norm_limit_lose_weight_only_to_the_noise_screen():
     assert min(screened[:, 10:].mean(), unscreened[:, :10].mean()) > 0.95
 
 
+def test_small_lasting_offsets_of_a_region_cost_no_weight():
+    """The rules would fit a lowered member worse, and the norm screen would then remove it."""
+    assert screen_rounds([(0.2, -0.2)] * 10)[0][30:, :10].mean() > 0.97
+
+
 def test_member_with_unusual_fraud_rows_loses_weight_but_is_not_named():
     multipliers, reasons = screen_rounds([(30, 0), (30, 30)])
     assert multipliers[:, :2].mean() < 0.1

@@ -13,8 +13,9 @@ from fedauc.screening.cohort import Vector
 from fedauc.screening.vectors import TINY
 
 PENALTY_PER_COSINE, PENALTY_DECAY = 32, 31 / 32
-# The weight falls from 1 to 1/16 between these penalties. Chance explains the first.
-PENALTY_RANGE, LOG_FACTORS = (32, 112), (0, -4)
+# The weight falls from 1 to 1/16 between these penalties. The first is a lasting cosine of 0.09,
+# which an honest member with a region of its own reaches.
+PENALTY_RANGE, LOG_FACTORS = (96, 176), (0, -4)
 # A member's own half counts, as in a likelihood ratio. But one with this share of a class can
 # hold a signal alone, so only the other members' sum is evidence against it.
 LARGE_SHARE = 0.05
