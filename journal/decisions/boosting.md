@@ -135,6 +135,7 @@ under a fifth of it, or 0.8 in a counting round. So large jobs use up to four ti
   .9433; .384. It also made more rules per round. The cause was not found. The simulation has no screening, and a wrong member weight there had cost .0013 through `card_bin`.
   So the screen's changing weights are the first suspect. A job forked after 8 network rounds had, at boosting round 30, .9405; .345 with the defaults, .9406; .349 without the screen's limits, and
   .9392; .335 without the finer fixed-point scale. So that scale helps. The run ended before the rounds in which the AUC fell.
+  A longer comparison then [found the cause in the alignment screen](screening-histograms.md#the-alignment-screen-cost-card_window-most-of-the-stages-gain).
 - With a few hundred validation rows, the final blend can be worse than the network. One test job with 2,000 fraud rows and a smooth signal lost .004.
 - Under the noise that hides rows, tables with under about 3,000 fraud rows boost on their step rows alone. Of ten such public tables, eight changed by under .001. With a noise of 0.36,
   seven had gained .004 on average in 40 rounds. So small tables that trailed LightGBM still do.

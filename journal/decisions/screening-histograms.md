@@ -40,3 +40,39 @@ The wider limits let `leaf_reversal@5` cost .0099 on rules-40k. Lasting oppositi
 - Excusing a member whose residual explains the step rows' difference needs a cosine above .99, which the step rows' sampling error does not allow.
   So a confirmed pattern's holder is not protected in this stage.
 - Confirming each leaf on the step rows: a leaf with 1% of the mass has about ten effective fraud rows there.
+
+## The alignment screen cost card_window most of the stage's gain
+
+Real jobs ended near .943, and a simulation without screening at .946. A comparison of 30 rounds had cleared the screen, wrongly: the loss starts after about 30 rounds.
+So one job (seed 1; network .9414; .367) was forked at the end of its network stage, and each copy changed one thing. Cells are the AUC and the recall at 0.1%, on the test
+table's fraud rows and its first 400,000 legitimate rows. That makes this seed and table tuning data.
+
+| Change | Round 40 | Round 80 | End, round 155 |
+|---|---|---|---|
+| None | .9442; .386 | .9444; .392 | .9445; .396, after .9420; .343 at round 120 |
+| The members' exact vectors under the screen's weights | .9415; .322 | .9421; .373 | |
+| The exact vectors under their true weights | .9452; .394 | .9463; .410 | |
+| The same without noise | .9451; .403 | .9462; .411 | |
+| A pool without limits or score noise | .9423; .356 | .9435; .376 | |
+| About half the learning rate | .9418; .338 | .9432; .382 | |
+| No screen | .9451; .396 | .9460; .402 | .9469; .411 |
+| No alignment screen | .9449; .394 | .9460; .406 | |
+| Twice the norm limits | .9440; .384 | | |
+| No evidence from opposition; or that evidence times the member's weight | .9415; .336 and .9443; .388 | | |
+| No limit along the proposed values | .9453; .401 | .9461; .408 | .9469; .416 |
+| **The weight falls from a penalty of 96, not 32** | .9450; .394 | .9460; .403 | .9468; .412 |
+
+The weights were the cause; noise, rounding and the pool were not. The lowered members were small ones with almost only legitimate rows. A penalty of 32 is a lasting cosine of .03,
+although honest members reach .10. My reading of their traces: once lowered, their regions look fraudulent, the rules move against them, and the limit along the
+proposed values keeps them near a weight of 0. I first blamed the evidence from opposition, which was wrong.
+
+Two changes repair it. Their costs on rules-40k, with a tenth of the rows hostile, are the report AUC of one seed:
+
+| | Honest | `false_split` | `@2` | `leaf_reversal@5` |
+|---|---|---|---|---|
+| Before | .8498 | .8442 | .8459 | .8476 |
+| No limit along the proposed values | .8484 | .8430 | .8455 | **.8278** |
+| **From a penalty of 96** | .8505 | .8436 | .8452 | .8481 |
+
+The chosen change leaves honest members 99.6% or more of their weight there, against about 95%. `false_split` now costs .0069 in place of .0056. The feedback itself remains:
+an honest member with a lasting cosine above .09 can still enter it.
