@@ -76,3 +76,6 @@ Two changes repair it. Their costs on rules-40k, with a tenth of the rows hostil
 
 The chosen change leaves honest members 99.6% or more of their weight there, against about 95%. `false_split` now costs .0069 in place of .0056. The feedback itself remains:
 an honest member with a lasting cosine above .09 can still enter it.
+
+**The gain did not carry over in full.** Whole jobs on the unused seeds 3101 to 3105 had a median of .9444; .392, and a worst of .9431; .375. Their rounds and weights
+were not recorded, so it is unknown whether they entered the feedback, ended early, or selected a smaller blend.
