@@ -3,16 +3,20 @@
 A reader sees a file's old or new content, also after a failure.
 """
 
+import ctypes
 import errno
 import fcntl
 import os
 import re
 import secrets
 import stat
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from itertools import takewhile
 from pathlib import Path
+
+# `syncfs` also writes other programs' data, so it is only faster than this many calls of `fsync`.
+MAX_FSYNC_COUNT = 256
 
 
 def require_local_path(path: Path) -> None:
@@ -70,6 +74,40 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = False) -> Non
     """`is_durable` adds fsync, for the files that cannot be issued again."""
     with replace_file(path, is_private=True, is_durable=is_durable) as temporary_path:
         temporary_path.write_bytes(data)
+
+
+def write_private_files(contents: Mapping[Path, bytes]) -> None:
+    """Write each file durably. They replace the old ones in any order."""
+    directories = {path.parent for path in contents}
+    for directory in list(directories):
+        new_directories = takewhile(lambda path: not path.exists(), (directory, *directory.parents))
+        directories.update(path.parent for path in new_directories)
+    with ExitStack() as stack:
+        temporary_paths = []
+        for path, data in contents.items():
+            replacement = replace_file(path, is_private=True, is_durable=False)
+            temporary_paths.append(stack.enter_context(replacement))
+            temporary_paths[-1].write_bytes(data)
+        _sync_paths(temporary_paths)
+    _sync_paths(directories)
+
+
+def _sync_paths(paths: Collection[Path]) -> None:
+    if len(paths) <= MAX_FSYNC_COUNT:
+        for path in paths:
+            sync_path(path)
+        return
+    for path in {path.stat().st_dev: path for path in paths}.values():
+        _sync_file_system(path)
+
+
+def _sync_file_system(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
+    finally:
+        os.close(descriptor)
 
 
 def sync_path(path: Path) -> None:

@@ -10,6 +10,7 @@ from random import Random
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from fedauc import files
 from fedauc.cli.enroll import enroll_identity
 from fedauc.cli.init import init_deployment
 from fedauc.deployment.provisioning import ProvisioningError, create_request, enroll_members
@@ -62,6 +63,24 @@ def test_keys_are_synced_before_the_roster_and_all_files_before_success(deployme
     for path in (bank / "key.pem", bank, bank.parent, deployment):
         assert path.stat().st_ino in inodes[:roster_index]
     assert all(path.stat().st_ino in inodes for path in bank.iterdir())
+
+
+def test_large_roster_syncs_each_file_before_and_after_its_rename(deployment, monkeypatch):
+    def record_files(path):
+        sync_file_system(path)
+        states.append({item.name for item in (deployment / "members/bank-0").iterdir()})
+        roster_sizes.append(len(load_roster(deployment / "operator").members))
+
+    states, roster_sizes, sync_file_system = [], [], files._sync_file_system
+    monkeypatch.setattr(files, "MAX_FSYNC_COUNT", 2)
+    monkeypatch.setattr(files, "_sync_file_system", record_files)
+    enroll_members(deployment, [(f"bank-{index}", None) for index in range(5)])
+    names = ["key.pem", "ca.pem", "certificate.pem", "member.toml"]
+    assert roster_sizes == [0, 0] + 6 * [5]
+    assert states[1::2] == [set(names[:count]) for count in range(1, 5)]
+    for name, before, after in zip(names, states[::2], states[1::2], strict=True):
+        (temporary_name,) = before - after
+        assert temporary_name.startswith(f".{name}.")
 
 
 def test_unwritable_output_directory_leaves_the_roster_unchanged(deployment, tmp_path):

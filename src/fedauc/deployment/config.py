@@ -252,6 +252,11 @@ def load_operator_config(directory: Path) -> OperatorConfig:
 
 def save_config(config: Config) -> None:
     """Write the configuration of any role into `config.directory`."""
+    path = config.directory / f"{config.role}.toml"
+    write_private_file(path, encode_config(config), is_durable=True)
+
+
+def encode_config(config: Config) -> bytes:
     fields = msgspec.to_builtins(config, enc_hook=str)
     stored = {
         key: value
@@ -259,8 +264,7 @@ def save_config(config: Config) -> None:
         if key != "directory" and value not in (None, {})
         if (key, value) != ("model_name", DEFAULT_MODEL)
     }
-    path = config.directory / f"{config.role}.toml"
-    write_private_file(path, tomli_w.dumps(stored).encode(), is_durable=True)
+    return tomli_w.dumps(stored).encode()
 
 
 def _load_config(config_type: type[ConfigT], directory: Path) -> ConfigT:

@@ -14,6 +14,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
+from typing import NamedTuple
 
 from fedauc.deployment import replica_changes
 from fedauc.deployment.applicants import (
@@ -28,10 +29,12 @@ from fedauc.deployment.authority_directory import AUTHORITY_KEY_FILE, load_autho
 from fedauc.deployment.config import (
     DASHBOARD_PASSWORD_FILE,
     REPLICA_COUNTS,
+    Config,
     MemberConfig,
     OperatorConfig,
     ReplicaAddress,
     ReplicaConfig,
+    encode_config,
     load_operator_config,
     load_replica_config,
     save_config,
@@ -39,7 +42,7 @@ from fedauc.deployment.config import (
 from fedauc.deployment.key_selection import KeySelector
 from fedauc.deployment.role_configs import create_config
 from fedauc.deployment.roster import IssuedCertificate, Roster, edit_roster, load_roster
-from fedauc.files import write_private_file
+from fedauc.files import write_private_file, write_private_files
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.authority import (
     DEFAULT_LIFETIME,
@@ -64,6 +67,12 @@ from fedauc.replication.service import bootstrap_log
 
 DASHBOARD_AUTHORITY_FILE = "dashboard-ca.pem"
 REQUEST_FILE = "request.pem"
+
+
+class _Output(NamedTuple):
+    config: Config
+    files: dict[str, bytes]  # By name.
+    certificate: bytes
 
 
 def create_deployment(directory: Path, replicas: list[ReplicaAddress]) -> None:
@@ -154,7 +163,7 @@ def enroll_applicants(
             )
             if address:
                 replica_changes.record_enrollment(roster, operator, issued.identity, address)
-            outputs.append((config, files, encode_certificate(certificate)))
+            outputs.append(_Output(config, files, encode_certificate(certificate)))
             _record_certificate(roster, issued, models)
         if any(item.role == "replica" for item in applicants):
             next_addresses = replica_changes.list_next_addresses(roster, operator)
@@ -165,20 +174,29 @@ def enroll_applicants(
         for key_path, key_data in key_changes.items():
             if key_data is None:
                 key_path.unlink(missing_ok=True)
-            else:
-                write_private_file(key_path, key_data, is_durable=True)
-    for config, files, certificate_data in outputs:
-        for file_name, data in files.items():
-            write_private_file(config.directory / file_name, data, is_durable=True)
-        if generation := operator.credentials.pin.generation:
-            write_pin(config.directory, generation)
-        copy_serials(roster.allowlist.revoked_serials, config.directory)
-        write_private_file(config.directory / CERTIFICATE_FILE, certificate_data, is_durable=True)
-        # A renewed certificate must stay readable by the service when another user installs it.
-        (config.directory / CERTIFICATE_FILE).chmod(0o644)
-        if not (config.directory / f"{config.role}.toml").exists():
-            save_config(config)
+        write_private_files({path: data for path, data in key_changes.items() if data is not None})
+    _write_directories(outputs, operator, roster)
     return rekeyed_applicants
+
+
+def _write_directories(outputs: list[_Output], operator: OperatorConfig, roster: Roster) -> None:
+    """The configuration is last, because it marks a directory as finished."""
+    write_private_files(
+        {item.config.directory / name: item.files[name] for item in outputs for name in item.files}
+    )
+    for item in outputs:
+        if generation := operator.credentials.pin.generation:
+            write_pin(item.config.directory, generation)
+        copy_serials(roster.allowlist.revoked_serials, item.config.directory)
+    certificates = {item.config.directory / CERTIFICATE_FILE: item.certificate for item in outputs}
+    write_private_files(certificates)
+    for path in certificates:
+        # A renewed certificate must stay readable by the service when another user installs it.
+        path.chmod(0o644)
+    configs = {config.directory / f"{config.role}.toml": config for config, _, _ in outputs}
+    write_private_files(
+        {path: encode_config(config) for path, config in configs.items() if not path.exists()}
+    )
 
 
 def has_earlier_enrollment(directory: Path, applicants: Sequence[Applicant]) -> bool:
