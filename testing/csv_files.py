@@ -9,6 +9,7 @@ from typing import Any
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.selection import Selection
+from fedauc.data.storage.local import LocalFile
 from fedauc.data.tables import open_table
 
 COLUMNS = ("id", "amount", "product", "address", "note")
@@ -63,7 +64,7 @@ def read_rows(
     path = directory / "rows.csv"
     path.write_bytes(content.encode() if isinstance(content, str) else content)
     try:
-        table = open_table(path, columns, CsvSettings(**settings))
+        table = open_table(LocalFile.from_path(path), columns, CsvSettings(**settings))
         return [
             [cell or "" for cell in row.values()]
             for batch in table.read_batches(Selection(columns, eager_column=eager_column))

@@ -123,11 +123,11 @@ def test_output_path_without_a_name_is_a_fedauc_error(model, write_file, path):
 
 
 @pytest.mark.parametrize(
-    "url", ["s3://bucket/out.csv", "abfss://c@host/out.csv", "file:///out.csv"]
+    "url", ["gs://bucket/out.csv", "abfss://c@host/out.csv", "file:///out.csv"]
 )
 @pytest.mark.parametrize("write_file", [write_scores, save_model, export_onnx])
-def test_url_is_refused_as_an_output(model, write_file, url):
-    with pytest.raises(FedaucError, match="not a URL"):
+def test_url_of_another_store_is_refused_as_an_output(model, write_file, url):
+    with pytest.raises(FedaucError, match="must have the form s3://"):
         write_file(model, url)
     assert [path.name for path in Path().iterdir()] == ["holdout.parquet"]
 

@@ -15,6 +15,7 @@ READ_DAMAGED_FOOTERS = """
 import sys
 from contextlib import suppress
 from pathlib import Path
+from fedauc.data.storage.local import LocalFile
 from fedauc.data.tables import DataError, Selection, open_table
 
 path = Path(sys.argv[1])
@@ -23,7 +24,7 @@ for index in range(len(content) - 8 - int.from_bytes(content[-8:-4], "little"), 
     for mask in 2, 4:
         path.write_bytes(content[:index] + bytes([content[index] ^ mask]) + content[index + 1 :])
         with suppress(DataError):
-            batches = open_table(path, []).read_batches(Selection(["channel"]))
+            batches = open_table(LocalFile.from_path(path), []).read_batches(Selection(["channel"]))
             assert sum(len(batch.read_categories("channel")[1]) for batch in batches) == 5000
 """
 

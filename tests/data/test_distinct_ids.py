@@ -111,7 +111,7 @@ def test_overlapping_exports_are_not_read_again(bank, monkeypatch):
     monkeypatch.setattr(
         partition_cache,
         "read_partition",
-        lambda path, *arguments: names.append(path.name) or read_partition(path, *arguments),
+        lambda file, *arguments: names.append(file.path.name) or read_partition(file, *arguments),
     )
     for day in range(8):  # Each file holds the last seven days.
         ids = np.arange(2000 * day, 2000 * (day + 7))

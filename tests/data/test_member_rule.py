@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedauc.data.errors import DataError
 from fedauc.data.loading import load_member_rows
 from fedauc.data.partitions import SamplePlan, create_request, read_partition
+from fedauc.data.storage.local import LocalFile
 from fedauc.member.consent import Consent, ConsentError
 from testing.card_tables import ID_COLUMN
 from testing.split_tables import (
@@ -33,7 +34,9 @@ WINDOW = create_window(0, 12, 500)
 
 def list_trained_ids(path, spec):
     request = replace(create_request("label", spec), columns=(*spec.column_names, ID_COLUMN))
-    partition = read_partition(path, "", request, SamplePlan((10**5, 10**5), (0, 0)), 0)
+    partition = read_partition(
+        LocalFile.from_path(path), "", request, SamplePlan((10**5, 10**5), (0, 0)), 0
+    )
     assert sum(partition.row_counts) == len(partition.sample)
     return set(map(int, partition.sample.cells[ID_COLUMN].to_pylist()))
 

@@ -9,6 +9,8 @@ import pytest
 
 from fedauc.data import partitions
 from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.storage import base
+from fedauc.data.storage.local import LocalFile
 from fedauc.member import partition_cache
 from fedauc.member.data_loader import DataLoader
 from testing.window_bank import ROW_COUNT, WindowBank, convert_to_cents, replace_column
@@ -18,9 +20,9 @@ from testing.window_bank import ROW_COUNT, WindowBank, convert_to_cents, replace
 def read_paths(monkeypatch):
     paths, read_partition = [], partition_cache.read_partition
 
-    def record_path(path, *arguments):
-        paths.append(path)
-        return read_partition(path, *arguments)
+    def record_path(file, *arguments):
+        paths.append(file.path)
+        return read_partition(file, *arguments)
 
     monkeypatch.setattr(partition_cache, "read_partition", record_path)
     return paths
@@ -149,9 +151,9 @@ def test_job_reads_only_the_changed_files_also_after_a_restart(tmp_path, read_pa
 def test_file_of_the_same_size_and_modification_time_is_read_again(
     tmp_path, monkeypatch, resolution_seconds
 ):
-    monkeypatch.setattr(partition_cache, "TIMESTAMP_RESOLUTION_SECONDS", resolution_seconds)
+    monkeypatch.setattr(base, "TIMESTAMP_RESOLUTION_SECONDS", resolution_seconds)
     if resolution_seconds:  # No write changes a timestamp.
-        monkeypatch.setattr(partition_cache, "_read_status", lambda path: (0, 0, 0, 2 * 10**18))
+        monkeypatch.setattr(LocalFile, "read_revision", lambda file: (0, 1, 0, 2 * 10**18))
     bank, path = WindowBank(tmp_path, day_count=0, data="rows.csv"), tmp_path / "rows.csv"
     pyarrow.csv.write_csv(bank.draw_table(lambda c: {"label": 1 * c["label"]}), path)
     bank.run_job()

@@ -7,10 +7,10 @@ import pytest
 
 from fedauc.api import load_model
 from fedauc.data.loading import count_member_rows
+from fedauc.data.storage.local import LocalFile
 from fedauc.deployment.config import load_member_config
 from fedauc.member.consent import Consent, ConsentError, save_consent
 from fedauc.member.data_loader import DataLoader
-from fedauc.member.partition_cache import compute_checksum
 from testing.window_bank import WindowBank
 from tests.upgrade.support import extract_fixture
 
@@ -43,7 +43,7 @@ def test_consent_history_and_digest_key_stay_in_force(tmp_path, release, format_
 def test_files_that_fedauc_0_4_left_out_are_named_once(tmp_path):
     bank = WindowBank(tmp_path, day_count=2)
     history = json.loads(Path(__file__).with_name("data-history-0.4.0.json").read_text())
-    history["faults"][0][0] = compute_checksum(bank.paths[1])
+    history["faults"][0][0] = LocalFile.from_path(bank.paths[1]).compute_checksum()
     (tmp_path / "data-history.json").write_text(json.dumps(history))
     save_consent(tmp_path, Consent(format_version=2, label="label", columns=bank.spec.column_names))
     bank.restart()

@@ -19,7 +19,9 @@ if TYPE_CHECKING:
 ModelArgument = Annotated[
     str, typer.Argument(metavar="MODEL", help="A safetensors file or a version number.")
 ]
-TableArgument = Annotated[Path, typer.Argument(help="Labelled rows: a file, directory or glob.")]
+TableArgument = Annotated[
+    str, typer.Argument(help="Labelled rows: a file, directory, glob or URL.")
+]
 LabelColumn = Annotated[str | None, typer.Option(help="The label column. Default: the model's.")]
 OptionalOperator = Annotated[
     Path | None,

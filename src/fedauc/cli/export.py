@@ -21,9 +21,9 @@ class ModelFormat(StrEnum):
 
 
 def export_model(
-    output: Annotated[Path, typer.Option(help="The file to write.")],
+    output: Annotated[str, typer.Option(help="The file or s3:// URL to write.")],
     model_file: Annotated[
-        Path | None, typer.Argument(help="Convert this safetensors model; no cluster is needed.")
+        str | None, typer.Argument(help="Convert this safetensors model; no cluster is needed.")
     ] = None,
     operator: Annotated[
         Path | None, typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory.")
@@ -49,8 +49,10 @@ def export_model(
 ) -> None:
     """Write a committed version with its preprocessing."""
     from fedauc.client.model_file import load_model, save_model
+    from fedauc.data.storage.locations import parse_location
 
-    is_onnx = (model_format or output.suffix.lower()[1:]) == ModelFormat.ONNX
+    location = parse_location(output)
+    is_onnx = (model_format or location.path.suffix.lower()[1:]) == ModelFormat.ONNX
     if not is_onnx and (false_positive_rate, fraud_rate) != (None, None):
         raise FedaucError(
             "--false-positive-rate and --fraud-rate add outputs to an ONNX model; "
@@ -60,7 +62,7 @@ def export_model(
         raise FedaucError("--standard-operators applies only to an ONNX model")
     if model_file is not None and (version, model_name) == (None, DEFAULT_MODEL):
         model = load_model(model_file)
-        if output.exists() and output.samefile(model_file):
+        if location.is_same_file(parse_location(model_file).name):
             raise FedaucError(f"{output}: the output would replace the model file")
     elif model_file is None and operator is not None:
         with open_cluster(operator) as cluster:

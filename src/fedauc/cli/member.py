@@ -12,7 +12,8 @@ if TYPE_CHECKING:
 def run_member(
     directory: Annotated[Path, typer.Argument(help="A member directory from `fedauc enroll`.")],
     data: Annotated[
-        str | None, typer.Option(help="A file, directory or quoted glob. Overrides member.toml.")
+        str | None,
+        typer.Option(help="A file, directory, glob or URL. Overrides member.toml."),
     ] = None,
     check: Annotated[
         bool,
@@ -29,6 +30,7 @@ def run_member(
     import uvloop
 
     from fedauc.algorithms.parallel import start_threads
+    from fedauc.data.storage.locations import join_location
     from fedauc.deployment.config import load_member_config
     from fedauc.errors import FedaucError
     from fedauc.files import hold_directory_lock
@@ -45,7 +47,7 @@ def run_member(
         raise typer.BadParameter("requires --check; see member.toml", param_hint="--model")
     config = load_member_config(directory)
     if data is not None:
-        config.data = str(Path(data).absolute())
+        config.data = join_location(Path.cwd(), data)
     configs = list(map(config.select_model, [model] if model else config.list_model_names()))
     for item in configs:
         require_moved_consent(item)

@@ -3,7 +3,6 @@
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -13,9 +12,9 @@ from fedauc.cli.model_options import AllowedModules, FalsePositiveRate, FraudRat
 
 
 def predict_scores(
-    model: Annotated[Path, typer.Argument(help="A safetensors model file.")],
-    table: Annotated[Path, typer.Argument(help="A file, directory or glob; needs no label.")],
-    output: Annotated[Path, typer.Option(help="The .parquet or .csv file to write.")],
+    model: Annotated[str, typer.Argument(help="A safetensors model file.")],
+    table: Annotated[str, typer.Argument(help="A file, directory, glob or URL; needs no label.")],
+    output: Annotated[str, typer.Option(help="The .parquet or .csv file or s3:// URL to write.")],
     keep_column: Annotated[
         list[str] | None,
         typer.Option(help="Copy this column, such as a transaction ID, to the output. Repeatable."),

@@ -24,8 +24,8 @@ from fedauc.algorithms.model import FloatArray, Model, ModelSettings, ModuleSign
 from fedauc.algorithms.thresholds import MAX_FALSE_POSITIVE_RATE
 from fedauc.arguments import list_names
 from fedauc.data.spec import FeatureSpec
+from fedauc.data.storage.locations import parse_location
 from fedauc.errors import FedaucError, report_file_errors
-from fedauc.files import replace_file
 from fedauc.protocol.stored_model import create_member_spec
 from fedauc.trees.ensemble import Ensemble, decode_ensemble
 
@@ -151,13 +151,16 @@ def write_model_file(path: str | Path, content: bytes, is_durable: bool = True) 
     with report_file_errors(path):
         if Path(path).is_dir():
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR))
-        with replace_file(Path(path), is_durable=is_durable) as temporary_path:
+        with parse_location(path).replace_file(is_durable) as temporary_path:
             temporary_path.write_bytes(content)
 
 
 def load_model(path: str | Path) -> TrainedModel:
     try:
-        with safetensors.safe_open(path, framework="numpy") as file:
+        with (
+            parse_location(path).fetch_file() as local_path,
+            safetensors.safe_open(local_path, framework="numpy") as file,
+        ):
             metadata = _decode_metadata(path, file.metadata() or {})
             tensors = [file.get_tensor(name) for name in metadata.tensor_names]
             ensemble = b""

@@ -20,8 +20,8 @@ from fedauc.client.scorer import Scorer
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.sources import list_source_files
+from fedauc.data.storage.locations import parse_location
 from fedauc.errors import report_file_errors
-from fedauc.files import replace_file
 
 _FORMULA_START = r"^(\s*[-+=@])"
 
@@ -86,10 +86,12 @@ class Predictor:
         self, table: str | Path, output: str | Path, kept_columns: Sequence[str] = ()
     ) -> int:
         """Stream the columns to a Parquet or CSV file. Return the row count."""
-        output, suffix = Path(output), Path(output).suffix.lower()
+        location = parse_location(output)
+        output, suffix = location.name, location.path.suffix.lower()
         if suffix not in (".parquet", ".csv"):
             raise DataError("the output name must end in .parquet or .csv", output)
-        if output.exists() and any(map(output.samefile, list_source_files(table).paths)):
+        files = list_source_files(table).files if location.store.has_entry(location.path) else ()
+        if any(location.is_same_file(file.name) for file in files):
             raise DataError("the output would replace the input table", output)
         parts = self._score_batches(table, kept_columns)
         if suffix == ".csv":
@@ -97,7 +99,7 @@ class Predictor:
         first_part, row_count = next(parts), 0
         with (
             report_file_errors(output),
-            replace_file(output) as path,
+            location.replace_file() as path,
             pa.OSFile(bytes(path), "wb") as file,  # Arrow would parse a path with a colon as a URI.
             _open_writer(file, output, first_part.schema) as writer,
         ):
@@ -140,7 +142,7 @@ class Predictor:
         return columns
 
 
-def _format_csv_cells(part: pa.Table, output: Path, kept_columns: Sequence[str]) -> pa.Table:
+def _format_csv_cells(part: pa.Table, output: str, kept_columns: Sequence[str]) -> pa.Table:
     """Convert each text column to strings that a spreadsheet does not run as formulas."""
     for index, field in enumerate(part.schema):
         data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
@@ -165,9 +167,9 @@ def _format_csv_cells(part: pa.Table, output: Path, kept_columns: Sequence[str])
 
 
 def _open_writer(
-    file: pa.NativeFile, output: Path, schema: pa.Schema
+    file: pa.NativeFile, output: str, schema: pa.Schema
 ) -> pq.ParquetWriter | pyarrow.csv.CSVWriter:
-    if output.suffix.lower() == ".parquet":
+    if output.lower().endswith(".parquet"):
         return pq.ParquetWriter(file, schema, use_dictionary=False)
     options = pyarrow.csv.WriteOptions(quoting_header="none" if len(schema) == 1 else "needed")
     if len(schema) == 1:

@@ -34,6 +34,7 @@ from fedauc.data.rows import Holdout, MemberRows
 from fedauc.data.selection import Selection, select_features
 from fedauc.data.sources import find_holdout, list_member_files
 from fedauc.data.spec import FeatureSpec, LabelValues
+from fedauc.data.storage.base import SourceFile
 from fedauc.data.tables import Dataset
 
 __all__ = [
@@ -64,7 +65,7 @@ def load_member_rows(
     nullable_columns = {*spec.optional_columns, *withheld_columns}
     for table in dataset.tables:
         table.require_columns([c for c in (label, *spec.column_names) if c not in nullable_columns])
-    return encode_sample(_sample_files(dataset.paths, request, row_limits, seed), spec, None)
+    return encode_sample(_sample_files(dataset.files, request, row_limits, seed), spec, None)
 
 
 def count_member_rows(
@@ -78,7 +79,7 @@ def count_member_rows(
     label_values = label_values or LabelValues()
     if id_column:
         request = ColumnRequest(label, label_values, (), (), id_column=id_column, csv=csv)
-        return _sample_files(Dataset(source, [label], csv).paths, request, (0, 0), 0).row_counts
+        return _sample_files(Dataset(source, [label], csv).files, request, (0, 0), 0).row_counts
     parts = _read_source(source, Selection([label]), label, label_values, csv)
     return _count_classes(labels for _, labels in parts)
 
@@ -107,14 +108,14 @@ def check_member_rows(
 
 
 def _sample_files(
-    paths: list[Path], request: ColumnRequest, row_limits: RowCounts, seed: int
+    files: list[SourceFile], request: ColumnRequest, row_limits: RowCounts, seed: int
 ) -> JobSample:
     def read_file(index: int, plan: SamplePlan) -> Partition:
-        return read_partition(paths[index], "", request, plan, seed + (index << 64))
+        return read_partition(files[index].download(), "", request, plan, seed + (index << 64))
 
     partitions: list[Partition] = []
     plan = SamplePlan(row_limits, (0, 0), is_counted=False)
-    for index in range(len(paths)):
+    for index in range(len(files)):
         partitions.append(read_file(index, plan))
         plan = plan._replace(totals=add_counts(plan.totals, partitions[-1].row_counts))
     while (sample := select_sample(partitions, row_limits)).short_partitions:

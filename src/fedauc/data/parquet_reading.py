@@ -1,7 +1,6 @@
 """Decodes the columns of a Parquet file, whichever writer encoded them."""
 
 from collections.abc import Collection, Iterator, Sequence
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -9,17 +8,17 @@ import pyarrow.parquet as pq
 
 from fedauc.data.errors import DataError
 from fedauc.data.selection import Selection
+from fedauc.data.storage.base import SourceFile
 
-_BUFFER_BYTES = 1 << 18
 _MIN_DICTIONARY_GROUP_ROWS = 4096
 _MIN_THREADED_ROWS = 200_000  # A smaller file takes under 50 ms on one thread.
 _TEXT_TYPE_IDS = {pa.string().id, pa.large_string().id, pa.binary().id}
 
 
 class ParquetReader:
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        with pa.OSFile(bytes(path)) as source, pq.ParquetFile(source) as file:
+    def __init__(self, source_file: SourceFile) -> None:
+        self._file, self._path = source_file, source_file.name
+        with source_file.open() as source, pq.ParquetFile(source) as file:
             self.metadata, self.schema = file.metadata, file.schema_arrow
             self._leaf_indexes = {tuple(p): i for i, p in enumerate(file.reader.column_paths)}
         self._duration_columns = _find_duration_columns(self.schema)
@@ -103,12 +102,12 @@ class ParquetReader:
         int96_unit: str = "ns",
     ) -> Iterator[pa.RecordBatch]:
         with (
-            pa.OSFile(bytes(self._path)) as source,
+            self._file.open() as source,
             pq.ParquetFile(
                 source,
                 metadata=self.metadata,
                 read_dictionary=dictionary_columns,
-                buffer_size=_BUFFER_BYTES,
+                buffer_size=self._file.buffer_bytes,
                 pre_buffer=False,
                 coerce_int96_timestamp_unit=int96_unit,
                 page_checksum_verification=True,

@@ -9,7 +9,6 @@ sample is short (`select_sample`), the job takes exactly the rows that it would 
 import math
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -37,6 +36,7 @@ from fedauc.data.sampling import RowSampler, sort_distinct_rows
 from fedauc.data.selection import Selection
 from fedauc.data.spec import FeatureSpec, LabelValues, NumericFeature, Ranges, normalize_column_name
 from fedauc.data.split import SplitRule
+from fedauc.data.storage.base import SourceFile
 from fedauc.data.tables import CsvTable, open_table
 
 RowCounts = tuple[int, int]  # Positive, negative.
@@ -89,7 +89,7 @@ class Partition:
         rows = np.r_[self.get_class_rows(0, sizes[0]), self.get_class_rows(1, sizes[1])]
         return replace(self, sample=self.sample.take_rows(rows), priorities=self.priorities[rows])
 
-    def convert_sample(self, request: ColumnRequest) -> "Partition | None":
+    def convert_sample(self, file: SourceFile, request: ColumnRequest) -> "Partition | None":
         """Return what `read_partition` would for `request`, or None if that needs the file."""
         old = self.request
         if request == old:
@@ -117,7 +117,7 @@ class Partition:
         if len(cells) and not self.column_keys.isdisjoint(required_keys):
             return None
         may_differ = required_keys or request.number_columns != old.number_columns
-        if may_differ and not self._has_same_layout(request):
+        if may_differ and not self._has_same_layout(file, request):
             return None
         untyped = {None, *self.sample.untyped_columns}
         indexes = {name: index for index, name in enumerate([*cells.column_names, None])}
@@ -130,11 +130,11 @@ class Partition:
         )
         return replace(self, request=request, sample=sample)
 
-    def _has_same_layout(self, request: ColumnRequest) -> bool:
+    def _has_same_layout(self, file: SourceFile, request: ColumnRequest) -> bool:
         """Whether `request` determines the CSV header and the decimal mark that the sample has."""
         if len(self.sample.untyped_columns) < self.sample.cells.num_columns or not len(self.sample):
             return True
-        table = open_table(Path(self.path), [request.label, *(request.columns or ())], request.csv)
+        table = open_table(file, [request.label, *(request.columns or ())], request.csv)
         columns = set(request.number_columns or ()) - set(request.withheld_columns)
         return not isinstance(table, CsvTable) or (
             set(table.list_column_keys()) == self.column_keys
@@ -190,12 +190,12 @@ def create_request(
 
 
 def read_partition(
-    path: Path, checksum: str, request: ColumnRequest, plan: SamplePlan, seed: int
+    file: SourceFile, checksum: str, request: ColumnRequest, plan: SamplePlan, seed: int
 ) -> Partition:
     label, rule = request.label, request.member_rule
     key_names = filter(None, [request.id_column, rule.key_column if rule else None])
     key_columns = exclude_columns(key_names, request.columns or ())
-    table = open_table(path, [label, *(request.columns or ()), *key_columns], request.csv)
+    table = open_table(file, [label, *(request.columns or ()), *key_columns], request.csv)
     keys, columns = table.list_column_keys(), request.columns
     if columns is None:
         columns = tuple(key for key in keys if key not in ("", normalize_column_name(label)))
@@ -220,7 +220,7 @@ def read_partition(
         sampler.add_batch(batch, labels)
     reader.check_spellings()
     if row_filter:
-        row_filter.require_keys(str(path))
+        row_filter.require_keys(file.name)
     sketch = sampler.sketch_builder.build_sketch() if request.id_column else None
     counts = (len(sketch.fraud_keys), sketch.legitimate_count) if sketch else sampler.row_counts
     positive_size, negative_size = map(min, plan.compute_sizes(counts), max_sizes)
@@ -230,13 +230,13 @@ def read_partition(
         untyped_columns = list(filter(set(sample.untyped_columns).__contains__, columns))
         sample = replace(sample, cells=cells, untyped_columns=untyped_columns, row_paths=None)
     else:
-        sample = Batch(str(path), pa.record_batch({}), np.empty(0, np.int64))
+        sample = Batch(file.name, pa.record_batch({}), np.empty(0, np.int64))
         priorities = np.empty(0)
     # An estimated count must exceed the sample's size exactly if the sample lacks a row.
     size = int(np.count_nonzero(priorities >= 1))
     counts = counts[0], size if sampler.is_complete(1) else max(counts[1], size + 1)
     return Partition(
-        *(str(path), checksum, request, frozenset(keys), frozenset(spellings)),
+        *(file.name, checksum, request, frozenset(keys), frozenset(spellings)),
         *(counts, sample, priorities, sketch),
         has_reserved_rows=bool(row_filter and row_filter.has_reserved_rows),
     )

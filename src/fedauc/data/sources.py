@@ -1,34 +1,39 @@
-"""Finds the files of a source: one file, a directory or a glob.
+"""Finds the files of a source: one file, a directory or a glob, in any store.
 
 Every visible entry is read, or reported as skipped or unreadable, and no file is read twice.
 The directories are walked here because `glob` and PyArrow omit unreadable entries in silence.
 """
 
 import glob
-import os
-from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Collection, Iterator
 from fnmatch import fnmatchcase
 from itertools import takewhile
 from pathlib import Path
 from typing import Literal, NamedTuple
-from urllib.parse import unquote
 
 import pyarrow as pa
 
 from fedauc.data.errors import DataError
+from fedauc.data.storage.base import SourceFile, Tree
+from fedauc.data.storage.delta import LOG_DIRECTORY, read_delta_tree
+from fedauc.data.storage.local import LocalFile
+from fedauc.data.storage.locations import parse_location
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
-_HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
-_VERSIONED_TABLE_MARKERS = ("_delta_log", ".hoodie", "metadata/[v0-9][0-9]*.metadata.json*")
+# A subdirectory, and the pattern that one of its entries must match, if any.
+_VERSIONED_TABLE_MARKERS = {
+    LOG_DIRECTORY: "",
+    ".hoodie": "",
+    "metadata": "[v0-9][0-9]*.metadata.json*",
+}
 _VERSIONED_TABLE_REASON = (
-    "a Delta, Iceberg or Hudi table keeps the files of deleted rows; "
-    "export its current rows to a directory of Parquet files"
+    "a Delta, Iceberg or Hudi table keeps the files of deleted rows; name a Delta table's own "
+    "directory, or export the current rows to a directory of Parquet files"
 )
 
 
 class SourceFiles(NamedTuple):
-    paths: list[Path]  # Sorted.
+    files: list[SourceFile]  # Sorted by path.
     skipped_paths: list[Path]  # Entries that may hold rows, but are not read.
     errors: list[DataError]  # One for each dangling link or unreadable entry that may be a table.
 
@@ -50,20 +55,24 @@ def list_source_files(source: str | Path) -> SourceFiles:
 
 
 def scan_source(source: str | Path) -> SourceFiles:
-    root = Path(source)
-    pattern: tuple[str, ...] = ("*",)
-    if not root.is_dir():
-        if root.exists():
-            if _is_in_versioned_table(root.resolve().parent, {}):
-                return SourceFiles([], [], [DataError(_VERSIONED_TABLE_REASON, root)])
-            return SourceFiles([root], [], [])
-        root = Path(*takewhile(lambda part: glob.escape(part) == part, root.parts))
-        pattern = Path(source).parts[len(root.parts) :]
-        if not root.is_dir():
-            return SourceFiles([], [], [])
-    matches = list(_match_entries(_Entry(root, (os.path.realpath(root),), True), pattern))
-    entries = set().union(*map(_walk_entry, matches))
-    tables = list(filter(None, map(_identify_table, entries)))
+    """Raise `StorageError` if the store fails."""
+    store, path = parse_location(source)
+    root = Path(*takewhile(lambda part: glob.escape(part) == part, path.parts))
+    if root != path and store.has_entry(path):
+        root = path
+    tree = read_delta_tree(store, root) or store.read_tree(root)
+    real_root, kind = store.resolve_links(root), tree.get_kind(root)
+    if kind == "file" and root == path:
+        if _is_in_versioned_table(tree, real_root.parent, {}):
+            error = DataError(_VERSIONED_TABLE_REASON, store.format_name(root))
+            return SourceFiles([], [], [error])
+        return SourceFiles([tree.get_file(root)], [], [])
+    if kind != "directory":
+        return SourceFiles([], [], [])
+    pattern = path.parts[len(root.parts) :] or ("*",)
+    matches = list(_match_entries(tree, _Entry(root, (str(real_root),), True), pattern))
+    entries = set().union(*(_walk_entry(tree, entry) for entry in matches))
+    tables = list(filter(None, (_identify_table(tree, entry) for entry in entries)))
     direct_paths = {entry.path for entry in matches if not entry.is_directory}
     if any(entry.path in direct_paths and not entry.error for entry in tables):
         # Beside today's files, a subdirectory that is no partition is usually an archive.
@@ -71,19 +80,21 @@ def scan_source(source: str | Path) -> SourceFiles:
     paths = {entry.path for entry in tables}
     # A link such as `latest` is a second path to the same rows. The last path in this order stays.
     tables.sort(key=lambda entry: (not entry.is_linked, _count_digits(entry.path), entry.path))
-    tables = sorted(_mark_repeated_rows({_get_file_id(entry): entry for entry in tables}.values()))
+    distinct = {tree.get_shared_id(entry.path) or entry.real_paths[-1]: entry for entry in tables}
+    tables = sorted(_mark_repeated_rows(tree, distinct.values()))
     return SourceFiles(
-        [entry.path for entry in tables if not entry.error],
+        [tree.get_file(entry.path) for entry in tables if not entry.error],
         sorted({entry.path for entry in entries} - paths),
-        [DataError(entry.error, entry.path) for entry in tables if entry.error],
+        [DataError(entry.error, store.format_name(entry.path)) for entry in tables if entry.error],
     )
 
 
 def create_empty_source_error(source: str | Path) -> DataError:
-    is_file_name = detect_format(Path(source)) and not set(str(source)) & set("*?[")
-    if is_file_name and not Path(source).exists():
-        return DataError("the file does not exist", source)
-    return DataError("no Parquet or CSV file was found", source)
+    store, path = location = parse_location(source)
+    is_file_name = _detect_named_format(path) and not set(str(path)) & set("*?[")
+    if is_file_name and not store.has_entry(path):
+        return DataError("the file does not exist", location.name)
+    return DataError("no Parquet or CSV file was found", location.name)
 
 
 def describe_skipped_files(paths: list[Path]) -> str:
@@ -94,31 +105,19 @@ def describe_skipped_files(paths: list[Path]) -> str:
     )
 
 
-def detect_format(path: Path) -> Literal["parquet", "csv"] | None:
-    suffix = _split_name(path)[1]
-    if suffix in (".csv", ".tsv"):
-        return "csv"
-    if suffix in (".parquet", ".parq", ".pq"):
-        return "parquet"
-    if not suffix and path.is_file():  # Hive and Trino write no suffix.
-        with path.open("rb") as file:
-            return "parquet" if file.read(4) == b"PAR1" else None
-    return None
+def detect_format(file: SourceFile) -> Literal["parquet", "csv"] | None:
+    if _split_name(path := Path(file.name))[1]:
+        return _detect_named_format(path)
+    return "parquet" if file.read_magic() == b"PAR1" else None  # Hive and Trino write no suffix.
 
 
 def is_compressed(path: Path) -> bool:
     return path.suffix.lower() in _CODECS
 
 
-def open_stream(path: Path) -> pa.NativeFile:
-    """Return the decompressed content. Arrow accepts a name that is not UTF-8 only as bytes."""
-    return pa.input_stream(pa.OSFile(bytes(path)), _CODECS.get(path.suffix.lower()))
-
-
-def parse_partitions(directory_names: Iterable[str]) -> dict[str, str | None]:
-    """Return the columns that Hive-style names such as `region=EU` define."""
-    pairs = (map(unquote, name.split("=", 1)) for name in directory_names if "=" in name)
-    return {column: None if value == _HIVE_NULL else value for column, value in pairs}
+def open_stream(file: SourceFile) -> pa.NativeFile:
+    """Return the decompressed content."""
+    return pa.input_stream(file.open(), _CODECS.get(Path(file.name).suffix.lower()))
 
 
 def list_member_files(data_directory: str | Path) -> dict[str, Path]:
@@ -151,9 +150,15 @@ def find_holdout(data_directory: str | Path) -> Path:
 
 def _get_table_name(path: Path) -> str | None:
     """Return `a` for `a.csv.gz`, and for the directories `a`, `a.parquet` and `member=a`."""
-    if detect_format(path):
+    if detect_format(LocalFile.from_path(path)):
         return _split_name(path)[0]
     return path.name.rpartition("=")[2] if path.is_dir() else None
+
+
+def _detect_named_format(path: Path) -> Literal["parquet", "csv"] | None:
+    if (suffix := _split_name(path)[1]) in (".csv", ".tsv"):
+        return "csv"
+    return "parquet" if suffix in (".parquet", ".parq", ".pq") else None
 
 
 def _split_name(path: Path) -> tuple[str, str]:
@@ -168,22 +173,14 @@ def _count_digits(path: Path) -> int:
     return sum(map(str.isdigit, str(path)))
 
 
-def _get_file_id(entry: _Entry) -> str | tuple[int, int]:
-    """Return one value for all symbolic and hard links to a file."""
-    with suppress(OSError):  # Reading the file reports the error.
-        if (status := entry.path.stat()).st_nlink > 1:
-            return status.st_dev, status.st_ino
-    return entry.real_paths[-1]
-
-
-def _mark_repeated_rows(tables: Collection[_Entry]) -> Iterator[_Entry]:
+def _mark_repeated_rows(tree: Tree, tables: Collection[_Entry]) -> Iterator[_Entry]:
     """Set the error of each file that may hold a second version of some rows."""
     paths = {entry.path for entry in tables}
     copies = {path for path in paths if is_compressed(path) and path.with_suffix("") in paths}
     originals = {path.with_suffix("") for path in copies}
     known_directories: dict[Path, bool] = {}
     for entry in tables:
-        if _is_in_versioned_table(Path(entry.real_paths[-1]).parent, known_directories):
+        if _is_in_versioned_table(tree, Path(entry.real_paths[-1]).parent, known_directories):
             yield entry._replace(error=_VERSIONED_TABLE_REASON)
         elif entry.path in originals:  # Either file may be incomplete, so neither is read.
             yield entry._replace(error="a compressed file of the same name would repeat its rows")
@@ -191,70 +188,67 @@ def _mark_repeated_rows(tables: Collection[_Entry]) -> Iterator[_Entry]:
             yield entry
 
 
-def _is_in_versioned_table(directory: Path, known_directories: dict[Path, bool]) -> bool:
+def _is_in_versioned_table(
+    tree: Tree, directory: Path, known_directories: dict[Path, bool]
+) -> bool:
     if directory not in known_directories:
         parent = directory.parent
         known_directories[directory] = any(
-            any(directory.glob(marker)) for marker in _VERSIONED_TABLE_MARKERS
-        ) or (parent != directory and _is_in_versioned_table(parent, known_directories))
+            (names := tree.list_names(directory / marker)) is not None
+            and (not pattern or any(fnmatchcase(name, pattern) for name in names))
+            for marker, pattern in _VERSIONED_TABLE_MARKERS.items()
+        ) or (parent != directory and _is_in_versioned_table(tree, parent, known_directories))
     return known_directories[directory]
 
 
-def _identify_table(entry: _Entry) -> _Entry | None:
+def _identify_table(tree: Tree, entry: _Entry) -> _Entry | None:
     """Return None unless `entry` is a table, or is unreadable and may be a table or a partition."""
     path = entry.path
     if entry.error:
         may_be_directory = entry.is_directory or "=" in path.name or not path.suffix[1:].isalpha()
-        return entry if may_be_directory or detect_format(path) else None
+        return entry if may_be_directory or _detect_named_format(path) else None
     try:
-        return entry if detect_format(path) else None
+        return entry if _detect_named_format(path) or detect_format(tree.get_file(path)) else None
     except OSError as error:
         return entry._replace(error=f"the file cannot be read: {error.strerror}")
 
 
-def _match_entries(entry: _Entry, pattern: tuple[str, ...]) -> Iterator[_Entry]:
+def _match_entries(tree: Tree, entry: _Entry, pattern: tuple[str, ...]) -> Iterator[_Entry]:
     """Yield the matches of `pattern` below `entry`, and each unreadable entry that may hide one."""
     if not pattern or entry.error:
         yield entry._replace(is_directory=False) if entry.error else entry
         return
     is_recursive = pattern[0] == "**"
     if is_recursive:
-        yield from _match_entries(entry, pattern[1:])
-    for child in _list_children(entry) if entry.is_directory else ():
+        yield from _match_entries(tree, entry, pattern[1:])
+    for child in _list_children(tree, entry) if entry.is_directory else ():
         if child.path == entry.path or fnmatchcase(child.path.name, pattern[0]):
-            yield from _match_entries(child, pattern if is_recursive else pattern[1:])
+            yield from _match_entries(tree, child, pattern if is_recursive else pattern[1:])
 
 
-def _walk_entry(entry: _Entry) -> Iterator[_Entry]:
+def _walk_entry(tree: Tree, entry: _Entry) -> Iterator[_Entry]:
     """Yield the files and the unreadable entries at or below `entry`."""
     if entry.is_directory and not entry.error:
-        for child in _list_children(entry):
-            yield from _walk_entry(child)
+        for child in _list_children(tree, entry):
+            yield from _walk_entry(tree, child)
     else:
         yield entry
 
 
-def _list_children(directory: _Entry) -> list[_Entry]:
+def _list_children(tree: Tree, directory: _Entry) -> list[_Entry]:
     """Return the visible entries, or else `directory` itself with its error."""
     try:
-        with os.scandir(directory.path) as iterator:
-            items = list(iterator)
+        children = tree.list_children(directory.path)
     except OSError as error:
         return [directory._replace(error=f"the directory cannot be listed: {error.strerror}")]
-    children = []
-    for item in items:
-        path, is_link, reason = directory.path / item.name, item.is_symlink(), ""
-        real_path = os.path.realpath(path) if is_link else f"{directory.real_paths[-1]}/{item.name}"
-        if is_link and not os.access(path, os.F_OK):
-            reason = "the target of the link does not exist or is not accessible"
-        is_directory = not reason and item.is_dir()
-        if not _is_hidden(item.name, is_directory) and real_path not in directory.real_paths:
-            real_paths, is_linked = (
-                (*directory.real_paths, real_path),
-                directory.is_linked or is_link,
-            )
-            children.append(_Entry(path, real_paths, is_directory, is_linked, reason))
-    return children
+    entries = []
+    for name, is_directory, link_target, reason in children:
+        real_path = link_target or f"{directory.real_paths[-1].rstrip('/')}/{name}"
+        if not _is_hidden(name, is_directory) and real_path not in directory.real_paths:
+            path, real_paths = directory.path / name, (*directory.real_paths, real_path)
+            is_linked = directory.is_linked or bool(link_target)
+            entries.append(_Entry(path, real_paths, is_directory, is_linked, reason))
+    return entries
 
 
 def _is_hidden(name: str, is_directory: bool) -> bool:

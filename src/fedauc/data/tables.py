@@ -5,7 +5,6 @@
   of one table may differ in format, column order and types.
 """
 
-import stat
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
@@ -29,9 +28,12 @@ from fedauc.data.sources import (
     detect_format,
     is_compressed,
     list_source_files,
-    parse_partitions,
 )
 from fedauc.data.spec import normalize_column_name
+from fedauc.data.storage.base import SourceFile, download_files, split_download_groups
+from fedauc.data.storage.hive import parse_partitions
+from fedauc.data.storage.locations import parse_location
+from fedauc.data.storage.s3_settings import remove_credentials
 
 BATCH_ROW_COUNT = 1 << 16
 
@@ -149,10 +151,10 @@ class MemoryTable(Table):
 
 
 class ParquetTable(Table):
-    def __init__(self, path: Path) -> None:
-        self._reader = ParquetReader(path)
+    def __init__(self, file: SourceFile) -> None:
+        self._reader = ParquetReader(file)
         names = [name for name in self._reader.schema.names if "__index_level_" not in name]
-        super().__init__(str(path), names)
+        super().__init__(file.name, names)
         self.row_count = self._reader.metadata.num_rows
 
     def _read_batches(self, selection: Selection) -> Iterator[Batch]:
@@ -163,8 +165,8 @@ class ParquetTable(Table):
 
 
 class CsvTable(Table):
-    def __init__(self, path: Path, layout: CsvLayout) -> None:
-        super().__init__(str(path), layout.column_names)
+    def __init__(self, layout: CsvLayout) -> None:
+        super().__init__(layout.file.name, layout.column_names)
         self.header_row = layout.header_row
         self._layout = layout
 
@@ -188,16 +190,19 @@ class Dataset:
         self, source: str | Path, expected_columns: Collection[str], csv: CsvSettings = UNDECLARED
     ) -> None:
         """`expected_columns` identifies the header of a CSV file."""
-        self.source = source
-        self.paths, self.skipped_paths, _ = list_source_files(source)
-        if not self.paths:
+        self.source = parse_location(source).name
+        self.files, self.skipped_paths, _ = list_source_files(source)
+        if not self.files:
             raise create_empty_source_error(source)
         self._expected_columns, self.csv = expected_columns, csv
 
     @cached_property
     def tables(self) -> list[Table]:
         """The files that may have rows."""
-        tables = (open_table(path, self._expected_columns, self.csv) for path in self.paths)
+        # The first files stay in memory, because callers read a table several times.
+        first_files = next(split_download_groups(self.files, len(self.files)))
+        files = [*download_files(first_files), *self.files[len(first_files) :]]
+        tables = (open_table(file, self._expected_columns, self.csv) for file in files)
         return [table for table in tables if table.row_count != 0]
 
     def list_columns(self) -> list[str]:
@@ -212,26 +217,24 @@ class Dataset:
 
     def read_batches(self, selection: Selection) -> Iterator[Batch]:
         batches = (batch for table in self.tables for batch in table.read_batches(selection))
-        return merge_small_batches(batches) if len(self.paths) > 1 else batches
+        return merge_small_batches(batches) if len(self.files) > 1 else batches
 
 
 def open_table(
-    path: Path, expected_columns: Collection[str], csv: CsvSettings = UNDECLARED
+    file: SourceFile, expected_columns: Collection[str], csv: CsvSettings = UNDECLARED
 ) -> Table:
     """`expected_columns` identifies the header of a CSV file."""
-    with report_read_errors(str(path)):
-        if (file_format := detect_format(path)) is None:
-            raise DataError("the file name must end in one of .parquet, .csv, .tsv", path)
-        if not stat.S_ISREG((status := path.stat()).st_mode):
-            raise DataError("a table must be a regular file, not a pipe or a device", path)
-        if not status.st_size and (file_format == "parquet" or is_compressed(path)):
-            raise DataError("the file has 0 bytes, which its format does not allow", path)
+    with report_read_errors(name := file.name):
+        if (file_format := detect_format(file)) is None:
+            raise DataError("the file name must end in one of .parquet, .csv, .tsv", name)
+        needs_content = file_format == "parquet" or is_compressed(Path(name))
+        if needs_content and not file.read_revision()[1]:
+            file.open().close()  # A pipe also has 0 bytes, but another error.
+            raise DataError("the file has 0 bytes, which its format does not allow", name)
         if file_format == "parquet":
-            return ParquetTable(path)
-        layout = detect_layout(path, expected_columns, csv)
-    if layout is None:
-        return MemoryTable(pa.table({}), str(path))
-    return CsvTable(path, layout)
+            return ParquetTable(file)
+        layout = detect_layout(file, expected_columns, csv)
+    return MemoryTable(pa.table({}), name) if layout is None else CsvTable(layout)
 
 
 def _add_row_numbers(path: str, batches: Iterator[pa.RecordBatch]) -> Iterator[Batch]:
@@ -248,4 +251,5 @@ def report_read_errors(path: str) -> Iterator[None]:
     except FileNotFoundError as error:
         raise DataError("the file does not exist", path) from error
     except (OSError, UnicodeError, pa.ArrowException) as error:
-        raise DataError("the file cannot be read", path, detail=f"{error!s:.300}") from error
+        detail = remove_credentials(error)[:300]
+        raise DataError("the file cannot be read", path, detail=detail) from None

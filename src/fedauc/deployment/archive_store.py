@@ -8,7 +8,6 @@ missing mount. A URL becomes part of a generation's record, so credentials come 
 environment, and are removed from every error.
 """
 
-import os
 import re
 import secrets
 from collections.abc import Iterator
@@ -16,20 +15,15 @@ from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Protocol
-from urllib.parse import parse_qsl, unquote, urlsplit
+from urllib.parse import unquote, urlsplit
 
+from fedauc.data.storage import s3_settings
 from fedauc.errors import FedaucError
 from fedauc.files import sync_path
 
 IDENTITY_NAME, ENTRY_DIRECTORY = "identity", "entries"
-CREDENTIAL_VARIABLES = {
-    "access_key_id": "AWS_ACCESS_KEY_ID",
-    "secret_access_key": "AWS_SECRET_ACCESS_KEY",
-    "session_token": "AWS_SESSION_TOKEN",
-}
-REQUEST_TIMEOUT = timedelta(seconds=60)
+REQUEST_TIMEOUT = timedelta(seconds=s3_settings.REQUEST_TIMEOUT_SECONDS)
 MAX_ERROR_LENGTH = 400
-_URL_FORMS = "file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]"
 
 
 class ArchiveStoreError(FedaucError):
@@ -134,10 +128,7 @@ class ArchiveStore:
         except ArchiveStoreError:
             raise
         except Exception as error:  # obstore raises both built-in exceptions and its own.
-            # A server's response can repeat the request's credentials.
-            text = " ".join(str(error).partition("\n\nDebug source")[0].split())
-            for variable in CREDENTIAL_VARIABLES.values():
-                text = text.replace(os.environ.get(variable) or variable, variable)
+            text = s3_settings.remove_credentials(error)
             raise ArchiveStoreError(f"archive {self.url}: {text[:MAX_ERROR_LENGTH]}") from None
 
 
@@ -145,23 +136,15 @@ def normalize_archive_url(text: str) -> str:
     """Return the URL of `text`, which may be an absolute path. No error repeats `text`."""
     if text.startswith("/"):
         return Path(text).as_uri()
+    if match := re.fullmatch(r"file:(?://)?(/(?!/)[^?#]*)", text):
+        return Path(unquote(match[1])).as_uri()
     try:
-        url = urlsplit(text)
-        options = dict(parse_qsl(url.query, keep_blank_values=True, strict_parsing=True))
-        endpoint = urlsplit(options.get("endpoint", "https://default"))
-    except ValueError:
-        raise ArchiveStoreError(f"the archive URL must have the form {_URL_FORMS}") from None
-    if "@" in url.netloc + endpoint.netloc or endpoint.query or {*options} - {"endpoint", "region"}:
-        raise ArchiveStoreError(
-            "the archive URL may hold no credentials, and no option but endpoint and region; set "
-            "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment"
-        )
-    is_directory = url.scheme == "file" and url.path.startswith("/") and not (url.netloc or options)
-    has_endpoint = endpoint.scheme in ("http", "https") and endpoint.netloc
-    is_bucket = url.scheme == "s3" and url.netloc and ":" not in url.netloc and has_endpoint
-    if url.fragment or not (is_directory or is_bucket):
-        raise ArchiveStoreError(f"the archive URL must have the form {_URL_FORMS}")
-    return Path(unquote(url.path)).as_uri() if is_directory else text
+        if "?" in s3_settings.parse_s3_url(text).key or "#" in text:
+            raise ValueError(f"must have the form {s3_settings.URL_FORM}")
+    except ValueError as error:
+        reason = str(error).replace("the form", "the form file:///DIRECTORY or")
+        raise ArchiveStoreError(f"the archive URL {reason}") from None
+    return text
 
 
 def _format_name(index: int) -> str:
@@ -207,18 +190,16 @@ class _S3Backend:
     def __init__(self, url: str) -> None:
         from obstore.store import S3Store
 
-        parts = urlsplit(url)
-        options: dict[str, Any] = dict(parse_qsl(parts.query))
-        for key, variable in CREDENTIAL_VARIABLES.items():
-            if value := os.environ.get(variable):
-                options[key] = value
-            elif key != "session_token":
-                raise OSError(f"the environment variable {variable} is not set")
+        bucket, key, url_options = s3_settings.parse_s3_url(url)
+        options: dict[str, Any] = url_options | s3_settings.read_credentials()
         self._store = S3Store(
-            parts.netloc,
-            prefix=unquote(parts.path).strip("/") or None,
+            bucket,
+            prefix=unquote(key).strip("/") or None,
             client_options={"allow_http": True, "timeout": REQUEST_TIMEOUT},
-            retry_config={"max_retries": 2, "retry_timeout": REQUEST_TIMEOUT},
+            retry_config={
+                "max_retries": s3_settings.MAX_RETRY_COUNT,
+                "retry_timeout": REQUEST_TIMEOUT,
+            },
             **options,
         )
 

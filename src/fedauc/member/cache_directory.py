@@ -19,6 +19,7 @@ from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 from fedauc.data.batch import Batch, DecimalMark
 from fedauc.data.distinct_ids import IdSketch
 from fedauc.data.partitions import ColumnRequest, Partition, RowCounts
+from fedauc.data.storage.base import Revision
 from fedauc.errors import describe_error
 from fedauc.files import write_private_file
 
@@ -28,8 +29,6 @@ CACHE_DIRECTORY = "cache"
 _JOB_FILE = "last.job"
 _PARTITION_SUFFIX = ".partition"
 _DIGEST_BYTES = 16
-
-Fingerprint = tuple[int, int, int, int]  # A file's inode, size, modification time and change time.
 
 
 class JobRequest(msgspec.Struct, frozen=True):
@@ -41,7 +40,7 @@ class JobRequest(msgspec.Struct, frozen=True):
 
 
 class _StoredPartition(msgspec.Struct):
-    fingerprint: Fingerprint | None
+    revision: Revision | None = msgspec.field(name="fingerprint")
     checksum: str
     request: ColumnRequest
     column_keys: frozenset[str]
@@ -72,7 +71,7 @@ class CacheDirectory:
     def write_job(self, job: JobRequest) -> None:
         self._write_file(_JOB_FILE, job)
 
-    def read_partition(self, path: str) -> tuple[Partition, Fingerprint | None] | None:
+    def read_partition(self, path: str) -> tuple[Partition, Revision | None] | None:
         if (stored := self._read_file(_get_file_name(path), _StoredPartition)) is None:
             return None
         cells = pa.ipc.open_stream(stored.cells).read_next_batch()
@@ -92,14 +91,14 @@ class CacheDirectory:
             sketch,
             stored.has_reserved_rows,
         )
-        return partition, stored.fingerprint
+        return partition, stored.revision
 
-    def write_partition(self, partition: Partition, fingerprint: Fingerprint | None) -> None:
+    def write_partition(self, partition: Partition, revision: Revision | None) -> None:
         sample, ids, stream = partition.sample, partition.id_sketch, pa.BufferOutputStream()
         with pa.ipc.new_stream(stream, sample.cells.schema) as writer:
             writer.write_batch(sample.cells)
         stored = _StoredPartition(
-            fingerprint,
+            revision,
             partition.checksum,
             partition.request,
             partition.column_keys,

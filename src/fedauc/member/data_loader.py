@@ -7,7 +7,7 @@ Rows reach the disk only after a job has named the columns, and only those with 
 import shlex
 import threading
 from collections.abc import Callable
-from pathlib import Path
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,7 +16,6 @@ from xxhash import xxh3_128_hexdigest
 from fedauc.data.errors import DataError
 from fedauc.data.partitions import (
     ColumnRequest,
-    Partition,
     RowCounts,
     create_request,
     encode_sample,
@@ -31,14 +30,16 @@ from fedauc.data.sources import (
     scan_source,
 )
 from fedauc.data.spec import FeatureSpec, normalize_column_name
+from fedauc.data.storage.base import Revision, StorageError
+from fedauc.data.storage.locations import join_location
 from fedauc.data.tables import open_table
 from fedauc.deployment.config import ConfigError, MemberConfig
 from fedauc.errors import FedaucError, escape_text
-from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, Fingerprint, JobRequest
+from fedauc.member.cache_directory import CACHE_DIRECTORY, CacheDirectory, JobRequest
 from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_consent, modify_consent
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
-from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_statuses
+from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
@@ -68,7 +69,7 @@ class CheckedRows(NamedTuple):
     has_new_data: bool
     # The state before the rows were read.
     consent: Consent
-    file_statuses: dict[Path, Fingerprint]
+    file_revisions: dict[str, Revision]
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -105,7 +106,7 @@ class DataLoader:
         """`is_read_only` leaves the cache directory to the member process that may be running."""
         if config.data is None:
             raise ConfigError("no data is configured; pass --data or set `data` in member.toml")
-        self.source = str(config.directory / config.data)
+        self.source = join_location(config.directory, config.data)
         self._config = config
         self._history = load_history(config.state_directory)
         self._unsaved_consent = Consent()  # Holds the pins until they are in the file.
@@ -115,6 +116,7 @@ class DataLoader:
         self._cache_directory = CacheDirectory(path, is_enabled=config.cache == "disk")
         self._cache = PartitionCache(self._cache_directory)
         self._last_job = self._stored_job = self._cache_directory.read_job()
+        self._cache.request = self._last_job.request if self._last_job else None
         self._cache_lock = threading.Lock()
         self._is_job_waiting = threading.Event()
 
@@ -128,13 +130,20 @@ class DataLoader:
             return is_job_active or self._is_job_waiting.is_set()
 
         with self._cache_lock:
+            job = None
             try:
-                job, paths = self._predict_job(), scan_source(self.source).paths
-            except (FedaucError, OSError):
-                return self._cache.clear_entries()
+                job = self._predict_job()
+                files = scan_source(self.source).files
+            except (FedaucError, OSError) as error:
+                # Samples that the consent still allows outlast an outage of the store.
+                is_allowed = job is not None and job.request == self._cache.request
+                if not (is_allowed and isinstance(error, StorageError)):
+                    self._cache.clear_entries()
+                return None
             if self._config.cache == "off":
                 return self._cache.clear_entries()
-            self._cache.update_entries(paths, job.request, job.row_limits, is_cancelled)
+            with suppress(StorageError):
+                self._cache.update_entries(files, job.request, job.row_limits, is_cancelled)
             if job.row_limits and self._config.cache == "disk":
                 if job != self._stored_job:
                     self._cache_directory.write_job(job)
@@ -169,9 +178,9 @@ class DataLoader:
         with self._cache_lock:
             self._is_job_waiting.clear()
             self._last_job, files = JobRequest(request, row_limits), scan_source(self.source)
-            statuses = read_statuses(files.paths)
+            revisions = read_revisions(files.files)
             self._cache.clear_errors()
-            self._cache.update_entries(files.paths, request, row_limits)
+            self._cache.update_entries(files.files, request, row_limits)
             try:
                 rows, counts, result = self._select_rows(
                     files, check_entries, spec, row_limits, seed
@@ -182,7 +191,7 @@ class DataLoader:
             errors = files.errors + [
                 self._cache.errors[name] for name in sorted(self._cache.errors)
             ]
-        if not (files.paths or errors):
+        if not (files.files or errors):
             raise create_empty_source_error(self.source)
         if errors and not result.job.row_count:
             raise errors[0]
@@ -196,13 +205,13 @@ class DataLoader:
         counts = rows.row_counts[0] + filtered[0], rows.row_counts[1] + filtered[1]
         return CheckedRows(
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
-            *(history, result.has_new_data, consent, statuses),
+            *(history, result.has_new_data, consent, revisions),
         )
 
     def is_current(self, checked: CheckedRows) -> bool:
         """Whether the consent and the files are unchanged since `load_rows` returned `checked`."""
-        statuses = read_statuses(scan_source(self.source).paths)
-        return checked.file_statuses == statuses and self.has_consent(checked.consent)
+        revisions = read_revisions(scan_source(self.source).files)
+        return checked.file_revisions == revisions and self.has_consent(checked.consent)
 
     def has_consent(self, expected: Consent) -> bool:
         """Whether consent.toml, with the pins that are not saved yet, equals `expected`."""
@@ -262,9 +271,9 @@ class DataLoader:
         required_keys = set(map(normalize_column_name, required_columns))
         for name, entry in cache.entries.items():
             if any(entry.partition.row_counts) and not required_keys <= entry.partition.column_keys:
-                cache.errors[name] = _create_column_error(entry.partition, required_columns)
+                cache.errors[name] = _create_column_error(entry, required_columns)
         while True:
-            names = [name for name in map(str, files.paths) if name not in cache.errors]
+            names = [file.name for file in files.files if file.name not in cache.errors]
             try:
                 result = check_entries([cache.entries[name] for name in names])
                 sample = select_sample(result.partitions, row_limits)
@@ -285,7 +294,7 @@ class DataLoader:
     ) -> list[LocalFinding]:
         earlier_jobs, findings = history.jobs, []
         if errors:
-            total = len(files.paths) + len(files.errors)
+            total = len(files.files) + len(files.errors)
             text = f"partitions left out as unreadable: {len(errors)} of {total}; the first: "
             text = (text + self.summarize_error(errors[0]))[:MAX_FINDING_LENGTH]
             message = DataFinding(kind="unreadable", text=text, is_fault=True)
@@ -337,14 +346,11 @@ def _list_sharing_findings(
     ]
 
 
-def _create_column_error(partition: Partition, required_columns: list[str]) -> DataError:
+def _create_column_error(entry: CacheEntry, required_columns: list[str]) -> DataError:
+    request = entry.partition.request
     try:
-        table = open_table(
-            Path(partition.path),
-            [partition.request.label, *required_columns],
-            partition.request.csv,
-        )
+        table = open_table(entry.file, [request.label, *required_columns], request.csv)
         table.require_columns(required_columns)
     except DataError as error:
         return error
-    return DataError("the file changed while it was read", partition.path)
+    return DataError("the file changed while it was read", entry.file.name)

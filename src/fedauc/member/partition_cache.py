@@ -6,13 +6,12 @@
 - A sample is the partition's share of the last job's row limits, with some headroom.
 """
 
-import time
+import os
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
 
-from xxhash import xxh3_64_intdigest, xxh3_128
+from xxhash import xxh3_64_intdigest
 
 from fedauc.data.errors import DataError
 from fedauc.data.partition_summary import (
@@ -31,18 +30,17 @@ from fedauc.data.partitions import (
     count_distinct_rows,
     read_partition,
 )
+from fedauc.data.storage.base import Revision, SourceFile, StorageError, download_files
 from fedauc.data.tables import report_read_errors
-from fedauc.member.cache_directory import CacheDirectory, Fingerprint
+from fedauc.member.cache_directory import CacheDirectory
 
 MIN_SAMPLE_SIZES = MAX_HASHED_ROW_COUNT, SUMMARY_ROW_COUNT
-# A file system may give two writes within this time the same timestamps.
-TIMESTAMP_RESOLUTION_SECONDS = 2.0
-_READ_BYTES = 1 << 16
 
 
 @dataclass
 class CacheEntry:
-    fingerprint: Fingerprint | None  # None if only the checksum can show that the file is the same.
+    file: SourceFile
+    revision: Revision | None  # None if only the checksum can show that the file is the same.
     partition: Partition
     summary: PartitionSummary
     is_stored: bool = False
@@ -52,31 +50,34 @@ class PartitionCache:
     def __init__(self, directory: CacheDirectory) -> None:
         self.entries: dict[str, CacheEntry] = {}  # By path.
         self.errors: dict[str, DataError] = {}  # Of the other paths of the last `update_entries`.
+        self.request: ColumnRequest | None = None  # That of the last `update_entries`.
         self._directory = directory
-        self._failed_reads: dict[str, tuple[Fingerprint | None, ColumnRequest]] = {}
+        self._failed_reads: dict[str, tuple[Revision | None, ColumnRequest]] = {}
         self._unused_paths: Collection[str] = ()  # The last job left these partitions out.
         self._totals: tuple[list[object], RowCounts] = [], (0, 0)  # A memo of `_count_used_rows`.
 
     def update_entries(
         self,
-        paths: Sequence[Path],
+        files: Sequence[SourceFile],
         request: ColumnRequest,
         row_limits: RowCounts | None,
         is_cancelled: Callable[[], bool] = lambda: False,
     ) -> None:
-        """Afterwards, each of `paths` is in `entries` or in `errors`, unless it was cancelled."""
-        for name in (self.entries.keys() | self.errors.keys()) - set(map(str, paths)):
+        """Afterwards, each of `files` is in `entries` or in `errors`, unless it was cancelled."""
+        for name in (self.entries.keys() | self.errors.keys()) - {file.name for file in files}:
             self._remove_entry(name)
-        changed_paths = [path for path in paths if not self._reuse_entry(path, request)]
+        self.request = request
+        changed_files = [file for file in files if not self._reuse_entry(file, request)]
         self._directory.delete_others(name for name, e in self.entries.items() if e.is_stored)
         totals = self._count_used_rows()
-        for path in changed_paths:
+        downloads = download_files(changed_files)
+        for file in changed_files:
             if is_cancelled():
                 return
             # A file with IDs may only repeat rows that are already counted.
             is_counted = bool(request.id_column)
             plan = SamplePlan(row_limits, totals, MIN_SAMPLE_SIZES, is_counted)
-            totals = add_counts(totals, self._read_entry(path, request, plan))
+            totals = add_counts(totals, self._read_entry(file, next(downloads), request, plan))
         plan = SamplePlan(row_limits, self._count_used_rows(), MIN_SAMPLE_SIZES)
         for name, entry in self.entries.items():
             counts, is_counted = entry.partition.row_counts, name not in self._unused_paths
@@ -88,8 +89,10 @@ class PartitionCache:
         """Read the short partitions of a job's `sample` again."""
         self._unused_paths = self.entries.keys() - {item.path for item in sample.partitions}
         plan = SamplePlan(row_limits, sample.row_counts, MIN_SAMPLE_SIZES)
-        for item in sample.short_partitions:
-            self._read_entry(Path(item.path), item.request, plan.extend_sizes(item))
+        items = sample.short_partitions
+        files = [self.entries[item.path].file for item in items]
+        for item, file, download in zip(items, files, download_files(files), strict=True):
+            self._read_entry(file, download, item.request, plan.extend_sizes(item))
 
     def clear_errors(self) -> None:
         """Without this, `update_entries` does not try an unchanged file again."""
@@ -102,7 +105,7 @@ class PartitionCache:
     def store_entries(self, is_cancelled: Callable[[], bool]) -> None:
         for entry in self.entries.values():
             if not (entry.is_stored or is_cancelled()):
-                self._directory.write_partition(entry.partition, entry.fingerprint)
+                self._directory.write_partition(entry.partition, entry.revision)
                 entry.is_stored = True
 
     def _remove_entry(self, name: str) -> None:
@@ -116,26 +119,24 @@ class PartitionCache:
             self._totals = key, count_distinct_rows(used)
         return self._totals[1]
 
-    def _reuse_entry(self, path: Path, request: ColumnRequest) -> bool:
+    def _reuse_entry(self, file: SourceFile, request: ColumnRequest) -> bool:
         """Return whether the file need not be read. If it must be, it has no entry afterwards."""
-        name = str(path)
+        name = file.name
         entry = self.entries.pop(name, None)
         try:
-            fingerprint = _read_fingerprint(path)
-            if fingerprint and self._failed_reads.get(name) == (fingerprint, request):
+            revision = file.read_settled_revision()
+            if revision and self._failed_reads.get(name) == (revision, request):
                 return True
             found = (
-                (entry.partition, entry.fingerprint)
-                if entry
-                else self._directory.read_partition(name)
+                (entry.partition, entry.revision) if entry else self._directory.read_partition(name)
             )
             if found is None:
                 return False
-            old, old_fingerprint = found
-            is_unmodified = fingerprint and fingerprint == old_fingerprint
-            if not (is_unmodified or compute_checksum(path) == old.checksum):
+            old, old_revision = found
+            is_unmodified = revision and revision == old_revision
+            if not (is_unmodified or file.compute_checksum() == old.checksum):
                 return False
-            if (partition := old.convert_sample(request)) is None:
+            if (partition := old.convert_sample(file, request)) is None:
                 return False
             has_same_cells = old.request.withheld_columns == request.withheld_columns
             summary = entry.summary if entry and has_same_cells else None
@@ -143,56 +144,41 @@ class PartitionCache:
                 summary = summarize_partitions([partition], summary)
         except (DataError, OSError):
             return False  # Reading the file reports the error.
-        is_stored = (not entry or entry.is_stored) and (partition, fingerprint) == found
-        self.entries[name] = CacheEntry(fingerprint, partition, summary, is_stored)
+        is_stored = (not entry or entry.is_stored) and (partition, revision) == found
+        self.entries[name] = CacheEntry(file, revision, partition, summary, is_stored)
         return True
 
-    def _read_entry(self, path: Path, request: ColumnRequest, plan: SamplePlan) -> RowCounts:
-        """Return the file's row counts, which are 0 after an error."""
-        name, fingerprint = str(path), None
+    def _read_entry(
+        self, file: SourceFile, download: SourceFile, request: ColumnRequest, plan: SamplePlan
+    ) -> RowCounts:
+        """Return the file's row counts, which are 0 after an error. `download` is not kept."""
+        name, revision = file.name, None
         self._remove_entry(name)
         try:
             with report_read_errors(name):
-                fingerprint, status = _read_fingerprint(path), _read_status(path)
-                checksum = compute_checksum(path)
-                seed = xxh3_64_intdigest(bytes(path) + checksum.encode())
-                partition = read_partition(path, checksum, request, plan, seed)
-                if _read_status(path) != status:
-                    raise DataError("the file changed while it was read", path)
+                revision, token = file.read_settled_revision(), download.read_change_token()
+                checksum = download.compute_checksum()
+                seed = xxh3_64_intdigest(os.fsencode(name) + checksum.encode())
+                partition = read_partition(download, checksum, request, plan, seed)
+                if download.read_change_token() != token:
+                    raise DataError("the file changed while it was read", name)
             summary = summarize_partitions([partition])
+        except StorageError:  # Leaving the file out would shrink the window.
+            raise
         except DataError as error:
             # A traceback would keep the rows alive.
             error.__cause__ = error.__context__ = None
             self.errors[name] = error.with_traceback(None)
-            self._failed_reads[name] = fingerprint, request
+            self._failed_reads[name] = revision, request
             return 0, 0
-        self.entries[name] = CacheEntry(fingerprint, partition, summary)
+        self.entries[name] = CacheEntry(file, revision, partition, summary)
         return partition.row_counts
 
 
-def compute_checksum(path: Path) -> str:
-    checksum = xxh3_128()
-    with path.open("rb", buffering=0) as file:
-        while block := file.read(_READ_BYTES):
-            checksum.update(block)
-    return checksum.hexdigest()
-
-
-def read_statuses(paths: Iterable[Path]) -> dict[Path, Fingerprint]:
-    """Omits the paths for which `stat` fails."""
-    statuses = {}
-    for path in paths:
+def read_revisions(files: Iterable[SourceFile]) -> dict[str, Revision]:
+    """Omits the files whose revision cannot be read."""
+    revisions = {}
+    for file in files:
         with suppress(OSError):
-            statuses[path] = _read_status(path)
-    return statuses
-
-
-def _read_status(path: Path) -> Fingerprint:
-    status = path.stat()
-    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
-
-
-def _read_fingerprint(path: Path) -> Fingerprint | None:
-    """Return None for a file so new that another write may not change its status."""
-    status = _read_status(path)
-    return status if abs(time.time() - status[-1] / 1e9) > TIMESTAMP_RESOLUTION_SECONDS else None
+            revisions[file.name] = file.read_revision()
+    return revisions

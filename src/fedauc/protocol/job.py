@@ -14,6 +14,7 @@ import numpy as np
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.split import MEMBER_ROWS_FRACTION
+from fedauc.data.storage.locations import join_location
 from fedauc.errors import FedaucError, report_file_errors
 from fedauc.pki.identity import DEFAULT_MODEL, MODEL_NAME_PATTERN
 from fedauc.training.settings import TrainingSettings
@@ -92,7 +93,7 @@ def load_job_spec(path: Path) -> JobSpec:
     if fields.get("model") and spec.model == JobSpec().model:
         spec = ExplicitDefaultModelJobSpec(**msgspec.structs.asdict(spec))
     holdout, reference = (
-        name and str(path.parent / name) for name in (spec.holdout, spec.reference)
+        name and join_location(path.parent, name) for name in (spec.holdout, spec.reference)
     )
     return msgspec.structs.replace(spec, holdout=holdout, reference=reference)
 

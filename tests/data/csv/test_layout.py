@@ -10,6 +10,7 @@ from fedauc.data.errors import DataError
 from fedauc.data.loading import read_holdout
 from fedauc.data.partitions import ColumnRequest, SamplePlan, read_partition
 from fedauc.data.spec import FeatureSettings, LabelValues
+from fedauc.data.storage.local import LocalFile
 from testing.csv_files import COLUMNS, read_rows
 
 CELL_FACTORIES = {
@@ -54,7 +55,7 @@ def write_random_table(path, seed, label, has_header=True):
 def test_header_does_not_depend_on_the_expected_columns(tmp_path, label, expected_columns):
     for seed in range(300):
         expected = write_random_table(tmp_path / "rows.csv", seed, label)
-        layout = detect_layout(tmp_path / "rows.csv", expected_columns)
+        layout = detect_layout(LocalFile.from_path(tmp_path / "rows.csv"), expected_columns)
         assert (layout.delimiter, layout.header_row, layout.column_names) == expected, seed
 
 
@@ -86,22 +87,34 @@ def test_file_without_the_label_in_a_header_is_refused(tmp_path, label, has_head
 )
 def test_unusual_header_is_found(tmp_path, text, header_row):
     (tmp_path / "rows.csv").write_text(text)
-    assert detect_layout(tmp_path / "rows.csv", ["fraud"]).header_row == header_row
+    assert (
+        detect_layout(LocalFile.from_path(tmp_path / "rows.csv"), ["fraud"]).header_row
+        == header_row
+    )
 
 
 def test_sample_is_not_reused_if_a_request_finds_another_header(tmp_path):
     path = tmp_path / "label=0" / "rows.csv"
     path.parent.mkdir()
     path.write_text("Export,March\ncity,channel\nOslo,chip\n")
-    partition = read_partition(path, "", ColumnRequest("label"), SamplePlan((9, 9), (0, 0)), 0)
-    assert partition.convert_sample(ColumnRequest("label", columns=("city", "channel"))) is None
+    partition = read_partition(
+        LocalFile.from_path(path), "", ColumnRequest("label"), SamplePlan((9, 9), (0, 0)), 0
+    )
+    assert (
+        partition.convert_sample(
+            LocalFile.from_path(path), ColumnRequest("label", columns=("city", "channel"))
+        )
+        is None
+    )
     request = ColumnRequest("label", columns=("city", "channel"))
-    assert read_partition(path, "", request, SamplePlan((9, 9), (0, 0)), 0).row_counts == (0, 1)
+    assert read_partition(
+        LocalFile.from_path(path), "", request, SamplePlan((9, 9), (0, 0)), 0
+    ).row_counts == (0, 1)
 
 
 def find_header_row(path, label):
     try:
-        return detect_layout(path, [label]).header_row
+        return detect_layout(LocalFile.from_path(path), [label]).header_row
     except DataError:
         return None
 

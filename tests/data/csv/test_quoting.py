@@ -6,6 +6,7 @@ import pytest
 
 from fedauc.data.csv import parsing
 from fedauc.data.selection import Selection
+from fedauc.data.storage.local import LocalFile
 from fedauc.data.tables import open_table
 from testing.csv_files import COLUMNS, WRITER_ESCAPES, format_rows, read_rows
 
@@ -130,5 +131,7 @@ def test_only_spaces_may_follow_a_closing_quote(tmp_path):
 def test_final_quote_of_spark_does_not_hide_the_decimal_mark(tmp_path):
     path = tmp_path / "rows.csv"
     path.write_text('amount|product\n1.5|"TV 32\\""\n' + "2.25|Book\n1.533|Book\n" * 60000)
-    batches = open_table(path, ["amount"]).read_batches(Selection(["amount"], ["amount"]))
+    batches = open_table(LocalFile.from_path(path), ["amount"]).read_batches(
+        Selection(["amount"], ["amount"])
+    )
     assert sum(len(batch.read_numbers("amount")) for batch in batches) == 120001

@@ -6,7 +6,6 @@ file validated under them. The result therefore does not depend on the chunk siz
 
 import re
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 from typing import NamedTuple, get_args
 
 import numpy as np
@@ -94,7 +93,7 @@ def _is_valid_reading(path: str, layout: CsvLayout, chunk_bytes: int, escape: Es
 
 def _read_lines(path: str, layout: CsvLayout, chunk_bytes: int) -> Iterator[tuple[bytes, bool]]:
     """Yield whole lines between the header and the footer, and whether they are the last."""
-    with open_text(Path(path), layout.settings) as file:
+    with open_text(layout.file, layout.settings) as file:
         file.read(layout.data_offset)
         remainder, data = b"", file.read(chunk_bytes)
         while next_data := file.read(chunk_bytes):

@@ -6,7 +6,6 @@ import re
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from itertools import islice
-from pathlib import Path
 from typing import NamedTuple
 
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
@@ -14,6 +13,7 @@ from fedauc.data.csv.text import find_invalid_byte, open_text
 from fedauc.data.errors import DataError
 from fedauc.data.spec import normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS
+from fedauc.data.storage.base import SourceFile
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_ROW_COUNT = 50
@@ -24,6 +24,7 @@ _NUMBER = re.compile(r"\W*\d+([.,' ]\d{3})*([.,]\d+)?([eE][-+]?\d+)?\W*")  # Not
 
 
 class CsvLayout(NamedTuple):
+    file: SourceFile
     delimiter: str
     header_row: int  # From 1.
     data_offset: int  # In bytes of UTF-8.
@@ -39,11 +40,11 @@ class _Row(NamedTuple):
 
 
 def detect_layout(
-    path: Path, expected_columns: Collection[str], settings: CsvSettings = UNDECLARED
+    file: SourceFile, expected_columns: Collection[str], settings: CsvSettings = UNDECLARED
 ) -> CsvLayout | None:
     """Return None if the file holds only whitespace."""
-    with open_text(path, settings) as file:
-        sample = file.read(SAMPLE_BYTES)
+    with open_text(file, settings) as stream:
+        sample = stream.read(SAMPLE_BYTES)
     if not (text := sample.decode("utf-8-sig", "surrogateescape")).strip():
         return None
     first_row, last_row = settings.header_row or 1, settings.header_row or MAX_TITLE_ROW_COUNT + 1
@@ -57,25 +58,25 @@ def detect_layout(
     ]
     if not candidates:
         reason = f"rows {first_row} to {last_row} have no CSV header; add one or set csv.header_row"
-        raise DataError(reason, path)
+        raise DataError(reason, file.name)
     delimiter, header_row, line_count, names = _select_header(candidates, expected_columns)
     header_data = "".join(lines[:line_count]).encode(errors="surrogateescape")
     if invalid_byte := find_invalid_byte(header_data, delimiter, settings.nul_padding):
         offset, reason = invalid_byte
         reason += "; UTF-16 without a byte-order mark needs csv.encoding" * (b"\0" in sample[:2])
-        raise DataError(reason, path, row=len(header_data[: offset + 1].splitlines()))
+        raise DataError(reason, file.name, row=len(header_data[: offset + 1].splitlines()))
     if settings.escape is None and any(re.search(r'\\.*"', name) for name in names):
         reason = "a backslash in the header may be text or an escape; set csv.escape"
-        raise DataError(reason, path, row=header_row)
+        raise DataError(reason, file.name, row=header_row)
     for title in rows[delimiter][first_row - 1 : header_row - 1]:
         if _may_be_data(title.cells, len(names), rows[delimiter][header_row:]):
             reason = (
                 f"this row may be data, but precedes the header in row {header_row}, which best "
                 "matches the expected column names; put the CSV header first, or set csv.header_row"
             )
-            raise DataError(reason, path, row=title.number)
+            raise DataError(reason, file.name, row=title.number)
     data_offset = sample.index(header_data) + len(header_data)  # After any byte-order mark.
-    return CsvLayout(delimiter, header_row, data_offset, names, settings)
+    return CsvLayout(file, delimiter, header_row, data_offset, names, settings)
 
 
 def _split_rows(

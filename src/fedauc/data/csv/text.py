@@ -4,13 +4,13 @@ import codecs
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 import pyarrow as pa
 
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.sources import open_stream
+from fedauc.data.storage.base import SourceFile
 
 NOT_UTF8_REASON = (
     'the text is not UTF-8; export as CSV UTF-8, or set csv.encoding, such as "windows-1252"'
@@ -24,18 +24,18 @@ _UNICODE_ENCODINGS = ("utf-8", "utf-32-le", "utf-32-be", "utf-16-le", "utf-16-be
 
 
 @contextmanager
-def open_text(path: Path, settings: CsvSettings) -> Iterator[pa.NativeFile]:
+def open_text(source_file: SourceFile, settings: CsvSettings) -> Iterator[pa.NativeFile]:
     """Yield the content as UTF-8, with its byte-order mark. UTF-8 input is not validated."""
-    with open_stream(path) as file:
+    with open_stream(source_file) as file:
         prefix = file.read(4)
     marked = (name for name in _UNICODE_ENCODINGS if prefix.startswith("\ufeff".encode(name)))
     encoding = codecs.lookup(next(marked, settings.encoding or "utf-8")).name
-    with open_stream(path) as file:
+    with open_stream(source_file) as file:
         try:
             yield pa.transcoding_input_stream(file, encoding, "utf-8")
         except UnicodeError as error:
             reason = f"the text is not valid {encoding}; export it again, or correct csv.encoding"
-            raise DataError(reason, path) from error
+            raise DataError(reason, source_file.name) from error
 
 
 def find_invalid_byte(data: bytes, delimiter: str, nul_padding: int) -> tuple[int, str] | None:

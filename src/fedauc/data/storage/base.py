@@ -1,0 +1,191 @@
+"""The interfaces behind which the readers see no difference between stores.
+
+A listing is complete, or it raises `StorageError`. It never returns a part of the files.
+"""
+
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import ClassVar, Literal, NamedTuple
+
+import pyarrow as pa
+
+from fedauc.data.errors import DataError
+
+# A store may give two writes within this time the same timestamps.
+TIMESTAMP_RESOLUTION_SECONDS = 2.0
+MAX_DOWNLOAD_BYTES = 1 << 27  # Of the files that `download_files` holds at once.
+MAX_DOWNLOAD_FILE_COUNT = 256
+DOWNLOAD_THREAD_COUNT = 16
+
+Revision = tuple[int, int, int, int]  # An identifier, the size, the mtime and the ctime.
+
+
+class StorageError(DataError):
+    """The store has failed, so nothing is known about its files."""
+
+
+@dataclass(frozen=True)
+class SourceFile(ABC):
+    """Its methods raise `OSError` for a fault of this file, and `StorageError` for the store's."""
+
+    buffer_bytes: ClassVar[int]  # A good size of one read.
+
+    name: str  # A path or a URL. It identifies the file, and holds its partition values.
+
+    @abstractmethod
+    def open(self) -> pa.NativeFile: ...
+
+    @abstractmethod
+    def read_revision(self) -> Revision:
+        """Costs no request. Two writes in quick succession may give one revision."""
+
+    @abstractmethod
+    def compute_checksum(self) -> str:
+        """Downloads nothing. Files with one checksum have the same content."""
+
+    @abstractmethod
+    def read_change_token(self) -> object:
+        """The token changes if the content that `open` returns does."""
+
+    def read_settled_revision(self) -> Revision | None:
+        """Return None for a file so new that another write may not change its revision."""
+        revision = self.read_revision()
+        age_seconds = self._get_revision_time() - revision[-1] / 1e9
+        return revision if abs(age_seconds) > TIMESTAMP_RESOLUTION_SECONDS else None
+
+    def read_magic(self) -> bytes:
+        with self.open() as file:
+            return bytes(file.read(4))
+
+    def count_download_bytes(self) -> int:
+        """Return the memory that `download` would take."""
+        return 0
+
+    def download(self) -> "SourceFile":
+        """Return this file in a form that is quick to open many times."""
+        return self
+
+    def _get_revision_time(self) -> float:
+        return time.time()
+
+
+class Child(NamedTuple):
+    name: str
+    is_directory: bool
+    link_target: str = ""  # Absolute, and without links.
+    error: str = ""
+
+
+class Tree(ABC):
+    """The directories and files at and below a root."""
+
+    @abstractmethod
+    def get_kind(self, path: Path) -> Literal["directory", "file"] | None: ...
+
+    @abstractmethod
+    def list_children(self, directory: Path) -> list[Child]:
+        """Raise `OSError` if only this directory is unreadable."""
+
+    @abstractmethod
+    def list_names(self, directory: Path) -> list[str] | None:
+        """`directory` may be outside the root. Return None if it is absent or forbidden."""
+
+    @abstractmethod
+    def get_file(self, path: Path) -> SourceFile: ...
+
+    def get_shared_id(self, path: Path) -> tuple[int, int] | None:
+        """Return one value for all hard links to a file that has several."""
+        return None
+
+
+class Store(ABC):
+    @abstractmethod
+    def format_name(self, path: Path) -> str: ...
+
+    @abstractmethod
+    def has_entry(self, path: Path) -> bool: ...
+
+    @abstractmethod
+    def list_names(self, directory: Path) -> list[str] | None:
+        """Return None if `directory` is absent or forbidden."""
+
+    @abstractmethod
+    def read_tree(self, root: Path) -> Tree: ...
+
+    @abstractmethod
+    def create_file(self, path: Path, size: int, mtime_ns: int) -> SourceFile:
+        """Return the file that a listing describes."""
+
+    @abstractmethod
+    def replace_file(self, path: Path, is_durable: bool = True) -> AbstractContextManager[Path]:
+        """Yield a temporary local path, whose content replaces `path` if the block succeeds."""
+
+    @abstractmethod
+    def fetch_file(self, path: Path) -> AbstractContextManager[Path]:
+        """Yield a local path with the content of `path`."""
+
+    def resolve_links(self, path: Path) -> Path:
+        return path
+
+    def get_delta_options(self) -> dict[str, str]:
+        return {}
+
+
+class ListedTree(Tree):
+    """The files of one listing. `list_outer_names` serves the directories outside `root`."""
+
+    def __init__(
+        self,
+        root: Path,
+        files: Mapping[Path, SourceFile],
+        list_outer_names: Callable[[Path], list[str] | None] = lambda _: None,
+    ) -> None:
+        self._root, self._files, self._list_outer_names = root, files, list_outer_names
+        self._children: dict[Path, list[Child]] = {}
+        for path in files:
+            child = Child(path.name, False)
+            while (path := path.parent) not in self._children:
+                self._children[path], child = [child], Child(path.name, True)
+            if child.name:
+                self._children[path].append(child)
+
+    def get_kind(self, path: Path) -> Literal["directory", "file"] | None:
+        return "directory" if path in self._children else "file" if path in self._files else None
+
+    def list_children(self, directory: Path) -> list[Child]:
+        return self._children[directory]
+
+    def list_names(self, directory: Path) -> list[str] | None:
+        if not directory.is_relative_to(self._root):
+            return self._list_outer_names(directory)
+        return [child.name for child in self._children.get(directory, ())] or None
+
+    def get_file(self, path: Path) -> SourceFile:
+        return self._files[path]
+
+
+def download_files(files: Sequence[SourceFile]) -> Iterator[SourceFile]:
+    """Yield `download()` of each file in order. Threads hide the latency of the requests."""
+    for group in split_download_groups(files):
+        if not any(file.count_download_bytes() for file in group):
+            yield from group
+            continue
+        with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT, "download") as executor:
+            yield from executor.map(lambda file: file.download(), group)
+
+
+def split_download_groups(
+    files: Sequence[SourceFile], max_file_count: int = MAX_DOWNLOAD_FILE_COUNT
+) -> Iterator[Sequence[SourceFile]]:
+    start = byte_count = 0
+    for index, file in enumerate(files):
+        byte_count += file.count_download_bytes()
+        if byte_count > MAX_DOWNLOAD_BYTES or index - start == max_file_count:
+            yield files[start:index]
+            start, byte_count = index, file.count_download_bytes()
+    yield files[start:]
