@@ -1,18 +1,18 @@
 """An enrolled member that breaks the protocol's limits, for checking the workers' guards.
 
-It writes WebSocket frames itself, because the product's client cannot produce these streams.
+It writes frames itself, because the product's client cannot produce these streams.
 """
 
 import asyncio
-import struct
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
 from fedauc.deployment.config import MemberConfig
 from fedauc.protocol.member_messages import MAX_UPDATE_BYTES, Subscribe, Update, encode_message
-from fedauc.transport.connection import FRAME_BYTES
+from fedauc.transport.connection import LAST_SLICE, SLICE
 from fedauc.transport.endpoints import MEMBER_CONNECTIONS_PER_SECOND
+from fedauc.transport.frames import encode_header
 
 _UPGRADE_REQUEST = (
     b"GET / HTTP/1.1\r\nHost: replica\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -21,21 +21,8 @@ _UPGRADE_REQUEST = (
 )
 
 
-def encode_frames(message: bytes, is_complete: bool = True) -> bytes:
-    """Return binary frames with an all-zero masking key."""
-    frames = []
-    for start in range(0, len(message), FRAME_BYTES):
-        payload = message[start : start + FRAME_BYTES]
-        is_final = is_complete and start + FRAME_BYTES >= len(message)
-        first_byte = is_final << 7 | (0 if start else 2)
-        if len(payload) < 126:
-            header = struct.pack(">BB4x", first_byte, 0x80 | len(payload))
-        elif len(payload) < 1 << 16:
-            header = struct.pack(">BBH4x", first_byte, 0x80 | 126, len(payload))
-        else:
-            header = struct.pack(">BBQ4x", first_byte, 0x80 | 127, len(payload))
-        frames += [header, payload]
-    return b"".join(frames)
+def encode_frame(message: bytes, is_complete: bool = True) -> bytes:
+    return encode_header(LAST_SLICE if is_complete else SLICE, len(message)) + message
 
 
 @dataclass(frozen=True)
@@ -48,21 +35,21 @@ class Behavior:
 def _create_large_update() -> bytes:
     """The base version is never reached, so the worker holds the update."""
     update = Update(1, 1 << 40, bytes(MAX_UPDATE_BYTES - 1000))
-    return encode_frames(encode_message(Subscribe(None))) + encode_frames(encode_message(update))
+    return encode_frame(encode_message(Subscribe(None))) + encode_frame(encode_message(update))
 
 
 def _create_subscription() -> bytes:
-    return encode_frames(encode_message(Subscribe(None)))
+    return encode_frame(encode_message(Subscribe(None)))
 
 
 # No behavior reads. Each `Subscribe` asks for a model, so "not reading" fills the worker's buffer.
 BEHAVIORS = {
     "not reading": Behavior(_create_subscription, 0.05),
-    "oversized": Behavior(lambda: encode_frames(bytes(2 * MAX_UPDATE_BYTES)), 0.05),
-    "malformed": Behavior(lambda: encode_frames(b"\xc1" * MAX_UPDATE_BYTES), 0.05),
+    "oversized": Behavior(lambda: encode_frame(bytes(2 * MAX_UPDATE_BYTES)), 0.05),
+    "malformed": Behavior(lambda: encode_frame(b"\xc1" * MAX_UPDATE_BYTES), 0.05),
     "large updates": Behavior(_create_large_update, 0.05),
     "flood": Behavior(lambda: 10_000 * _create_subscription(), 0.01),
-    "unfinished": Behavior(lambda: encode_frames(bytes(MAX_UPDATE_BYTES), False), 60, 16),
+    "unfinished": Behavior(lambda: encode_frame(bytes(MAX_UPDATE_BYTES), False), 60, 16),
 }
 
 

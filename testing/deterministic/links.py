@@ -10,7 +10,7 @@ from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
 from fedauc.transport.link import Link, LinkState
 from testing.deterministic.scheduler import Scheduler
 
-HEADER_BYTES = 80  # Of IP, TCP, TLS and WebSocket, for each write.
+HEADER_BYTES = 80  # Of IP, TCP, TLS and the frame, for each write.
 
 
 class Endpoint(NamedTuple):

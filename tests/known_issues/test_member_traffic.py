@@ -61,7 +61,7 @@ async def test_unfinished_messages_of_all_members_share_a_memory_limit(tmp_path)
         client._write_slice(None, message, 0, len(message) - 1)
         served = network.served.connections[-1]
         await wait_until_async(
-            lambda served=served: not served.is_open or len(served._fragments) == len(message) - 1
+            lambda served=served: not served.is_open or len(served._slices) == len(message) - 1
         )
-    held_bytes = sum(len(connection._fragments) for connection in network.served.connections)
+    held_bytes = sum(len(connection._slices) for connection in network.served.connections)
     assert held_bytes <= member_count * len(message) / 2

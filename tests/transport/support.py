@@ -13,11 +13,12 @@ from fedauc.files import write_private_file
 from fedauc.pki.authority import Authority, encode_certificate, encode_key, generate_key
 from fedauc.pki.certificates import Credentials
 from fedauc.transport import endpoints
-from fedauc.transport.connection import FRAME_BYTES, Limits
+from fedauc.transport.connection import Limits
 from tests.support import wait_until_async
 
 HOST = "127.0.0.1"
-LIMITS = Limits(max_message_bytes=4 * FRAME_BYTES, max_buffered_bytes=1 << 24)
+LARGE_BYTES = 256 << 10
+LIMITS = Limits(max_message_bytes=4 * LARGE_BYTES, max_buffered_bytes=1 << 24)
 
 _cleanup_stack = ExitStack()
 
@@ -111,7 +112,7 @@ class Network:
         reader, writer = await asyncio.open_connection(HOST, self.server.port, ssl=context)
         return SimpleNamespace(reader=reader, writer=close_after_test(writer))
 
-    async def open_websocket(self, context=None):
+    async def open_raw_stream(self, context=None):
         """Upgrade by hand, for a client that sends invalid frames and answers no ping."""
         client = await self.open_socket(context or self.member.get_client_context())
         client.writer.write(

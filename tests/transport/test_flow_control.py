@@ -13,7 +13,6 @@ from hypothesis import strategies as st
 
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
-from fedauc.transport.connection import FRAME_BYTES
 from fedauc.transport.credit import UNMETERED_BYTES, CreditFlow, CreditReport
 from fedauc.transport.link import MIN_SLICE_BYTES, create_link_memory, open_link
 from fedauc.transport.listener import bind_socket
@@ -22,9 +21,9 @@ from testing.deterministic.links import Endpoint, Machine, connect_endpoints
 from testing.deterministic.round_traffic import RoundTraffic, TrafficSettings
 from testing.deterministic.scheduler import Scheduler
 from tests.support import wait_until_async
-from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
+from tests.transport.support import HOST, LARGE_BYTES, LIMITS, close_after_test, run_in_loop
 
-SIZES = [0, 1, UNMETERED_BYTES, UNMETERED_BYTES + 1, 30_000, FRAME_BYTES, 3 * FRAME_BYTES + 1]
+SIZES = [0, 1, UNMETERED_BYTES, UNMETERED_BYTES + 1, 30_000, LARGE_BYTES, 3 * LARGE_BYTES + 1]
 SETTINGS = TrafficSettings(megabits_per_second=200, member_count=200)
 
 

@@ -15,9 +15,9 @@ import pytest
 from benchmarks.faults.faulty_link import BOTH_DIRECTIONS, FaultyLink
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
-from fedauc.transport.connection import FRAME_BYTES, PAUSE_INTERVAL_COUNT
+from fedauc.transport.connection import PAUSE_INTERVAL_COUNT
 from tests.support import wait_until_async
-from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
+from tests.transport.support import HOST, LARGE_BYTES, LIMITS, close_after_test, run_in_loop
 
 
 @pytest.fixture(autouse=True)
@@ -73,7 +73,7 @@ async def test_frame_that_takes_longer_than_the_silence_timeout_arrives(network,
     served = network.served.connections[0]
     dialed.silence_timeout_seconds = served.silence_timeout_seconds = 1.2
     sender, receiver = (dialed, network.served) if is_upload else (served, network.dialed)
-    sender.send(bytes(FRAME_BYTES))
+    sender.send(bytes(LARGE_BYTES))
     await wait_until_async(lambda: receiver.messages or network.dialed.reasons)
     assert network.dialed.reasons + network.served.reasons == []
     assert dialed.congestion_time > 0

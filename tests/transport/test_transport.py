@@ -8,26 +8,38 @@ from datetime import timedelta
 
 import msgspec
 import pytest
+from websockets.asyncio.client import connect as connect_websocket
 
 from fedauc.pki.authority import Authority
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport import endpoints
-from fedauc.transport.connection import FRAME_BYTES
+from fedauc.transport.connection import LAST_SLICE, PING, REPORT, SLICE
 from fedauc.transport.endpoints import (
     CredentialsRejectedError,
     Limits,
     RefusedError,
     TransportError,
 )
+from fedauc.transport.frames import encode_header
 from tests.support import wait_until_async
-from tests.transport.support import HOST, LIMITS, close_after_test, issue_credentials, run_in_loop
+from tests.transport.support import (
+    HOST,
+    LARGE_BYTES,
+    LIMITS,
+    close_after_test,
+    issue_credentials,
+    run_in_loop,
+)
+
+SHORT_MESSAGE_FRAME = encode_header(LAST_SLICE, 1) + b"x"
 
 
 @run_in_loop
-async def test_messages_arrive_whole_and_in_order_in_both_directions(network):
+async def test_messages_arrive_whole_and_in_order_in_both_directions(network, monkeypatch):
+    monkeypatch.setattr("fedauc.transport.connection.MAX_SLICE_BYTES", LARGE_BYTES)
     await network.serve()
     connection = await network.connect()
-    sizes = [0, 1, 27_000, FRAME_BYTES, FRAME_BYTES + 1, 2 * FRAME_BYTES, 4 * FRAME_BYTES, 5]
+    sizes = [0, 1, 27_000, LARGE_BYTES, LARGE_BYTES + 1, 2 * LARGE_BYTES, 4 * LARGE_BYTES, 5]
     messages = [random.Random(size).randbytes(size) for size in sizes]
     for message in messages:
         connection.send(message)
@@ -51,7 +63,7 @@ async def test_close_delivers_buffered_messages_and_the_reason_once(network):
     await network.serve()
     connection = await network.connect()
     for _ in range(10):
-        connection.send(bytes(4 * FRAME_BYTES))
+        connection.send(bytes(4 * LARGE_BYTES))
     connection.close("é" * 300 + "\x1b")
     connection.close("second reason")
     connection.send(b"after close")
@@ -121,7 +133,7 @@ async def test_server_refuses_invalid_tls_client(network, tmp_path, case):
     if case == "tls12":
         context.maximum_version = ssl.TLSVersion.TLSv1_2
     with pytest.raises((OSError, asyncio.IncompleteReadError)):
-        await network.open_websocket(context)
+        await network.open_raw_stream(context)
     assert network.served.connections == []
 
 
@@ -147,7 +159,7 @@ async def test_renewed_certificates_apply_without_a_restart(network):
     assert network.served.connections[1].identity == member.identity
 
 
-@pytest.mark.parametrize("limit", [100, FRAME_BYTES + 100])
+@pytest.mark.parametrize("limit", [100, LARGE_BYTES + 100])
 @run_in_loop
 async def test_message_above_the_limit_is_refused(network, limit):
     await network.serve(Limits(limit, 1 << 20))
@@ -159,31 +171,44 @@ async def test_message_above_the_limit_is_refused(network, limit):
     assert network.served.messages == [bytes(limit)]
 
 
-@pytest.mark.parametrize("payload_size", [0, FRAME_BYTES + 1])
+@pytest.mark.parametrize("previous_bytes", [0, 5000])
+@pytest.mark.parametrize("payload_size", [0, LARGE_BYTES + 1])
 @run_in_loop
-async def test_oversized_frame_is_refused_from_its_header(network, payload_size):
-    await network.serve()
-    client = await network.open_websocket()
-    header = b"\x82\xff" + (FRAME_BYTES + 1).to_bytes(8, "big") + bytes(4)
-    client.writer.write(header + bytes(payload_size))
+async def test_oversized_frame_is_refused_from_its_header(network, payload_size, previous_bytes):
+    await network.serve(Limits(LARGE_BYTES + previous_bytes, 1 << 20))
+    client = await network.open_raw_stream()
+    client.writer.write(encode_header(SLICE, previous_bytes) + bytes(previous_bytes))
+    client.writer.write(encode_header(LAST_SLICE, LARGE_BYTES + 1) + bytes(payload_size))
     await wait_until_async(lambda: network.served.reasons)
     assert len(network.served.messages) == 0
-    assert f"exceeds limit of {FRAME_BYTES} bytes" in network.served.reasons[0]
+    assert f"exceeds limit of {LARGE_BYTES} bytes" in network.served.reasons[0]
 
 
 @pytest.mark.parametrize(
-    ("first_bytes", "reason"),
-    [(b"\x00", "unexpected continuation"), (b"\x02\x02", "expected a continuation")],
+    ("frame", "reason"),
+    [
+        (encode_header(0, 0), "type 0 with 0 bytes is invalid"),
+        (encode_header(REPORT, 1) + b"x", "with 1 bytes is invalid"),
+        (encode_header(PING, 2) + b"xx", "with 2 bytes is invalid"),
+        (b"\x82\x81\0\0\0\0x", "second byte is 129"),
+    ],
 )
 @run_in_loop
-async def test_nothing_is_delivered_after_an_invalid_fragment(network, first_bytes, reason):
+async def test_nothing_is_delivered_after_an_invalid_frame(network, frame, reason):
     await network.serve()
-    client = await network.open_websocket()
-    for first_byte in first_bytes + b"\x82":
-        client.writer.write(bytes([first_byte]) + b"\x81\0\0\0\0x")
+    client = await network.open_raw_stream()
+    client.writer.write(frame + SHORT_MESSAGE_FRAME)
     await wait_until_async(lambda: network.served.reasons)
     assert reason in network.served.reasons[0]
     assert network.served.messages == []
+
+
+@run_in_loop
+async def test_websocket_client_of_an_earlier_release_reads_its_refusal(network):
+    await network.serve()
+    uri, context = f"wss://{HOST}:{network.server.port}", network.member.get_client_context()
+    async with connect_websocket(uri, ssl=context, proxy=None) as client:
+        assert "the member runs fedauc 0.4.0 or earlier" in await client.recv()
 
 
 @run_in_loop
@@ -191,7 +216,7 @@ async def test_random_frames_close_only_their_connection(network):
     await network.serve()
     healthy = await network.connect(network.issue_credentials("operator", "a"))
     for seed in range(30):
-        client = await network.open_websocket()
+        client = await network.open_raw_stream()
         client.writer.write(random.Random(seed).randbytes(300))
         client.writer.close()
         await wait_until_async(lambda seed=seed: len(network.served.reasons) == seed + 1)
@@ -202,8 +227,8 @@ async def test_random_frames_close_only_their_connection(network):
 @run_in_loop
 async def test_flood_is_disconnected(network):
     await network.serve(Limits(100, 1 << 20, max_messages_per_second=5))
-    client = await network.open_websocket()
-    client.writer.write(b"\x82\x81\0\0\0\0x" * 10_000)
+    client = await network.open_raw_stream()
+    client.writer.write(SHORT_MESSAGE_FRAME * 10_000)
     await wait_until_async(lambda: network.served.reasons)
     assert network.served.reasons == ["message rate exceeds the limit of 5 per second"]
     assert len(network.served.messages) < 100
@@ -211,7 +236,7 @@ async def test_flood_is_disconnected(network):
 
 @run_in_loop
 async def test_fast_sender_is_throttled_without_loss(network):
-    await network.serve(Limits(FRAME_BYTES, 1 << 20, max_messages_per_second=100))
+    await network.serve(Limits(LARGE_BYTES, 1 << 20, max_messages_per_second=100))
     start_time = asyncio.get_running_loop().time()
     connection = await network.connect()
     for _ in range(250):
@@ -259,7 +284,7 @@ async def test_idle_peer_stays_and_silent_peer_is_dropped(network, monkeypatch):
     monkeypatch.setattr(TIMEOUTS, "ping_interval_seconds", 0.1)
     await network.serve()
     idle = await network.connect()
-    silent = await network.open_websocket()
+    silent = await network.open_raw_stream()
     for connection in [idle, *network.served.connections]:
         connection.silence_timeout_seconds = 0.3
     await wait_until_async(lambda: network.served.reasons)
@@ -334,8 +359,8 @@ async def test_connection_through_an_http_proxy(network, scheme, monkeypatch):
     with pytest.raises(TransportError, match="407"):
         await network.connect(proxy=f"{scheme}://{HOST}:{proxy_port}")
     connection = await network.connect(proxy=f"{scheme}://u:p@{HOST}:{proxy_port}")
-    connection.send(bytes(2 * FRAME_BYTES))
-    await wait_until_async(lambda: network.served.messages == [bytes(2 * FRAME_BYTES)])
+    connection.send(bytes(2 * LARGE_BYTES))
+    await wait_until_async(lambda: network.served.messages == [bytes(2 * LARGE_BYTES)])
     assert requests[1].startswith(f"CONNECT {HOST}:{network.server.port} ".encode())
     connection.close("done")
     await wait_until_async(lambda: network.served.reasons == ["done"])

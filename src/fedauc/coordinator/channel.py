@@ -2,11 +2,11 @@
 
 import asyncio
 import socket
-import struct
 from collections.abc import Callable
 from typing import Any, cast
 
-_LENGTH = struct.Struct("<Q")
+from fedauc.transport.frames import FrameReader, encode_header
+
 SOCKET_BUFFER_BYTES = 4 << 20  # The kernel caps it. A message that fits needs no second wake-up.
 
 
@@ -19,8 +19,7 @@ class Channel(asyncio.Protocol):
         self._on_frames = on_frames
         self._on_close = on_close
         self._transport: asyncio.Transport | None = None
-        self._fragments: list[bytes] = []
-        self._missing_bytes = _LENGTH.size
+        self._reader = FrameReader()
 
     async def open_socket(self, channel_socket: socket.socket) -> None:
         channel_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
@@ -28,7 +27,7 @@ class Channel(asyncio.Protocol):
 
     def send(self, frame: bytes) -> None:
         if self._transport and not self._transport.is_closing():
-            self._transport.writelines((_LENGTH.pack(len(frame)), frame))
+            self._transport.writelines((encode_header(0, len(frame)), frame))
 
     def connection_made(self, transport: Any) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -38,20 +37,5 @@ class Channel(asyncio.Protocol):
         self._on_close()
 
     def data_received(self, data: bytes) -> None:
-        self._fragments.append(data)
-        self._missing_bytes -= len(data)
-        if self._missing_bytes > 0:
-            return
-        unread, frames = memoryview(b"".join(self._fragments)), []
-        while True:
-            end = _LENGTH.size
-            if len(unread) >= end:
-                end += _LENGTH.unpack_from(unread)[0]
-            if len(unread) < end:
-                break
-            frames.append(unread[_LENGTH.size : end])
-            unread = unread[end:]
-        self._fragments = [bytes(unread)] if unread else []
-        self._missing_bytes = end - len(unread)
-        if frames:
+        if frames := [payload for _, payload in self._reader.read_frames(data)]:
             self._on_frames(frames)

@@ -1,1 +1,1 @@
-"""WebSocket connections over mutual TLS."""
+"""Message connections over mutual TLS, and their flow control."""

@@ -1,10 +1,8 @@
-"""One authenticated, message-oriented connection: binary WebSocket over mutual TLS.
+"""One authenticated, message-oriented connection: frames over mutual TLS, after an HTTP upgrade.
 
 - Nothing blocks, and no method but `supersede` calls the owner's callbacks before it returns.
-- Messages pass through a `CreditFlow`, whose reports travel as unsolicited pongs.
-- A message travels as fragments of at most `FRAME_BYTES`. A frame that is larger, or that takes
-  its message above `max_message_bytes`, is refused from its header.
-- A text frame carries the reason for closing, because a close frame holds only 123 bytes.
+- Messages pass through a `CreditFlow`, which may divide them into slices. Each slice is a frame.
+  A frame that takes its message above `max_message_bytes` is refused from its header.
 - Liveness is measured in received bytes, not frames, so a slow transfer is never silence. The
   client pings in every interval without an exchange of messages. Its pings queue behind an upload,
   so the server also acknowledges any interval in which it received bytes. The server sends no
@@ -28,9 +26,7 @@ import msgspec
 from cryptography import x509
 from websockets.client import ClientProtocol
 from websockets.datastructures import Headers
-from websockets.frames import CloseCode, Frame, Opcode
 from websockets.http11 import Request, Response
-from websockets.protocol import State
 from websockets.server import ServerProtocol
 from websockets.uri import parse_uri
 
@@ -39,15 +35,19 @@ from fedauc.pki.authority import read_identity
 from fedauc.pki.identity import Identity
 from fedauc.timeouts import TIMEOUTS
 from fedauc.transport.credit import REPORT_FORMAT, CreditFlow, CreditReport
+from fedauc.transport.frames import FrameError, FrameReader, encode_header
 from fedauc.transport.link import Link
 
-FRAME_BYTES = 256 * 1024
+# The frame types. The payload of `CLOSE` is the reason, and that of `REPORT` a `CreditReport`.
+SLICE, LAST_SLICE, CLOSE, PING, PONG, REPORT = 0x02, 0x82, 0x81, 0x89, 0x8A, 0x8B
 MAX_REASON_LENGTH = 1000
+MAX_CONTROL_FRAME_BYTES = 4 * MAX_REASON_LENGTH
+MAX_SLICE_BYTES = 1 << 20  # Bounds the copies that one write needs.
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 # After sending nothing for the first count, a client may skip the second count after each ping.
 IDLE_INTERVAL_COUNT, PAUSE_INTERVAL_COUNT = 4, 2
 
-_PARSE_BYTES = 16 * 1024  # The rate limit is applied after parsing each slice of this size.
+_REPORT_HEADER = encode_header(REPORT, REPORT_FORMAT.size)
 _PING_PAYLOAD = b"p"  # Distinguishes the answer to a ping from the server's acknowledgement.
 _STALLED_PING_PAYLOAD, _PAUSE_PING_PAYLOAD = b"s", b"i"
 _TCP_INFO = struct.Struct("52xI")  # Up to `tcpi_last_data_recv`, in milliseconds.
@@ -101,14 +101,14 @@ class Connection(asyncio.Protocol):
         self._limits, self._link = limits, link
         self._on_connected = on_connected
         self._on_first_frame: Callable[[], None] | None = None
-        max_size = limits.max_message_bytes, FRAME_BYTES
-        self._websocket = (
-            ClientProtocol(parse_uri(uri), max_size=max_size)
-            if uri
-            else ServerProtocol(max_size=max_size)
+        self._is_client = uri is not None
+        # It only writes and parses the upgrade's request and response, and is None afterwards.
+        self._handshake: ClientProtocol | ServerProtocol | None = (
+            ClientProtocol(parse_uri(uri)) if uri else ServerProtocol()
         )
+        self._reader = FrameReader(max(limits.max_message_bytes, MAX_CONTROL_FRAME_BYTES))
         self._transport: asyncio.Transport | None = None
-        self._fragments = bytearray()
+        self._slices = bytearray()  # Of the unfinished message.
         self._has_received = self._has_sent = self._has_message = False  # In the current interval.
         self._silent_intervals = 0  # Negative during a pause.
         self._unanswered_ping_count = self._idle_intervals = 0
@@ -134,10 +134,7 @@ class Connection(asyncio.Protocol):
 
     def close(self, reason: str) -> None:
         """Send what has credit, then `reason`. No further message is delivered."""
-        websocket = self._websocket
-        is_between_messages = not websocket.expect_continuation_frame
-        if self.is_open and websocket.state is State.OPEN and is_between_messages:
-            websocket.send_text(reason[:MAX_REASON_LENGTH].encode(errors="replace"))
+        self._write_frame(CLOSE, reason[:MAX_REASON_LENGTH].encode(errors="replace"))
         self._disconnect_peer(reason)
 
     def abort(self, reason: str) -> None:
@@ -165,11 +162,11 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         if self.closed.done():
             self._transport.abort()
-        elif isinstance(self._websocket, ClientProtocol):
-            request = self._websocket.connect()
+        elif isinstance(handshake := self._handshake, ClientProtocol):
+            request = handshake.connect()
             request.headers.update(self.create_headers())
-            self._websocket.send_request(request)
-            self._flush_frames()
+            handshake.send_request(request)
+            self._write_bytes(b"".join(handshake.data_to_send()))
 
     def connection_lost(self, error: Exception | None) -> None:
         self._transport = None
@@ -178,58 +175,62 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         was_stalled = self.is_stalled
         self._has_received, self._silent_intervals = True, 0
-        self.receive_time, websocket = time.monotonic(), self._websocket
+        self.receive_time = time.monotonic()
         try:
             if was_stalled and not self.is_stalled:
                 self.on_stall_change()
-            step = _PARSE_BYTES if self._limits.max_messages_per_second else len(data)
-            for start in range(0, len(data), step):
-                if self.closed.done():
-                    return
-                websocket.receive_data(data[start : start + step])
-                for event in websocket.events_received():
-                    if not isinstance(event, Frame):
-                        self._complete_handshake(event)
-                    elif self.is_open:
-                        self._handle_frame(event)
-                if failure := websocket.handshake_exc or websocket.parser_exc:
-                    self._disconnect_peer(str(failure))
-            if self._check_writable():
-                self._flush_frames()  # The answers to pings.
+            if self._handshake:
+                data = self._read_handshake(self._handshake, data)
+            if self.is_open:
+                for frame_type, payload in self._reader.read_frames(data):
+                    self._handle_frame(frame_type, payload)
+                    if not self.is_open:
+                        return
+                self._check_writable()  # The peer may not be reading the answers to its frames.
         except Exception as error:
             if not isinstance(error, FedaucError | msgspec.DecodeError | RecursionError):
                 logger.exception("closing the connection to %s", getattr(self, "identity", None))
             self.close(str(error) or type(error).__name__)
 
-    def _complete_handshake(self, event: Request | Response) -> None:
-        websocket, self.peer_headers = self._websocket, event.headers
-        if isinstance(websocket, ServerProtocol) and isinstance(event, Request):
-            response = websocket.accept(event)
-            response.headers.update(self.create_headers())
-            websocket.send_response(response)
-            self.path = event.path
-        if websocket.handshake_exc is None and self._transport:
-            certificate = self._transport.get_extra_info("ssl_object").getpeercert(True)
-            self.identity = read_identity(x509.load_der_x509_certificate(certificate))
-            self._flow = CreditFlow(
-                self._link,
-                random.getrandbits(32),
-                self.identity.name if self.identity.role == "member" else None,
-                time.monotonic,
-                self._write_report,
-                self._write_slice,
-            )
-            self.is_open = True
-            self._schedule_liveness_check()
-            self._on_connected(self)
+    def _read_handshake(self, handshake: ClientProtocol | ServerProtocol, data: bytes) -> bytes:
+        """Return the bytes that follow the last line of the handshake."""
+        while data and self._handshake and not self.closed.done():
+            line, separator, data = data.partition(b"\n")
+            handshake.receive_data(line + separator)
+            for event in handshake.events_received():
+                assert isinstance(event, Request | Response)
+                self._handshake, self.peer_headers = None, event.headers
+                if isinstance(handshake, ServerProtocol) and isinstance(event, Request):
+                    response = handshake.accept(event)
+                    response.headers.update(self.create_headers())
+                    handshake.send_response(response)
+                    self.path = event.path
+            self._write_bytes(b"".join(handshake.data_to_send()))
+            if failure := handshake.handshake_exc or handshake.parser_exc:
+                self._disconnect_peer(str(failure))
+            elif self._handshake is None and self._transport:
+                self._open_flow(self._transport.get_extra_info("ssl_object").getpeercert(True))
+        return data
 
-    def _handle_frame(self, frame: Frame) -> None:
+    def _open_flow(self, certificate: bytes) -> None:
+        self.identity = read_identity(x509.load_der_x509_certificate(certificate))
+        self._flow = CreditFlow(
+            self._link,
+            random.getrandbits(32),
+            self.identity.name if self.identity.role == "member" else None,
+            time.monotonic,
+            self._write_report,
+            self._write_slice,
+        )
+        self.is_open = True
+        self._schedule_liveness_check()
+        self._on_connected(self)
+
+    def _handle_frame(self, frame_type: int, payload: memoryview) -> None:
         if self._limits.max_messages_per_second is not None:
             self._limit_rate(self._limits.max_messages_per_second)
-        if frame.opcode is Opcode.TEXT:
-            self._disconnect_peer(_decode_reason(bytes(frame.data)))
-        elif frame.opcode is Opcode.CLOSE:
-            self._disconnect_peer(_decode_reason(bytes(frame.data[2:])))
+        if frame_type == CLOSE:
+            self._disconnect_peer(_decode_reason(bytes(payload)))
         elif self._on_first_frame is not None:
             callback, self._on_first_frame = self._on_first_frame, None
             self._flow.open()
@@ -237,37 +238,42 @@ class Connection(asyncio.Protocol):
             self._resolve_established(None)
         if not self.is_open:
             return
-        if frame.opcode is Opcode.PING:
-            self._flow.send_report()
-            if frame.data == _PAUSE_PING_PAYLOAD:
-                self._silent_intervals = -PAUSE_INTERVAL_COUNT
-            if self._is_peer_stalled != (frame.data == _STALLED_PING_PAYLOAD):
-                self._is_peer_stalled = not self._is_peer_stalled
-                self.on_stall_change()
-        elif frame.opcode is not Opcode.PONG:
-            self._handle_fragment(frame)
-        elif len(frame.data) == REPORT_FORMAT.size:
-            report = CreditReport(*REPORT_FORMAT.unpack(frame.data))
+        if frame_type == REPORT and len(payload) == REPORT_FORMAT.size:
+            report = CreditReport._make(REPORT_FORMAT.unpack(payload))
             is_measured, self._has_message = self._flow.may_precede_sample(report), True
             self._flow.handle_report(
                 report, self._get_arrival_time() if is_measured else self.receive_time
             )
-        else:
-            self._unanswered_ping_count -= bool(frame.data)
-            if frame.data == _PAUSE_PING_PAYLOAD and self._idle_intervals >= IDLE_INTERVAL_COUNT:
+        elif frame_type in (SLICE, LAST_SLICE):
+            self._handle_slice(payload, frame_type == LAST_SLICE)
+        elif frame_type == PING and len(payload) == len(_PING_PAYLOAD):
+            self._write_frame(PONG, payload, self._flow.create_report())
+            if payload == _PAUSE_PING_PAYLOAD:
                 self._silent_intervals = -PAUSE_INTERVAL_COUNT
+            if self._is_peer_stalled != (payload == _STALLED_PING_PAYLOAD):
+                self._is_peer_stalled = not self._is_peer_stalled
+                self.on_stall_change()
+        elif frame_type == PONG:
+            self._unanswered_ping_count -= bool(payload)
+            if payload == _PAUSE_PING_PAYLOAD and self._idle_intervals >= IDLE_INTERVAL_COUNT:
+                self._silent_intervals = -PAUSE_INTERVAL_COUNT
+        else:
+            raise FrameError(f"a frame of type {frame_type} with {len(payload)} bytes is invalid")
 
-    def _handle_fragment(self, frame: Frame) -> None:
-        self._flow.handle_slice(len(frame.data), frame.fin)
-        self._has_message |= frame.fin
-        if frame.fin and frame.opcode is Opcode.BINARY:
-            self.on_message(bytes(frame.data))
-            return
-        self._fragments += frame.data
-        if frame.fin:
-            message, self._fragments = bytes(self._fragments), bytearray()
+    def _handle_slice(self, payload: memoryview, is_last: bool) -> None:
+        max_bytes = self._limits.max_message_bytes
+        if (free_bytes := max_bytes - len(self._slices) - len(payload)) < 0:
+            raise FrameError(f"a message exceeds limit of {max_bytes} bytes")
+        self._reader.max_payload_bytes = max(
+            max_bytes if is_last else free_bytes, MAX_CONTROL_FRAME_BYTES
+        )
+        self._flow.handle_slice(len(payload), is_last)
+        if is_last:
+            message, self._has_message = b"".join((self._slices, payload)), True
+            self._slices.clear()
             self.on_message(message)
         else:
+            self._slices += payload
             self.on_partial_message()
 
     def _get_arrival_time(self) -> float:
@@ -286,34 +292,34 @@ class Connection(asyncio.Protocol):
         return min(self.receive_time, time.monotonic() - age_seconds)
 
     def _write_report(self, report: CreditReport) -> None:
-        if self._check_writable():
-            self._websocket.send_pong(REPORT_FORMAT.pack(*report))
-            self._flush_frames()
+        self._write_frame(REPORT, REPORT_FORMAT.pack(*report))
 
     def _write_slice(self, report: CreditReport | None, data: bytes, start: int, end: int) -> None:
-        websocket, view = self._websocket, memoryview(data)
-        if websocket.state is not State.OPEN:
-            return
-        if report:
-            websocket.send_pong(REPORT_FORMAT.pack(*report))
-        for offset in range(start, max(end, 1), FRAME_BYTES):
-            part = view[offset : min(offset + FRAME_BYTES, end)]
-            send_frame = websocket.send_continuation if offset else websocket.send_binary
-            send_frame(part, offset + len(part) == len(data))
-            self._flush_frames()
+        view = memoryview(data)
+        for offset in range(start, max(end, 1), MAX_SLICE_BYTES):
+            part = view[offset : min(offset + MAX_SLICE_BYTES, end)]
+            frame_type = LAST_SLICE if offset + len(part) == len(data) else SLICE
+            self._write_frame(frame_type, part, report if offset == start else None)
+
+    def _write_frame(
+        self, frame_type: int, payload: bytes | memoryview, report: CreditReport | None = None
+    ) -> None:
+        """`report` precedes the frame in the same write."""
+        if self.is_open:
+            prefix = _REPORT_HEADER + REPORT_FORMAT.pack(*report) if report else b""
+            self._write_bytes(b"".join((prefix, encode_header(frame_type, len(payload)), payload)))
+
+    def _write_bytes(self, data: bytes) -> None:
+        if data and self._transport and not self._transport.is_closing():
+            self._has_sent = True
+            self._transport.write(data)
 
     def _check_writable(self) -> bool:
         if self.is_open and self._transport:
             limit = self._limits.max_buffered_bytes
             if self._transport.get_write_buffer_size() + self._flow.queued_bytes > limit:
                 self.abort(f"peer is not reading: over {limit} bytes are unsent")
-        return self.is_open and self._websocket.state is State.OPEN
-
-    def _flush_frames(self) -> None:
-        parts = [data for data in self._websocket.data_to_send() if data]
-        if parts and self._transport and not self._transport.is_closing():
-            self._has_sent = True
-            self._transport.writelines(parts)
+        return self.is_open
 
     def _limit_rate(self, max_rate: float) -> None:
         now = time.monotonic()
@@ -340,7 +346,7 @@ class Connection(asyncio.Protocol):
     def _schedule_liveness_check(self) -> None:
         delay = min(TIMEOUTS.ping_interval_seconds, self._get_seconds_to_expiry())
         delay = max(delay, 0.1)
-        if isinstance(self._websocket, ServerProtocol):  # Many checks then share one wake-up.
+        if not self._is_client:  # Many checks then share one wake-up.
             delay -= math.remainder(self._loop.time() + delay, TIMEOUTS.ping_interval_seconds / 32)
         self._timer = self._loop.call_later(delay, self._check_liveness)
 
@@ -363,41 +369,34 @@ class Connection(asyncio.Protocol):
     def _send_heartbeat(self) -> None:
         if self._silent_intervals < 0 or not self._check_writable():
             return
-        if isinstance(self._websocket, ClientProtocol):
+        if self._is_client:
             if (self._unanswered_ping_count > 0 or self._flow.queued_bytes) and self._has_received:
                 self.congestion_time = time.monotonic()
             self._idle_intervals += 1
             if not (self._has_message and self._has_sent) or self._has_reported_stall:
                 self._send_ping()
         elif self._has_received and not self._has_sent:
-            self._websocket.send_pong(b"")
-        self._flush_frames()
+            self._write_frame(PONG, b"")
 
     def _send_ping(self) -> None:
         self._unanswered_ping_count += 1
         self._has_reported_stall = self.is_stalled
-        if self.is_stalled:
-            self._websocket.send_ping(_STALLED_PING_PAYLOAD)
-        elif self.may_pause_pings and self._idle_intervals >= IDLE_INTERVAL_COUNT:
-            self._websocket.send_ping(_PAUSE_PING_PAYLOAD)
-        else:
-            self._websocket.send_ping(_PING_PAYLOAD)
-        self._flow.send_report()
+        is_idle = self.may_pause_pings and self._idle_intervals >= IDLE_INTERVAL_COUNT
+        payload = _PAUSE_PING_PAYLOAD if is_idle else _PING_PAYLOAD
+        payload = _STALLED_PING_PAYLOAD if self.is_stalled else payload
+        self._write_frame(PING, payload, self._flow.create_report())
 
     def _disconnect_peer(self, reason: str) -> None:
         if self.closed.done():
             return
         self._mark_closed(reason)
-        if self._websocket.state is State.OPEN:
-            self._websocket.send_close(CloseCode.NORMAL_CLOSURE)
-        self._flush_frames()
         if self._transport:
             self._transport.close()
 
     def _mark_closed(self, reason: str) -> None:
         if self.is_open:
             self.is_open = False
-            self._fragments = bytearray()
+            self._slices, self._reader = bytearray(), FrameReader()
             self._flow.close()
             self._timer.cancel()
             self._loop.call_soon(self._notify_close, reason)

@@ -119,9 +119,21 @@ class CreditFlow:
         """Return the bytes of metered messages, which leave only as the peer grants credit."""
         return self._sent_bytes
 
+    def create_report(self) -> CreditReport:
+        """Send one with each ping and its answer too, so that some report finds no queue."""
+        self._reported = CreditReport(
+            self._demand_bytes,
+            self._credit_bytes,
+            self._received_bytes,
+            self._sampled_bytes,
+            max(int(self._get_time() * 1e6), 1),
+            self._base_transit_seconds,
+            self._delay_seconds,
+        )
+        return self._reported
+
     def send_report(self) -> None:
-        """Also call this with each ping and its answer, so that some report finds no queue."""
-        self._write_report(self._create_report())
+        self._write_report(self.create_report())
 
     def may_precede_sample(self, report: CreditReport) -> bool:
         """Return whether `handle_report` needs the exact arrival time, and not a later one."""
@@ -220,18 +232,6 @@ class CreditFlow:
             self._connection_id, byte_count, delay_seconds, round_trip_seconds, self._get_time()
         )
 
-    def _create_report(self) -> CreditReport:
-        self._reported = CreditReport(
-            self._demand_bytes,
-            self._credit_bytes,
-            self._received_bytes,
-            self._sampled_bytes,
-            max(int(self._get_time() * 1e6), 1),
-            self._base_transit_seconds,
-            self._delay_seconds,
-        )
-        return self._reported
-
     def _count_grantable_bytes(self) -> int:
         if not (self._is_open and self._link):
             return 0
@@ -278,7 +278,7 @@ class CreditFlow:
                 end = min(end, start + byte_count)
                 byte_count -= end - start
                 self._record_sent_slice(end - start)
-                report = self._create_report()
+                report = self.create_report()
             elif is_first:
                 byte_count = 0  # It was admitted for this message.
             is_first = False
