@@ -1,7 +1,18 @@
+import struct
+
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
-from fedauc.algorithms.pool import FRAME_DTYPE, GROUP_DTYPE, SEGMENT_DECAY, ScorePool, Segment
+from fedauc.algorithms.pool import (
+    FRAME_DTYPE,
+    GROUP_DTYPE,
+    SEGMENT_DECAY,
+    ScorePool,
+    Segment,
+    decode_segment,
+)
 from fedauc.algorithms.scores import GRID, quantize_scores
 
 NO_EXCLUSIONS = np.zeros(3, bool)
@@ -49,3 +60,12 @@ def test_exclusion_applies_to_stored_entries():
     assert compute_means(pool.compute_histograms(1, frames, NO_EXCLUSIONS))[0] == pytest.approx(3)
     is_excluded = np.array([False, False, True])
     assert compute_means(pool.compute_histograms(1, frames, is_excluded))[0] == pytest.approx(1)
+
+
+@given(st.lists(st.integers(-(2**15), 2**15 - 1), max_size=50))
+def test_both_formats_decode_to_the_same_codes(values):
+    codes = np.array(values, np.int16)
+    groups = np.array([(0, 1, 1.0, len(codes), 0)], GROUP_DTYPE)
+    format_1 = struct.pack("<II", 1, 1) + groups.tobytes() + codes.tobytes()
+    for segment in map(decode_segment, (format_1, Segment(groups, codes).encode_entries())):
+        assert (segment.groups.tobytes(), segment.codes.tolist()) == (groups.tobytes(), values)

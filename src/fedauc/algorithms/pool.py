@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from fedauc.algorithms.scores import (
@@ -22,7 +23,7 @@ from fedauc.algorithms.scores import (
     compute_histograms,
 )
 
-FORMAT_VERSION = 1
+FORMAT_VERSION, UNCOMPRESSED_FORMAT_VERSION = 2, 1
 SEGMENT_DECAY = 0.4  # The weight of a segment relative to the next version's segment.
 GROUP_DTYPE = np.dtype(
     [
@@ -47,16 +48,23 @@ class Segment:
     cached_histograms: NDArray[np.float64] = field(default_factory=lambda: np.empty(0))
 
     def encode_entries(self) -> bytes:
+        """A group's codes are sorted, so their differences compress to 2 or 3 bits each."""
         header = _HEADER.pack(FORMAT_VERSION, len(self.groups))
-        return b"".join([header, self.groups.tobytes(), self.codes.tobytes()])
+        differences = np.diff(self.codes, prepend=np.int16(0)).astype("<i2")
+        planes = differences.view(np.uint8).reshape(-1, 2).T.tobytes()
+        return b"".join([header, self.groups.tobytes(), zstandard.compress(planes, level=1)])
 
 
 def decode_segment(data: bytes) -> Segment:
     format_version, group_count = _HEADER.unpack_from(data)
-    if format_version != FORMAT_VERSION:
+    if format_version not in (FORMAT_VERSION, UNCOMPRESSED_FORMAT_VERSION):
         raise ValueError(f"the pool segment format is {format_version}, not {FORMAT_VERSION}")
     groups = np.frombuffer(data, GROUP_DTYPE, group_count, _HEADER.size)
-    return Segment(groups, np.frombuffer(data, np.int16, offset=_HEADER.size + groups.nbytes))
+    code_data = data[_HEADER.size + groups.nbytes :]
+    if format_version == UNCOMPRESSED_FORMAT_VERSION:
+        return Segment(groups, np.frombuffer(code_data, np.int16))
+    low, high = np.frombuffer(zstandard.decompress(code_data), np.uint8).reshape(2, -1)
+    return Segment(groups, np.cumsum(high.astype(np.int16) << 8 | low, dtype=np.int16))
 
 
 class ScorePool:

@@ -17,13 +17,13 @@ from fedauc.algorithms.pool import GROUP_DTYPE, Segment
 from fedauc.masking.codec import Aggregate
 from fedauc.masking.plan import FULL_LEVEL, MIN_GROUP_ROWS, SumPlan, add_noise_terms, create_plan
 from fedauc.masking.quantization import Vectors
-from fedauc.masking.required_noise import SumRows, measure_sum_rows
+from fedauc.masking.required_noise import NOISELESS_ROW_COUNT, SumRows, measure_sum_rows
 from fedauc.masking.summaries import Summaries, subsample_scores
 from fedauc.masking.suspects import find_group_suspects
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR, Decision, RoundUpdates
 from fedauc.screening.leader import LeaderScreening
 from fedauc.training.batches import compute_batch_sizes, compute_sampling_rate, limit_short_batches
-from fedauc.training.expected_rows import SumHistory
+from fedauc.training.expected_rows import MIN_ESTIMATED_ROW_SHARE, SumHistory
 from fedauc.training.holdout_chunks import ClassRows
 from fedauc.training.imputation import ImputationPlanner
 from fedauc.training.interface import OpenedSum, Snapshot, TrainingError, TrainingPlan
@@ -128,6 +128,13 @@ class SumPlanner(ABC, Generic[Prepared]):
     def needs_late_members(self) -> bool:
         """Return whether a round must wait for slow members, so that no sum is one member's."""
         return bool(self.participation.find_dominated_classes(self._late_members).any())
+
+    def compute_class_totals(self) -> tuple[float, float]:
+        """Return the totals from which the next round's batch sizes follow."""
+        totals = self.participation.compute_class_totals().tolist()
+        if self.participation.has_declared_rows():
+            return totals[0], totals[1]
+        return self._estimate_first_totals(*totals)
 
     def compute_expected_rows(self) -> SumRows:
         """Return the rows for which the next round's noise is sized."""
@@ -257,6 +264,18 @@ class SumPlanner(ABC, Generic[Prepared]):
     def _is_sum_plausible(self, prepared: Prepared, aggregate: Aggregate) -> bool:
         """Return False if the opened sum shows a hostile member that screening missed."""
 
+    def _estimate_first_totals(
+        self, fraud_ceiling: float, legitimate_ceiling: float
+    ) -> tuple[float, float]:
+        """Members hold fewer rows than their ceilings, so the batches would fall short.
+
+        A fraud sum that was expected to need no noise would then stay closed.
+        """
+        round_rows = self._settings.compute_round_rows(fraud_ceiling)[0]
+        if not NOISELESS_ROW_COUNT <= round_rows < fraud_ceiling:
+            return fraud_ceiling, legitimate_ceiling
+        return max(MIN_ESTIMATED_ROW_SHARE * fraud_ceiling, round_rows), legitimate_ceiling
+
     def _estimate_sum_rows(self, plan: TrainingPlan) -> SumRows:
         """Assume the members and row counts of earlier jobs, or else the row ceilings."""
         previous = Participation(plan.row_ceilings, b"")
@@ -266,7 +285,8 @@ class SumPlanner(ABC, Generic[Prepared]):
         weights, held_rows = previous.get_declared_rows()
         is_known = weights.any(axis=0)
         weights, held_rows = np.where(is_known, (weights, held_rows), ceilings)
-        batch_sizes = self._compute_batch_sizes(weights, ceilings.sum(axis=0))
+        class_totals = self._estimate_first_totals(*ceilings.sum(axis=0))
+        batch_sizes = self._compute_batch_sizes(weights, class_totals)
         rows = measure_sum_rows(weights, batch_sizes, batch_sizes, held_rows)
         min_rows = self._settings.min_sum_rows
         return SumRows(*np.where(rows.row_counts < min_rows, min_rows, rows))

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from fedauc.simulation.checker import masked_sum
@@ -34,7 +35,7 @@ from fedauc.simulation.checker.weights import ClassWeights
 
 POOL_HEADER = struct.Struct("<II")
 POOL_GROUP = struct.Struct("<qIfHH")
-POOL_FORMAT_VERSION = 1
+POOL_FORMAT_VERSION = 2
 MAX_VERSION_SCORE_COUNT = 2**20
 COEFFICIENT_TOLERANCE = 1e-4
 
@@ -202,15 +203,16 @@ class PayloadChecker:
         """A masked batch's entries may be absent, or be those of other masked batches."""
         data = record.snapshot.pool_entries
         format_version, group_count = POOL_HEADER.unpack_from(data)
-        offset = POOL_HEADER.size + group_count * POOL_GROUP.size
+        groups_end = POOL_HEADER.size + group_count * POOL_GROUP.size
+        code_data, offset = _decompress_score_codes(data[groups_end:]), 0
         groups, scoring_versions = {}, []
-        for group in POOL_GROUP.iter_unpack(data[POOL_HEADER.size : offset]):
-            groups[group] = data[offset : offset + 2 * group[3]]
+        for group in POOL_GROUP.iter_unpack(data[POOL_HEADER.size : groups_end]):
+            groups[group] = code_data[offset : offset + 2 * group[3]]
             offset += 2 * group[3]
             scoring_versions += [group[0]] * group[3]
         is_valid = (format_version, offset, group_count) == (
             POOL_FORMAT_VERSION,
-            len(data),
+            len(code_data),
             len(groups),
         )
 
@@ -256,6 +258,15 @@ class PayloadChecker:
         if actual != expected:
             detail = f"(pool_versions, pool_size, pool_mean_age) is {actual}, expected {expected}"
             self._violations.add_violation("score-pool", f"version {record.version}: {detail}")
+
+
+def _decompress_score_codes(frame: bytes) -> bytes:
+    """Return the int16 codes, or no bytes if `frame` is malformed."""
+    try:
+        planes = np.frombuffer(zstandard.decompress(frame), np.uint8).reshape(2, -1)
+    except (zstandard.ZstdError, ValueError):
+        return b""
+    return np.frombuffer(planes.T.tobytes(), "<i2").cumsum(dtype="<i2").tobytes()
 
 
 def _select_quantiles(data: bytes, count: int) -> bytes:
