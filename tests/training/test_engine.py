@@ -62,7 +62,12 @@ def test_default_batches_grow_with_the_fraud_row_count(fraud_row_count, fields, 
     consortium, row_counts = create_consortium([(13_000, 13_000)]), (fraud_row_count // 16, 10**6)
     consortium.members = [consortium.members[0]._replace(row_counts=row_counts)] * 16
     job = Job(consortium, TrainingSettings(**fields))
-    update = job.members[0].compute_update(job.snapshots[0].broadcast, 0)
+    first = job.members[0].compute_update(job.snapshots[0].broadcast, 0)
+    # The first fraud sum needs no noise even if the members hold only half of their ceilings.
+    first_rows = max(expected_rows[0], min(fraud_row_count, 64_000)), expected_rows[1]
+    assert 16 * np.array(first.batch_sizes) == pytest.approx(first_rows, abs=16)
+    snapshot = job.apply_updates(dict.fromkeys(range(16), first))
+    update = job.members[0].compute_update(snapshot.broadcast, 1)
     assert 16 * np.array(update.batch_sizes) == pytest.approx(expected_rows, abs=16)
     assert job.engine.create_member_plan(job.plan, 0).row_limits == expected_rows
 

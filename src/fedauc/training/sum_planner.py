@@ -271,10 +271,12 @@ class SumPlanner(ABC, Generic[Prepared]):
 
         A fraud sum that was expected to need no noise would then stay closed.
         """
+        required_rows = NOISELESS_ROW_COUNT / MIN_ESTIMATED_ROW_SHARE
         round_rows = self._settings.compute_round_rows(fraud_ceiling)[0]
-        if not NOISELESS_ROW_COUNT <= round_rows < fraud_ceiling:
+        if not NOISELESS_ROW_COUNT <= round_rows < min(fraud_ceiling, required_rows):
             return fraud_ceiling, legitimate_ceiling
-        return max(MIN_ESTIMATED_ROW_SHARE * fraud_ceiling, round_rows), legitimate_ceiling
+        min_rows = self._settings.compute_round_rows(0)[0]
+        return min_rows * max(fraud_ceiling / required_rows, 1), legitimate_ceiling
 
     def _estimate_sum_rows(self, plan: TrainingPlan) -> SumRows:
         """Assume the members and row counts of earlier jobs, or else the row ceilings."""
