@@ -6,7 +6,7 @@ from fedauc.masking.helper import ShareHolder
 from fedauc.masking.leader import EpochMembers, LeaderAggregator
 from fedauc.masking.plan import Route, create_plan
 from fedauc.masking.quantization import MAX_NORM, TYPICAL_NORM, quantize_vectors
-from fedauc.masking.shares import ShareReducer, TermKind
+from fedauc.masking.shares import ShareReducer, TermKind, load_compiled_reducer, reduce_share
 from fedauc.masking.streams import (
     MAX_NOISE,
     KeyPair,
@@ -31,7 +31,8 @@ def compute_products(gradient, vectors):
 
 
 def encode_gradient(gradient, expected_norm):
-    return UpdateCodec(len(gradient), (expected_norm, 1)).encode_gradient(gradient, 0, 256, 0)
+    codec = UpdateCodec(len(gradient), (expected_norm, 1))
+    return codec.encode_gradient(gradient, 0, 256, 0).astype(np.int32)
 
 
 def draw_vectors(generator, parameter_count):
@@ -66,6 +67,22 @@ def test_products_are_exact_modulo_the_ring(parameter_count):
     matrix = vectors.get_matrix().astype(np.int32).view(np.uint32)
     share = np.where(vectors.get_matrix()[0] > 0, 2**31 - 1, 2**31 + 1).astype(np.uint32)
     assert (compute_products(share, vectors)[0, 0] == matrix @ share).all()
+
+
+@pytest.mark.parametrize("vector_count", [1, 4, 17])
+@pytest.mark.parametrize("length", [1, 4096, 9001])
+def test_compiled_reducer_equals_the_plain_one(monkeypatch, vector_count, length):
+    monkeypatch.setattr(ShareReducer, "reduce_share", staticmethod(reduce_share))  # Restores both.
+    monkeypatch.setattr(ShareReducer, "matrix_dtype", "float64")
+    load_compiled_reducer()
+    generator, results = np.random.default_rng(0), []
+    unaligned_values = np.frombuffer(generator.bytes(4 * length + 1), np.uint32, offset=1)
+    matrix = np.frombuffer(generator.bytes(vector_count * length), np.int8).reshape(-1, length)
+    for function in (reduce_share, ShareReducer.reduce_share):
+        sums, products = unaligned_values[::-1].copy(), np.ones(vector_count, np.uint32)
+        function(unaligned_values, matrix, 2**32 - 3, sums, products)
+        results.append((sums.tolist(), products.tolist()))
+    assert ShareReducer.reduce_share is not reduce_share and results[0] == results[1]
 
 
 def test_sum_is_exact_when_weights_members_and_shares_change_between_rounds():

@@ -71,7 +71,7 @@ class Worker:
             TrainingEngine(modules), lambda message: self._channel.send(encode_message(message))
         )
         self._loop = asyncio.get_running_loop()
-        self._connections: set[Connection] = set()
+        self._connections: dict[Connection, str] = {}  # With each member's name.
         self._contacts: dict[int, Contact] = {}  # By certificate serial.
         self._member_indexes: dict[str, int] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
@@ -98,17 +98,15 @@ class Worker:
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
 
     def _create_heartbeat(self) -> WorkerHeartbeat:
-        names = {item.identity.name for item in self._connections if not item.is_stalled}
-        indexes = self._member_indexes
         start_time = time.monotonic() - RECENT_INTERVALS * TIMEOUTS.health_interval_seconds
-        recent_names = {
-            item.identity.name for item in self._connections if item.receive_time > start_time
-        }
+        connections, indexes = self._connections.items(), self._member_indexes
+        names = {name for item, name in connections if not item.is_stalled}
+        recent_names = {name for item, name in connections if item.receive_time > start_time}
+        unlisted = {name: name in recent_names for name in names.difference(indexes)}
         heard_bits, recent_bits = (
-            pack_bits(indexes[name] for name in group if name in indexes)
+            pack_bits(map(indexes.__getitem__, group & indexes.keys()))
             for group in (names, recent_names)
         )
-        unlisted = {name: name in recent_names for name in names if name not in indexes}
         pin = self._config.credentials.pin
         generations = filter(None, [pin.generation, *pin.conflicts.values()])
         return WorkerHeartbeat(
@@ -154,10 +152,10 @@ class Worker:
             self._schedule_flush()
 
         def handle_close(reason: str) -> None:
-            self._connections.remove(connection)
+            del self._connections[connection]
             self._ingest.remove_link(link)
 
-        self._connections.add(connection)
+        self._connections[connection] = identity.name
         self._report_contact(connection)
         connection.on_message, connection.on_close = handle_message, handle_close
 
@@ -176,8 +174,8 @@ class Worker:
         self._schedule_flush()
 
     def _deliver_renewals(self, certificates: dict[str, bytes]) -> None:
-        for connection in self._connections:
-            if certificate := certificates.get(connection.identity.name):
+        for connection, name in self._connections.items():
+            if certificate := certificates.get(name):
                 connection.send(encode_message(RenewedCertificate(certificate)))
 
     def _set_roster(self, message: SetRoster) -> None:

@@ -48,7 +48,7 @@ class UpdateCodec:
 
     def encode_gradient(
         self, gradient: NDArray[np.float32], class_index: int, batch_size: int, rounding_seed: int
-    ) -> NDArray[np.int32]:
+    ) -> NDArray[np.float32]:
         """Scale, limit the norm, and round without bias. Raises `ValueError` unless finite."""
         norm, scale = float(gradient.dot(gradient)) ** 0.5, self.get_scale(class_index, batch_size)
         if not math.isfinite(norm):
@@ -58,7 +58,7 @@ class UpdateCodec:
         values = gradient * np.float32(max_norm / norm if scale * norm > max_norm else scale)
         start = rounding_seed % _ROUNDING_OFFSET_COUNT
         values += _create_rounding_table(len(values).bit_length())[start : start + len(values)]
-        return np.asarray(np.floor(values, out=values), np.int32)
+        return np.asarray(np.floor(values, out=values))
 
     def decode_sum(self, sums: NDArray[np.number], plan: SumPlan, weights: Integers) -> Aggregate:
         """`sums` has each class's sum of the encoded gradients under the terms' `weights`."""

@@ -5,6 +5,7 @@ later write succeeds, so a full disk does not stop the member.
 """
 
 import logging
+import os
 from collections import deque
 from datetime import UTC, datetime
 from pathlib import Path
@@ -21,6 +22,7 @@ RECORD_DIRECTORY = "records"
 # In format 1, `files_checksum` is that of the concatenated files. Before 3, receipts lack `digest`.
 FORMAT_VERSION = 3
 MAX_PENDING_LINE_COUNT = 100_000
+_APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
 
 class SentRecord:
@@ -103,12 +105,18 @@ class SentRecord:
 
     def _write_line(self, job_id: int, line: bytes) -> None:
         """Append all of `line`, or nothing."""
-        self._directory.mkdir(parents=True, exist_ok=True)
-        with (self._directory / f"job-{job_id:06d}.jsonl").open("ab", buffering=0) as file:
-            original_size = file.tell()
-            try:
-                while line:
-                    line = line[file.write(line) :]
-            except OSError:
-                file.truncate(original_size)
-                raise
+        path = f"{self._directory}/job-{job_id:06d}.jsonl"
+        try:
+            descriptor = os.open(path, _APPEND_FLAGS, 0o666)
+        except FileNotFoundError:
+            self._directory.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(path, _APPEND_FLAGS, 0o666)
+        written_bytes = 0
+        try:
+            while written_bytes < len(line):
+                written_bytes += os.write(descriptor, line[written_bytes:])
+        except OSError:
+            os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
+            raise
+        finally:
+            os.close(descriptor)

@@ -40,6 +40,7 @@ class Masker:
         # By route. The leader receives the second, and the helper can derive only the first.
         self._keys = key_pair.derive_mask_key(helper_key, member_index), draw_secret(KEY_BYTES)
         self._streams = [MaskStream(key) for key in self._keys]
+        self._key_tags = [stream.compute_key_tag(helper_key) for stream in self._streams]
         self.mask_key = b""  # Of the newest update, for the simulator's history.
         self._member_index = member_index
         self._last_versions = [-1 for _ in Route]
@@ -68,8 +69,8 @@ class Masker:
         )
 
     def _encode_header(self, update: LocalUpdate, route: Route, key: bytes) -> bytes:
-        key_tag = self._streams[route].compute_key_tag(self._helper_key)
-        return update.encode_header(FORMAT_VERSION) + KEY_FIELDS.pack(route, key_tag, key)
+        key_fields = KEY_FIELDS.pack(route, self._key_tags[route], key)
+        return update.encode_header(FORMAT_VERSION) + key_fields
 
     def _mask_values(
         self, update: LocalUpdate, version: int, gradient_norms: tuple[float, float], route: Route
@@ -86,7 +87,7 @@ class Masker:
             admit_score_codes(codes := update.score_codes[class_index])
             if kind != TermKind.ABSENT:
                 mask = stream.expand_gradient_mask(version, class_index, codec.encoded_length)
-                gradients.append(combine(mask, values[class_index]).data)
+                gradients.append(combine(mask, values[class_index], out=values[class_index]).data)
             if kind == TermKind.GRADIENT_AND_HISTOGRAM:
                 histogram_mask = stream.expand_histogram_mask(version, class_index)
                 histograms.append(combine(histogram_mask, compute_histogram(codes)).data)
@@ -102,7 +103,7 @@ class MaskedValues:
     histograms: dict[int, NDArray[np.uint8]]
 
     def get_gradient(self, class_index: int) -> Ring:
-        return self.gradients[class_index].copy()  # The view may be unaligned.
+        return self.gradients[class_index]
 
     def get_histogram(self, class_index: int) -> NDArray[np.uint8]:
         return self.histograms[class_index]
