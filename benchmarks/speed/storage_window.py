@@ -12,10 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from unittest.mock import patch
 
 import pyarrow as pa
 
-from fedauc.data.storage.base import TIMESTAMP_RESOLUTION_SECONDS
+from fedauc.data.loading import count_member_rows
+from fedauc.data.storage import base
 from fedauc.data.storage.locations import parse_location
 from testing.s3_server import run_s3_server
 from testing.stored_tables import ParquetDirectory
@@ -42,7 +44,7 @@ def write_days(directory: ParquetDirectory, bank: WindowBank, days: range, is_de
         names = [f"day={day:03}/{part}.parquet" for day, part in tables]
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(directory.write_file, names, tables.values()))
-    time.sleep(TIMESTAMP_RESOLUTION_SECONDS + 1)
+    time.sleep(base.TIMESTAMP_RESOLUTION_SECONDS + 1)
 
 
 def time_source(kind: str, root: Path, url: str, day_count: int, delay_seconds: float) -> None:
@@ -65,6 +67,9 @@ def time_source(kind: str, root: Path, url: str, day_count: int, delay_seconds: 
         time_step("check between jobs", bank.loader.prepare_partitions)
         write_days(writer, bank, range(day_count, day_count + 1), "delta" in kind)
         time_step("job with a new day", bank.run_job)
+        with patch.object(base, "MAX_DOWNLOAD_BYTES", base.MAX_DOWNLOAD_BYTES // 32):
+            # As for `predict` or a held-out table, if it is far larger than the limit.
+            time_step("one pass", lambda: count_member_rows(directory.source, "label"))
         assert bank.row_count == (day_count + 1) * FILES_PER_DAY * len(bank.draw_table())
 
 

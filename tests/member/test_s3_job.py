@@ -1,5 +1,6 @@
 """A job whose members, held-out table and outputs are in S3, on real processes."""
 
+import json
 import os
 import subprocess
 import sys
@@ -61,9 +62,12 @@ def test_job_reads_from_s3_and_writes_to_it(s3_url, tmp_path):
         job_path.write_text(f'holdout = "{table_url}"\nrounds = 2\nboosting_rounds = 0\n')
         run_command("job", "submit", job_path, "--wait")
         status = cluster.client.get_job_status()
-        row_counts = {member.name: member.row_counts for member in status.members}
         fraud_count = int(np.sum(rows["label"][300:900]))
-        assert row_counts["parquet"] == row_counts["delta"] == (fraud_count, 600 - fraud_count)
+        for name in banks:
+            (path,) = (cluster.directory / "members" / name / "records").iterdir()
+            report, *events = map(json.loads, path.read_text().splitlines())
+            assert report["sent"]["row_counts"] == [fraud_count, 600 - fraud_count]
+            assert any(event.get("status") == "accepted" for event in events)
 
         run_command("export", "--output", model_url)
         run_command("predict", model_url, table_url, "--output", scores_url)
