@@ -1,7 +1,7 @@
 """Reads the table that a model scores."""
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
@@ -37,12 +37,14 @@ class PredictionInput:
         csv: CsvSettings = UNDECLARED,
     ) -> None:
         self._tables: Sequence[Table]
+        self._read_tables: Callable[[], Iterable[Table]] = lambda: self._tables
         if isinstance(table, pa.Table):
             self.path, self._tables = "table", [MemoryTable(table)]
             names = table.column_names
         else:
             dataset = Dataset(table, spec.column_names, csv)
-            self.path, self._tables = str(table), dataset.tables
+            self.path, self._tables = dataset.source, dataset.tables
+            self._read_tables = dataset.read_tables
             names = dataset.list_columns()
             if dataset.skipped_paths:
                 logger.warning("%s: %s", table, describe_skipped_files(dataset.skipped_paths))
@@ -63,7 +65,7 @@ class PredictionInput:
         """Skip the empty rows of CSV files."""
         kept_features = self._feature_columns.intersection(self._kept_types)
         row_count = 0
-        for table in self._tables:
+        for table in self._read_tables():
             # A cast to another file's type can change a feature's value, such as a duration's unit.
             types = self._kept_types | {name: _unify_types(name, [table]) for name in kept_features}
             for batch in table.read_batches(self._selection):

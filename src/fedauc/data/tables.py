@@ -30,7 +30,7 @@ from fedauc.data.sources import (
     list_source_files,
 )
 from fedauc.data.spec import normalize_column_name
-from fedauc.data.storage.base import SourceFile, download_files, split_download_groups
+from fedauc.data.storage.base import SourceFile, download_files, map_files, split_download_groups
 from fedauc.data.storage.hive import parse_partitions
 from fedauc.data.storage.locations import parse_location
 from fedauc.data.storage.s3_settings import remove_credentials
@@ -198,12 +198,14 @@ class Dataset:
 
     @cached_property
     def tables(self) -> list[Table]:
-        """The files that may have rows."""
-        # The first files stay in memory, because callers read a table several times.
-        first_files = next(split_download_groups(self.files, len(self.files)))
-        files = [*download_files(first_files), *self.files[len(first_files) :]]
-        tables = (open_table(file, self._expected_columns, self.csv) for file in files)
-        return [table for table in tables if table.row_count != 0]
+        """The files that may have rows. `read_tables` is faster for reading those rows."""
+        return [table for _, table in self._opened_files]
+
+    def read_tables(self) -> Iterator[Table]:
+        """Yield `tables`, each with its content downloaded."""
+        downloads = download_files([file for file, _ in self._opened_files])
+        for (file, table), download in zip(self._opened_files, downloads, strict=True):
+            yield table if download is file else self._open_table(download)
 
     def list_columns(self) -> list[str]:
         """Return the columns of any file, and the partition columns that `source` leaves open."""
@@ -216,8 +218,19 @@ class Dataset:
         return list(names.values())
 
     def read_batches(self, selection: Selection) -> Iterator[Batch]:
-        batches = (batch for table in self.tables for batch in table.read_batches(selection))
+        batches = (batch for table in self.read_tables() for batch in table.read_batches(selection))
         return merge_small_batches(batches) if len(self.files) > 1 else batches
+
+    @cached_property
+    def _opened_files(self) -> list[tuple[SourceFile, Table]]:
+        """The first files stay in memory, because callers read a table several times."""
+        first_files = next(split_download_groups(self.files, len(self.files)))
+        files = [*download_files(first_files), *self.files[len(first_files) :]]
+        pairs = zip(files, map_files(self._open_table, files), strict=True)
+        return [(file, table) for file, table in pairs if table.row_count != 0]
+
+    def _open_table(self, file: SourceFile) -> Table:
+        return open_table(file, self._expected_columns, self.csv)
 
 
 def open_table(

@@ -204,6 +204,21 @@ def test_unchanged_object_is_downloaded_once(
 
 
 @for_kinds(["s3"])
+def test_object_that_is_replaced_during_its_download_is_not_truncated(directory, proxy):
+    directory.objects.put("rows.csv", b"id\n1\n")
+
+    def replace_object(exchange):
+        if exchange.method == "HEAD":  # It has given the size of the old content.
+            directory.objects.put("rows.csv", b"id\n2\n3\n")
+            proxy.change_response = lambda item: item
+        return exchange
+
+    (file,) = scan_source(directory.source).files
+    proxy.change_response = replace_object
+    assert file.download().open().read() == b"id\n2\n3\n"
+
+
+@for_kinds(["s3"])
 def test_withdrawn_consent_deletes_samples_during_an_outage(directory, proxy, tmp_path):
     bank = create_bank(tmp_path, directory)
     bank.run_job()

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import ClassVar, Literal, NamedTuple
+from typing import ClassVar, Literal, NamedTuple, TypeVar
 
 import pyarrow as pa
 
@@ -22,6 +22,7 @@ MAX_DOWNLOAD_BYTES = 1 << 27  # Of the files that `download_files` holds at once
 MAX_DOWNLOAD_FILE_COUNT = 256
 DOWNLOAD_THREAD_COUNT = 16
 
+Result = TypeVar("Result")
 Revision = tuple[int, int, int, int]  # An identifier, the size, the mtime and the ctime.
 
 
@@ -170,13 +171,20 @@ class ListedTree(Tree):
 
 
 def download_files(files: Sequence[SourceFile]) -> Iterator[SourceFile]:
-    """Yield `download()` of each file in order. Threads hide the latency of the requests."""
+    """Yield `download()` of each file in order, with bounded memory."""
     for group in split_download_groups(files):
-        if not any(file.count_download_bytes() for file in group):
-            yield from group
-            continue
-        with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT, "download") as executor:
-            yield from executor.map(lambda file: file.download(), group)
+        yield from map_files(lambda file: file.download(), group)
+
+
+def map_files(
+    function: Callable[[SourceFile], Result], files: Sequence[SourceFile]
+) -> Iterator[Result]:
+    """Like `map`. If the files need requests, threads hide their latency."""
+    if not any(file.count_download_bytes() for file in files):
+        yield from map(function, files)
+        return
+    with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT, "download") as executor:
+        yield from executor.map(function, files)
 
 
 def split_download_groups(

@@ -4,6 +4,7 @@ An object's revision comes from the listing, and its checksum is its ETag, so ne
 download. Downloads stay in memory, because they hold columns that may have no consent.
 """
 
+import hashlib
 import os
 import time
 from collections.abc import Iterator
@@ -163,7 +164,9 @@ class S3Object(SourceFile):
             with self.store.connect() as client, client.open_input_file(self.key) as file:
                 etag, content = _get_etag(file), file.read_buffer()
             # The size and the content come from two requests, so they may be of two versions.
-            if self.compute_checksum() == etag:
+            # Most ETags are the content's MD5, which saves a third request.
+            is_whole = hashlib.md5(content, usedforsecurity=False).hexdigest() == etag
+            if is_whole or self.compute_checksum() == etag:
                 return replace(self, etag=etag, content=content)
         except FileNotFoundError:  # Reading the file reports the error.
             pass
