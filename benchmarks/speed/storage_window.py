@@ -2,14 +2,17 @@
 
     python -m benchmarks.speed.storage_window [--files 3000] [--delay-ms 20]
 
-SeaweedFS's `weed` must be on PATH. The delay is added to each request by a proxy in this process.
+SeaweedFS's `weed` must be on PATH. A proxy in another process adds the delay to each request.
 """
 
 import argparse
+import multiprocessing
+import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from multiprocessing.connection import Connection
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
@@ -47,12 +50,25 @@ def write_days(directory: ParquetDirectory, bank: WindowBank, days: range, is_de
     time.sleep(base.TIMESTAMP_RESOLUTION_SECONDS + 1)
 
 
+def serve_proxy(url: str, delay_seconds: float, connection: Connection) -> None:
+    directory = ParquetDirectory(url)
+    with directory.run_proxy() as proxy:
+        proxy.delay_seconds = delay_seconds
+        connection.send(directory.source)
+        signal.pause()
+
+
 def time_source(kind: str, root: Path, url: str, day_count: int, delay_seconds: float) -> None:
     directory = ParquetDirectory(url.format(prefix=kind) if "s3" in kind else str(root / "data"))
     with ExitStack() as stack:
         writer = ParquetDirectory(directory.source)
         if "s3" in kind and delay_seconds:
-            stack.enter_context(directory.run_proxy()).delay_seconds = delay_seconds
+            context = multiprocessing.get_context("spawn")
+            receiver, sender = context.Pipe()
+            arguments = directory.source, delay_seconds, sender
+            (process := context.Process(target=serve_proxy, args=arguments)).start()
+            stack.callback(process.kill)
+            directory.source = receiver.recv()
         bank = WindowBank(root, day_count=0, data=directory.source)
 
         def time_step(name: str, step: Callable[[], object]) -> None:

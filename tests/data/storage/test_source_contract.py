@@ -357,6 +357,15 @@ def test_delta_partition_values_come_from_the_log(directory, tmp_path, has_rando
 
 
 @for_kinds(["local-delta"])
+def test_shallow_clone_is_refused(directory, tmp_path):
+    directory.write_day(1, create_rows(1))
+    log_path = tmp_path / "table/_delta_log" / f"{0:020}.json"
+    log_path.write_text(log_path.read_text().replace('"path":"', f'"path":"{tmp_path.as_uri()}/'))
+    with pytest.raises(DataError, match="shallow clone"):
+        read_rows(directory.source)
+
+
+@for_kinds(["local-delta"])
 def test_delta_table_names_its_missing_library(directory, monkeypatch):
     directory.write_day(1, create_rows(1))
     monkeypatch.setitem(sys.modules, "deltalake", None)

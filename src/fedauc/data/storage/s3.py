@@ -108,7 +108,8 @@ class S3Store(Store):
             raise
         except (OSError, pa.ArrowException) as error:
             detail = remove_credentials(error)[:400]
-            raise StorageError("a request failed", f"s3://{self.bucket}", detail=detail) from None
+            reason = "a request to the store failed"
+            raise StorageError(reason, f"s3://{self.bucket}", detail=detail) from None
 
     def _create_object(self, key: str, size: int, mtime_ns: int) -> "S3Object":
         revision = xxh32_intdigest((self.endpoint or "").encode()), size, mtime_ns, mtime_ns

@@ -1,0 +1,19 @@
+# Ten replaced tests, and their successors
+
+**Problem.** Ten tests left the suite after 0.4.0 without an entry in the journal. `git log -S` gave the commit of each, and the old
+body was compared with its successor's.
+
+| Removed test | Commit | Successor | Outcome |
+|---|---|---|---|
+| `test_cold_start_must_not_lose_a_column` | ba321c91 | `test_replaced_column_has_one_verdict` | Stricter: it checks three verdicts, and the old test only the first |
+| `test_same_fit_finds_a_pattern_of_200_transactions` | 33c7cf8d | `test_sums_do_not_reveal_the_values_of_a_row_with_200_copies` | The same computation, now a strict expected failure. It fails the suite if the fit no longer finds the pattern, so it is still the control |
+| `test_greeting_has_the_fields_from_which_a_member_of_protocol_1_reports_the_mismatch` | d399279b | `test_party_without_the_headers_exchanges_no_message` | Obsolete: such a member is refused in the handshake and gets no greeting |
+| `test_other_protocol_is_refused_with_both_versions_whatever_its_fields` | d399279b | `test_clients_and_servers_have_separate_protocols` | Ported: the refusal names both releases, and precedes any field |
+| `test_replica_exchanges_no_message_with_another_protocol` | d399279b | `test_party_without_the_headers_exchanges_no_message`, for the role `replica` and both directions | Ported. It uses real connections, but no longer a replica process. The check is in the transport, which every connection of a replica passes |
+| `test_only_a_final_version_submits_a_trim_to_the_trainer_thread` | 88e4b942 | `test_only_a_final_version_submits_a_trim_to_a_thread` | Renamed, because each model now has its own trainer thread |
+| `test_onnx_equals_predict_for_text_that_is_neither_nfc_nor_nfd` | 23d4db49 | `test_onnx_equals_predict_for_text_in_no_normal_form` | An expected failure that was fixed. The successor tries every decomposable character |
+| `test_onnx_scores_true_that_is_written_as_minus_one_as_true` | 23d4db49 | `test_onnx_refuses_minus_one_where_predict_does` | An expected failure that became an error with a remedy, in both `predict` and ONNX |
+| `test_warm_start_keeps_digests_of_unfolded_texts` | 23d4db49 | `test_warm_start_from_unfolded_digests_matches_upper_case` | The same scenario. Texts with a sharp s now get a new index, and all others keep theirs |
+| `test_version_without_a_signature_keeps_its_scores_after_layers_are_reordered` | 23d4db49 | `test_flat_file_without_a_signature_does_not_determine_its_scores` | An expected failure that was shown impossible: two revisions of a module store equal bytes |
+
+Each scenario is covered or can no longer occur, so none was restored.
