@@ -23,6 +23,12 @@ class SimulatedArchive:
     def has_object(self, index: int) -> bool:
         return self.read_object(index) is not None
 
+    def replace_objects(self, contents: dict[int, bytes]) -> None:
+        for index, content in contents.items():
+            self._draw_failure()
+            self.objects[index] = content
+        self._draw_failure()
+
     def _draw_failure(self) -> None:
         scheduler = self._scheduler
         if scheduler.now < self.outage_end_time or scheduler.draw_boolean(self.failure_probability):

@@ -91,6 +91,9 @@ class SimulatedDisk:
         self._count_step()
         self._change_file(name, size, None)
 
+    def clear_range(self, name: str, start_offset: int, end_offset: int) -> None:
+        self.write(name, start_offset, [bytes(end_offset - start_offset)])
+
     def sync(self, *names: str) -> None:
         self.sync_count += 1
         for name in names[:: 1 if self.sync_count % 2 else -1]:

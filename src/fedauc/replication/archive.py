@@ -1,7 +1,8 @@
 """The archive holds a prefix of one history, because objects are created in order and only once.
 
 Each object is one log entry. A generation that finds other bytes at its next index has been
-superseded by a forced one, whose record is there. Every function here blocks on the store.
+superseded by a forced one, whose record is there. Only an entry's tombstone ever replaces it.
+Every function here blocks on the store.
 """
 
 from bisect import bisect_left
@@ -18,8 +19,10 @@ from fedauc.replication.generation import (
     decode_generation,
     encode_generation,
 )
+from fedauc.replication.tombstone import describe_data
 
 FORMAT_VERSION = 1
+_ERASURE_OBJECT = 0  # No entry has this index. See `read_erased_index`.
 
 
 class ArchiveError(FedaucError):
@@ -36,6 +39,9 @@ class ArchiveStore(Protocol):
         """Return None only if the object is certain to be absent."""
 
     def has_object(self, index: int) -> bool: ...
+
+    def replace_objects(self, contents: dict[int, bytes]) -> None:
+        """Write each object atomically and durably, in order, and keep no earlier copy of it."""
 
 
 class ArchiveTask(NamedTuple):
@@ -91,12 +97,32 @@ def read_entry(store: ArchiveStore, index: int) -> ArchivedEntry:
 def write_entries(store: ArchiveStore, entries: list[ArchivedEntry]) -> int:
     """Return the index of the first entry that the archive holds with other content, or 0."""
     for entry in entries:
-        content = records.add_checksum(msgspec.msgpack.encode(entry))
-        if not store.create_object(entry.index, content):
+        if not store.create_object(entry.index, _encode_object(entry)):
             stored = read_entry(store, entry.index)
-            if (stored.term, stored.data) != (entry.term, entry.data):
+            if (stored.term, describe_data(stored.data)) != (entry.term, describe_data(entry.data)):
                 return entry.index
     return 0
+
+
+def read_erased_index(store: ArchiveStore) -> int:
+    """Return the index up to which the archive holds no erasable entry, or 0 if it is unknown."""
+    content = records.strip_checksum(store.read_object(_ERASURE_OBJECT) or b"")
+    return msgspec.msgpack.decode(content, type=int) if content else 0
+
+
+def replace_entries(store: ArchiveStore, entries: list[ArchivedEntry], erased_index: int) -> int:
+    """Write the tombstones `entries`, and then `erased_index`, which is returned."""
+    contents = {entry.index: _encode_object(entry) for entry in entries}
+    store.replace_objects(contents | {_ERASURE_OBJECT: _encode_object(erased_index)})
+    return erased_index
+
+
+def prepare_writes(store: ArchiveStore, estimate: int) -> int:
+    """Return the last index. An archive that has lost entries may be refilled with their data."""
+    last_index = find_last_index(store, estimate)
+    if last_index < estimate and read_erased_index(store) > last_index:
+        replace_entries(store, [], last_index)
+    return last_index
 
 
 def read_archive_end(store: ArchiveStore) -> ArchiveEnd:
@@ -106,7 +132,7 @@ def read_archive_end(store: ArchiveStore) -> ArchiveEnd:
     generation = decode_generation(entry.data)
     if generation is None and entry.record_index:
         generation = decode_generation(read_entry(store, entry.record_index).data)
-    return ArchiveEnd(last_index, entry.term, records.compute_digest(entry.data).hex(), generation)
+    return ArchiveEnd(last_index, entry.term, describe_data(entry.data)[1].hex(), generation)
 
 
 def archive_generation(store: ArchiveStore, generation: Generation) -> None:
@@ -120,3 +146,7 @@ def archive_generation(store: ArchiveStore, generation: Generation) -> None:
             f"the archive has gained entry {index} since it was read, so replicas of an earlier "
             "generation still commit. Stop them, or repeat this command"
         )
+
+
+def _encode_object(value: ArchivedEntry | int) -> bytes:
+    return records.add_checksum(msgspec.msgpack.encode(value))

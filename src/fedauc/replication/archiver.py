@@ -11,9 +11,16 @@ from fedauc.replication import archive
 from fedauc.replication.archive import ArchivedEntry, ArchiveTask
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.state import ReplicaState
+from fedauc.replication.store import LogStore
 
 _MAX_BATCH_BYTES = 1 << 20  # A batch ends with the entry that reaches this size.
 _MAX_BATCH_ENTRY_COUNT = 8  # Each costs a round trip, and commits wait for the whole batch.
+
+
+def create_archived_entry(store: LogStore, index: int) -> ArchivedEntry:
+    starts = (start.record_index for start in store.metadata.generation_starts)
+    record_index = max((item for item in starts if item <= index), default=0)
+    return ArchivedEntry(index, store.get_term(index), store.read_part(index, "data"), record_index)
 
 
 class Archiver:
@@ -33,7 +40,7 @@ class Archiver:
             return None
         if not self._next_index:
             self._is_task_open = True
-            find_end = partial(archive.find_last_index, estimate=self._store.commit_index)
+            find_end = partial(archive.prepare_writes, estimate=self._store.commit_index)
             return ArchiveTask(self.url, find_end, self._handle_end, self._handle_failure)
         if not (entries := self._read_entries(last_index)):
             return None
@@ -46,14 +53,11 @@ class Archiver:
         )
 
     def _read_entries(self, last_index: int) -> list[ArchivedEntry]:
-        store, entries, byte_count = self._store, [], 0
+        entries, byte_count = [], 0
         with suppress(EntryUnavailableError):  # Copying continues after the repair.
             for index in range(self._next_index, last_index + 1)[:_MAX_BATCH_ENTRY_COUNT]:
-                data = store.read_part(index, "data")
-                starts = (start.record_index for start in store.metadata.generation_starts)
-                record_index = max((item for item in starts if item <= index), default=0)
-                entries.append(ArchivedEntry(index, store.get_term(index), data, record_index))
-                if (byte_count := byte_count + len(data)) >= _MAX_BATCH_BYTES:
+                entries.append(entry := create_archived_entry(self._store, index))
+                if (byte_count := byte_count + len(entry.data)) >= _MAX_BATCH_BYTES:
                     break
         return entries
 

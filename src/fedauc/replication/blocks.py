@@ -24,7 +24,7 @@ def encode_blocks(
         if item.is_gap or item.end_offset <= start_offset or item.offset >= end_offset:
             continue
         if (data := read_data(item)) is not None:
-            encoded = records.encode_record_prefix(item) + data
+            encoded = records.encode_record_prefix(item) + data.ljust(item.header.data_bytes, b"\0")
             parts.append(encoded[max(start_offset - item.offset, 0) : end_offset - item.offset])
     content = b"".join(parts)
     if len(content) != end_offset - start_offset:

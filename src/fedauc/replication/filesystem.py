@@ -4,6 +4,7 @@ File contents are durable only after `sync`, and file names only after a `sync` 
 Reads may come from any thread. All other operations come from one thread at a time.
 """
 
+import ctypes
 import errno
 import os
 from collections.abc import Iterator, Sequence
@@ -20,6 +21,7 @@ DIRECTORY = "."
 BLOCK_BYTES = 4096
 _MAX_PAGE_BYTES = 2 << 20
 _SYNC_THREAD_COUNT = 16
+_PUNCH_HOLE = 0x01 | 0x02  # FALLOC_FL_KEEP_SIZE and FALLOC_FL_PUNCH_HOLE.
 
 
 class StorageError(FedaucError):
@@ -55,6 +57,9 @@ class FileSystem(Protocol):
         """Write `buffers` consecutively at `offset`."""
 
     def truncate(self, name: str, size: int) -> None: ...
+
+    def clear_range(self, name: str, start_offset: int, end_offset: int) -> None:
+        """Like a write of zeros, which takes no space if the file system has sparse files."""
 
     def sync(self, *names: str) -> None:
         """Sync the files concurrently, in no particular order."""
@@ -131,6 +136,13 @@ class LocalFileSystem:
     def truncate(self, name: str, size: int) -> None:
         os.ftruncate(self._get_descriptor(name), size)
 
+    def clear_range(self, name: str, start_offset: int, end_offset: int) -> None:
+        descriptor, length = self._get_descriptor(name), end_offset - start_offset
+        if os.fstat(descriptor).st_size < end_offset:
+            os.ftruncate(descriptor, end_offset)
+        if not _punch_hole(descriptor, start_offset, length):
+            self.write(name, start_offset, [bytes(length)])  # It raises the cause of a real error.
+
     def sync(self, *names: str) -> None:
         futures = self._submit_syncs(names[1:])
         _sync_descriptor(names[0], self._take_descriptor(names[0]))
@@ -185,6 +197,12 @@ def _detect_deletion(name: str) -> Iterator[None]:
     except FileNotFoundError:
         description = "the log directory" if name == DIRECTORY else name
         raise MissingFileError(f"{description} was deleted") from None
+
+
+def _punch_hole(descriptor: int, offset: int, length: int) -> bool:
+    fallocate = getattr(ctypes.CDLL(None), "fallocate", None)  # Only Linux has it.
+    bounds = ctypes.c_int64(offset), ctypes.c_int64(length)
+    return fallocate is not None and fallocate(descriptor, _PUNCH_HOLE, *bounds) == 0
 
 
 def _sync_descriptor(name: str, descriptor: int) -> None:

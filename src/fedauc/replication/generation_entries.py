@@ -14,10 +14,17 @@ from fedauc.replication.generation import (
     Generation,
     decode_generation,
     encode_generation,
+    is_generation_entry,
 )
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.records import GenerationStart
 from fedauc.replication.store import LogStore
+from fedauc.replication.tombstone import is_tombstone
+
+
+def get_application_data(data: bytes) -> bytes:
+    """The application reads the record of a generation, and an erased entry, as empty."""
+    return b"" if is_generation_entry(data) or is_tombstone(data) else data
 
 
 def create_start(index: int, generation: Generation) -> GenerationStart:

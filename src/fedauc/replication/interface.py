@@ -33,6 +33,10 @@ class LogStatus(msgspec.Struct, frozen=True):
     detail: str = ""  # Why this replica cannot make progress, for operators.
     impairment: str = ""  # Why this replica should not lead. `detail` includes it.
     archive_error: str = ""  # Why its last request to the generation's archive failed.
+    # Of `erase_entries`: the index up to which its own log is erased, and a leader's archive.
+    erased_index: int = 0
+    archive_erased_index: int = 0
+    erasure_error: str = ""
 
 
 class DirectoryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -83,6 +87,13 @@ class ReplicatedLog(Protocol):
 
     def read_entry(self, index: int) -> bytes:
         """Return a committed entry. A term or a generation starts with an empty one."""
+
+    def erase_entries(self, last_index: int, is_erasable: Callable[[bytes], bool]) -> None:
+        """Start to erase the committed entries up to `last_index` that `is_erasable` selects.
+
+        They then read as empty, on a replica that copies them too. `is_erasable` may get only the
+        first 64 bytes of an entry, and must refuse one of under 32 bytes.
+        """
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         """Call `callback` once a majority and any archive confirm this leader after this call.

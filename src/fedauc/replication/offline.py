@@ -6,7 +6,7 @@ from pathlib import Path
 
 from fedauc.replication import chain, records, segments
 from fedauc.replication.filesystem import FileSystem, LocalFileSystem, StorageError
-from fedauc.replication.generation import is_generation_entry
+from fedauc.replication.generation_entries import get_application_data
 from fedauc.replication.records import Header, Record
 from fedauc.replication.startup import find_extent
 
@@ -16,7 +16,7 @@ class ReadOnlyLog:
 
     Iteration skips a damaged entry and describes it in `damage`. It ends silently at a torn,
     never acknowledged tail. Entries after `commit_index` may be uncommitted. The record of a
-    generation reads as empty.
+    generation and an erased entry read as empty.
     """
 
     def __init__(self, filesystem: FileSystem) -> None:
@@ -63,7 +63,7 @@ class ReadOnlyLog:
                 data, problems = self._verify_record(first_index, record)
                 self.damage += problems
                 if data is not None:
-                    yield index, record.header.term, b"" if is_generation_entry(data) else data
+                    yield index, record.header.term, get_application_data(data)
             self._report_gap(expected_index, next_index)
         self._report_gap(self.last_index + 1, extent.durable_index + 1)
         if not extent.has_stored_commit and self.metadata.commit_index <= self.last_index:
@@ -88,7 +88,8 @@ class ReadOnlyLog:
         problems = []
         if not records.is_prefix_intact(filesystem, first_index, record):
             problems.append(f"{location}: header checksum mismatch")
-        if (data := records.read_data(filesystem, first_index, record)) is None:
+        tombstone = self.metadata.find_tombstone(header)
+        if (data := tombstone or records.read_data(filesystem, first_index, record)) is None:
             problems.append(f"{location}: data checksum mismatch")
         return data, problems
 

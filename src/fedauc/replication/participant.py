@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from fedauc.replication import fetching
 from fedauc.replication.archive import ArchiveTask
 from fedauc.replication.archive_watch import SuccessorSearch
+from fedauc.replication.erasure import ErasureRequest, advance_erasure
 from fedauc.replication.fetching import FetchRequest, FetchResponse, get_entry_key
 from fedauc.replication.filesystem import FileSystem
 from fedauc.replication.generation import Generation, GenerationError
@@ -64,6 +65,7 @@ class Participant:
         self._impairment = self._seal_reason = ""
         self._outbox: list[tuple[int, Message]] = []
         self._ticked_commit_index = 0
+        self._erasure: ErasureRequest | None = None
         self._open_store(store)
 
     @property
@@ -80,8 +82,18 @@ class Participant:
             status = create_non_voter_status(self.voter_state, self.store, self._get_error())
         else:
             status = self.node.get_status()
+        if self._erasure:
+            status = replace(status, erased_index=self.store.get_erased_index())
         error = self._search.error
         if self.node and (leader := self.node.leader) and leader.archiver:
+            if self._erasure:
+                index, erasure_error = (
+                    leader.archive_eraser.erased_index,
+                    leader.archive_eraser.error,
+                )
+                status = replace(
+                    status, archive_erased_index=index or 0, erasure_error=erasure_error
+                )
             error = leader.archiver.error or leader.read_fence.error or error
         return replace(status, archive_error=error) if error else status
 
@@ -92,6 +104,9 @@ class Participant:
 
     def read_entry(self, index: int) -> bytes:
         return self._reported_commit.read_entry(self.store, index)
+
+    def erase_entries(self, last_index: int, is_erasable: Callable[[bytes], bool]) -> None:
+        self._erasure = ErasureRequest(last_index, is_erasable)
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         if self.node:
@@ -199,6 +214,8 @@ class Participant:
     def handle_tick(self, elapsed_seconds: float) -> None:
         if handler := self.node or self._transfer:
             handler.handle_tick(elapsed_seconds)
+        if self._erasure and self.node and self._reported_commit.is_verified:
+            advance_erasure(self.store, self._erasure)
         has_committed = self.store.commit_index != self._ticked_commit_index
         self._ticked_commit_index = self.store.commit_index
         is_following = self.node is not None and self.node.follower is not None

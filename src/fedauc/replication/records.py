@@ -13,6 +13,7 @@ from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from fedauc.replication.filesystem import DIRECTORY, FileSystem, StorageError
 from fedauc.replication.generation import INITIAL_DIGEST
+from fedauc.replication.tombstone import create_tombstone, is_tombstone
 
 FORMAT_VERSION = 4
 METADATA_NAMES = ("metadata", "metadata.1", "metadata.2", "metadata.3")
@@ -59,11 +60,18 @@ class Metadata(msgspec.Struct, kw_only=True):
     required_position: Position = (0, 0)
     # Each is stored before its record, and dropped if the log turns out to end before that.
     generation_starts: tuple[GenerationStart, ...] = ()
+    # By index: the newest tombstones. They are stored first, so a crash cannot tear their entries.
+    tombstones: dict[int, bytes] = {}
 
     @property
     def generation_start(self) -> GenerationStart:
         """The start of the generation that the log's last entry belongs to."""
         return self.generation_starts[-1] if self.generation_starts else GenerationStart()
+
+    def find_tombstone(self, header: "Header") -> bytes | None:
+        """Return the entry's data if a crash may have interrupted its erasure."""
+        tombstone = self.tombstones.get(header.entry_index)
+        return tombstone if tombstone == header.tombstone else None
 
     def drop_generation_starts(self, first_index: int) -> None:
         starts = self.generation_starts
@@ -78,6 +86,10 @@ class Header(NamedTuple):
     data_bytes: int
     data_digest: bytes
     link: bytes = bytes(_LINK.size)  # See `encode_link`.
+
+    @property
+    def tombstone(self) -> bytes:
+        return create_tombstone(self.data_bytes, self.data_digest)
 
     @property
     def linked_term(self) -> int:
@@ -255,10 +267,20 @@ def is_marked_synced(filesystem: FileSystem, first_index: int, record: Record) -
 
 
 def read_data(filesystem: FileSystem, first_index: int, record: Record) -> bytes | None:
-    """Return the entry's data, or None if it is damaged."""
+    """Return the entry's data or its tombstone, or None if it is damaged."""
+    header = record.header
+    data = filesystem.read(get_segment_name(first_index), record.data_offset, header.data_bytes)
+    if is_tombstone(data) and data == header.tombstone.ljust(header.data_bytes, b"\0"):
+        return header.tombstone
+    return data if compute_digest(data) == header.data_digest else None
+
+
+def write_record(filesystem: FileSystem, first_index: int, record: Record, data: bytes) -> None:
+    """Write the headers, and `data` unless it is empty. The caller syncs the segment."""
     name = get_segment_name(first_index)
-    data = filesystem.read(name, record.data_offset, record.header.data_bytes)
-    return data if compute_digest(data) == record.header.data_digest else None
+    filesystem.write(name, record.offset, [encode_record_prefix(record), data])
+    if is_tombstone(data):
+        filesystem.clear_range(name, record.data_offset + len(data), record.end_offset)
 
 
 def read_metadata_copy(filesystem: FileSystem, name: str) -> Metadata | None:

@@ -5,7 +5,7 @@ history.
 """
 
 from fedauc.replication.filesystem import StorageError
-from fedauc.replication.generation import is_generation_entry
+from fedauc.replication.generation_entries import get_application_data
 from fedauc.replication.interface import EntryUnavailableError, LogUsageError
 from fedauc.replication.store import LogStore
 
@@ -43,7 +43,6 @@ class ReportedCommit:
             self._history_id = history_id
 
     def read_entry(self, store: LogStore, index: int) -> bytes:
-        """Return a committed entry. The record of a generation reads as empty."""
         if store.commit_index < index <= self._max_commit_index:
             raise EntryUnavailableError(f"log entry {index} is being recovered from a peer")
         if not 1 <= index <= store.commit_index:
@@ -52,5 +51,4 @@ class ReportedCommit:
             )
         if not self.is_verified:
             raise EntryUnavailableError("the log is being recovered from a peer")
-        data = store.read_part(index, "data")
-        return b"" if is_generation_entry(data) else data
+        return get_application_data(store.read_part(index, "data"))

@@ -107,8 +107,9 @@ def write_seal(
 def _is_readable(store: LogStore, index: int) -> bool:
     first_index, record = store.locate_record(index)
     stored = record.stored_record
-    return (
-        stored is not None and records.read_data(store.filesystem, first_index, stored) is not None
+    return stored is not None and (
+        store.metadata.find_tombstone(stored.header) is not None
+        or records.read_data(store.filesystem, first_index, stored) is not None
     )
 
 

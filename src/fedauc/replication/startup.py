@@ -263,5 +263,5 @@ def _rewrite_entry(filesystem: FileSystem, first_index: int, record: Record) -> 
     is_intact = records.is_prefix_intact(filesystem, first_index, record) and data is not None
     if filesystem.has_read_error(name) and not is_intact:
         return False  # Only a repair can write its blocks whole.
-    filesystem.write(name, record.offset, [records.encode_record_prefix(record), data or b""])
+    records.write_record(filesystem, first_index, record, data or b"")
     return data is not None

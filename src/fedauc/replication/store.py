@@ -21,11 +21,13 @@ from fedauc.replication.filesystem import DIRECTORY, FileSystem, MissingFileErro
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.records import GenerationStart, Header, Metadata, Position, Record
 from fedauc.replication.startup import load_metadata, restore_log
+from fedauc.replication.tombstone import describe_data
 
 Operation = Callable[[], None]
 Part = Literal["header", "data"]
 
 ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that limits in bytes also bound entry counts.
+HEAD_BYTES = 64
 _MIN_VERIFICATION_BYTES = 64 << 10  # Charged for the reads of a smaller entry.
 
 
@@ -89,10 +91,13 @@ class LogStore:
         self._metadata_batch_number = 0  # The batch that writes the current metadata.
         self._promise_batch_number = 0  # The batch that writes the current term and crash vector.
         self._repair_batch_number = 0  # The batch that writes the newest repair.
+        self.checked_erasure_index = 0  # See `fedauc.replication.erasure`.
+        self._erasure_batch_number = 0  # The batch that writes `metadata.tombstones`.
 
         if end_offset := records.get_end_offset(self._active_records):
             # `append_entry` avoids an unreadable last block only after a read of it has failed.
             filesystem.read(records.get_segment_name(self._first_indexes[-1]), end_offset - 1, 1)
+        self._write_tombstones()
         for index in damaged_indexes:
             self.scrub_entry(index)
         self.damaged_parts = dict.fromkeys(sorted(self.damaged_parts))
@@ -110,6 +115,10 @@ class LogStore:
     @property
     def is_writing(self) -> bool:
         return self.completed_batch_number + 1 < self._next_batch_number
+
+    @property
+    def is_erasing(self) -> bool:
+        return self._erasure_batch_number > self.completed_batch_number
 
     @property
     def has_pending_writes(self) -> bool:
@@ -186,6 +195,32 @@ class LogStore:
         if (content := self._read_data(first_index, record)) is None:
             raise EntryUnavailableError(f"the {part} of log entry {index} is damaged")
         return content
+
+    def read_head(self, index: int) -> bytes:
+        """Return the first `HEAD_BYTES` of a durable entry, which are not verified."""
+        first_index, record = self.locate_record(index)
+        content = self._deferred_repairs.get(index, self._contents.get_value(index))
+        if content is None and not record.is_gap:
+            name = records.get_segment_name(first_index)
+            content = self.filesystem.read(name, record.data_offset, HEAD_BYTES)
+        return (content or b"")[: min(record.header.data_bytes, HEAD_BYTES)]
+
+    def erase_entries(self, indexes: list[int], checked_index: int) -> None:
+        """Erase committed, durable entries. No earlier erasure may be pending."""
+        self.checked_erasure_index = checked_index
+        if indexes:
+            headers = (self.locate_record(index)[1].header for index in indexes)
+            self.metadata.tombstones = {item.entry_index: item.tombstone for item in headers}
+            self.save_commit_index()  # No start may take a half-erased entry for a torn append.
+            self._sync_metadata()
+            self._write_tombstones()
+
+    def get_erased_index(self) -> int:
+        """Return the index up to which the disk is known to hold no erasable entry."""
+        pending_indexes = [index for index, _ in self.damaged_parts]
+        if self.is_erasing:
+            pending_indexes += self.metadata.tombstones
+        return min([self.checked_erasure_index, *(index - 1 for index in pending_indexes)])
 
     def scrub_entry(self, index: int) -> None:
         """Verify a written entry on disk. Rewrite it from memory, or queue it for repair."""
@@ -277,23 +312,26 @@ class LogStore:
         return (index, part) in self.damaged_parts and not is_deferred
 
     def repair_part(self, index: int, part: Part, content: bytes) -> None:
-        """Overwrite a damaged part in place. Data must have the digest in its header."""
+        """Overwrite a damaged part in place. Data must match its header."""
         first_index, record = self.locate_record(index)
         self._repair_batch_number = self._next_batch_number
         if part == "header":
             self._fill_gap(first_index, records.decode_header(content))
-        elif records.compute_digest(content) == record.header.data_digest:
+        elif describe_data(content) == (record.header.data_bytes, record.header.data_digest):
             self._deferred_repairs[index] = content
+            if content != record.header.tombstone:
+                self._repeat_erasure(index)
         for repaired_index in filter(self._write_repair, list(self._deferred_repairs)):
             self._cache_content(repaired_index, self._deferred_repairs.pop(repaired_index))
-            del self.damaged_parts[repaired_index, "data"]
+            self.damaged_parts.pop((repaired_index, "data"), None)
 
     def append_entry(self, term: int, data: bytes, previous_term: int = 0) -> None:
         """`previous_term` is the last entry's term in the leader's log. A gap has only a bound."""
         if not (previous_term and self.is_gap(self.last_index)):
             previous_term = self.get_term(self.last_index)
         offset = records.get_end_offset(self._active_records)
-        end_offset = offset + records.RECORD_PREFIX_BYTES + len(data)
+        data_bytes, data_digest = describe_data(data)
+        end_offset = offset + records.RECORD_PREFIX_BYTES + data_bytes
         if (
             (offset and end_offset > self._limits.segment_bytes)
             or len(self._active_records) >= self._limits.segment_entry_count
@@ -308,8 +346,8 @@ class LogStore:
             term,
             self.commit_index,
             self.durable_index,
-            len(data),
-            records.compute_digest(data),
+            data_bytes,
+            data_digest,
             records.encode_link(previous_term),
         )
         record = Record(header, records.get_end_offset(self._active_records))
@@ -339,6 +377,7 @@ class LogStore:
             segments.truncate_segment, self._first_indexes[-1], record_count, size
         )
         self.last_index = index - 1
+        self._repeat_erasure(index)
         self.durable_index = min(self.durable_index, self.last_index)
         self._batch_last_index = min(self._batch_last_index, self.last_index)
         self.damaged_parts = {key: None for key in self.damaged_parts if key[0] < index}
@@ -409,6 +448,20 @@ class LogStore:
             self._mark_damaged(index, "data")
         return content
 
+    def _repeat_erasure(self, index: int) -> None:
+        self.checked_erasure_index = min(self.checked_erasure_index, index - 1)
+
+    def _write_tombstones(self) -> None:
+        """Write those that the durable metadata lists, which an earlier process may have begun."""
+        for index in self.metadata.tombstones:
+            if index > self.last_index or self.is_gap(index):
+                continue
+            if tombstone := self.metadata.find_tombstone(self.locate_record(index)[1].header):
+                self._erasure_batch_number = self._next_batch_number
+                self.repair_part(index, "data", tombstone)
+                if index in self._deferred_repairs:
+                    self._mark_damaged(index, "data")
+
     def _has_read_error(self, first_index: int) -> bool:
         return self.filesystem.has_read_error(records.get_segment_name(first_index))
 
@@ -425,9 +478,10 @@ class LogStore:
         if encoded is None:
             return False
         (offset, content), last_record = encoded, segment_records[-1]
-        self._write_segment(first_index, offset, [content])
+        name = records.get_segment_name(first_index)
+        self._prepare_write(self._unsynced_names, name, offset)
+        self._operations.append(partial(self.filesystem.write, name, offset, [content]))
         if not last_record.is_gap and offset + len(content) > last_record.end_offset:
-            name = records.get_segment_name(first_index)
             self._operations.append(partial(self.filesystem.truncate, name, last_record.end_offset))
         return True
 
@@ -564,14 +618,9 @@ class LogStore:
             self._queue_operation(records.write_file, name, content)
 
     def _write_record(self, first_index: int, record: Record, data: bytes) -> None:
-        self._write_segment(
-            first_index, record.offset, [records.encode_record_prefix(record), data]
-        )
-
-    def _write_segment(self, first_index: int, offset: int, buffers: list[bytes]) -> None:
         name = records.get_segment_name(first_index)
-        self._prepare_write(self._unsynced_names, name, offset)
-        self._operations.append(partial(self.filesystem.write, name, offset, buffers))
+        self._prepare_write(self._unsynced_names, name, record.offset)
+        self._queue_operation(records.write_record, first_index, record, data)
 
     def _write_slot(self, first_index: int, record: Record) -> None:
         self._pending_slots.append((first_index, record))

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from fedauc.replication import fetching, records
+from fedauc.replication import fetching
 from fedauc.replication.archive import ArchiveTask
 from fedauc.replication.fetching import FetchRequest, FetchResponse, get_entry_key
 from fedauc.replication.filesystem import StorageError
@@ -17,6 +17,7 @@ from fedauc.replication.generation_entries import create_start, find_record_inde
 from fedauc.replication.messages import Entry
 from fedauc.replication.records import GenerationStart
 from fedauc.replication.store import LogStore
+from fedauc.replication.tombstone import describe_data
 from fedauc.replication.voter_file import VoterState
 
 MAX_KEY_COUNT = 4096
@@ -171,10 +172,7 @@ class Transfer:
         store = self._store
         if index > store.get_syncable_index() or (is_record and store.is_gap(index)):
             return False
-        return get_entry_key(store, index) in (
-            None,
-            (entry.term, records.compute_digest(entry.data)),
-        )
+        return get_entry_key(store, index) in (None, (entry.term, describe_data(entry.data)[1]))
 
     def _discard_entries(self, index: int) -> None:
         store = self._store
