@@ -114,9 +114,13 @@ class FileFaults:
 
     def _check_disk(self, process: ReplicaProcess) -> None:
         disk = self._cluster.disks[process.replica_id].create_durable_view()
-        stored = {index: (term, data) for index, term, data in ReadOnlyLog(disk)}
+        checker = self._cluster.checker
+        stored = {
+            index: (term, checker.restore_erased_data(checker.committed, index, data))
+            for index, term, data in ReadOnlyLog(disk)
+        }
         last_index = min(process.store.commit_index, process.store.durable_index)
-        for index, entry in enumerate(self._cluster.checker.committed[:last_index], 1):
+        for index, entry in enumerate(checker.committed[:last_index], 1):
             if stored.get(index) != (entry.term, entry.data):
                 raise ViolationError(
                     f"replica {process.replica_id} reports recovery without entry {index}"

@@ -52,6 +52,7 @@ class LogChecker:
         self.leader_logs: LeaderLogs = {}  # Of generation 0.
         self._leader_logs = defaultdict[str, LeaderLogs](dict, {INITIAL_DIGEST: self.leader_logs})
         self.generations: dict[str, Generation] = {}  # All that were proposed or signed, by digest.
+        self.may_be_erased: Callable[[int, bytes], bool] = lambda index, data: False
         self._disks, self._archives = disks, archives
         self._forced_generations: dict[str, Generation] = {}  # Those in effect.
         self._histories = {"": self.committed}  # By history ID. Several can share one list.
@@ -128,7 +129,7 @@ class LogChecker:
         if node.state.replica_id == self.reserved_replica_id:
             return
         with suppress(EntryUnavailableError):
-            if read_entry(index) != entry.data:
+            if self.restore_erased_data(history, index, read_entry(index)) != entry.data:
                 raise ViolationError(f"entry {index} differs from its proposal")
 
     def wrap_read(self, node: ConsensusNode, callback: Callable[[], None]) -> Callable[[], None]:
@@ -156,10 +157,18 @@ class LogChecker:
         expected = [(index, entry.term, entry.data) for index, entry in enumerate(history, 1)]
         for voter in generation.voters:
             log = ReadOnlyLog(self._disks[voter.address["machine"]])
-            if list(log)[: len(expected)] != expected or log.damage:
+            entries = [
+                (index, term, self.restore_erased_data(history, index, data))
+                for index, term, data in list(log)[: len(expected)]
+            ]
+            if entries != expected or log.damage:
                 raise ViolationError(
                     f"disk {voter.replica_id} lacks committed entries: {log.damage}"
                 )
+
+    def restore_erased_data(self, history: list[CommittedEntry], index: int, data: bytes) -> bytes:
+        proposal = history[index - 1].data if index <= len(history) else b""
+        return proposal if not data and self.may_be_erased(index, proposal) else data
 
     def _list_ancestors(self, generation: Generation) -> Iterator[str]:
         """Yield the digests from `generation` back to generation 0."""

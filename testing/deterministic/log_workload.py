@@ -19,6 +19,9 @@ class LogWorkload:
         """Add steady requests, because the liveness check would take a long gap for a stall."""
         self._send_requests(_STEADY_GAP_SECONDS)
 
+    def create_entry(self) -> bytes:
+        return self._scheduler.random.randbytes(self._scheduler.random.randrange(1, 200))
+
     def is_progress(self, entry: bytes) -> bool:
         return bool(entry)
 
@@ -51,5 +54,5 @@ class LogWorkload:
         is_leader = node and node.leader and not node.leader.final_index
         if node and is_leader and self._is_active and not node.state.host_impairment:
             for _ in range(random.choice((0, 1, 1, 1, 4))):
-                node.propose_entry(random.randbytes(random.randrange(1, 200)))
+                node.propose_entry(self.create_entry())
             node.confirm_leadership(lambda: self._cluster.counts.update(["confirmed read"]))

@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Literal, NamedTuple
 
 from testing.deterministic.cluster import Cluster
+from testing.deterministic.erasure import ErasureWorkload
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.generation_faults import GenerationFaults
 from testing.deterministic.generation_jobs import GenerationJobSchedule, GenerationModelsWorkload
@@ -19,6 +20,7 @@ from testing.deterministic.system_workload import SystemWorkload
 # "boosting" is "training" with reference rows, and a boosting stage in every job.
 # "files" is "log" with `FileFaults`, and "generations" is `GenerationSchedule`.
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
+# "erasure" is "generation-files" with erasable entries, and an archive for half of the seeds.
 # "models" is "system" with several named models and their queues.
 # "generation-jobs" is "system" with the commands and faults of "generations".
 # "generation-models" is the same for "models".
@@ -26,6 +28,7 @@ WorkloadName = Literal[
     "log",
     "files",
     "generation-files",
+    "erasure",
     "generations",
     "generation-jobs",
     "generation-models",
@@ -74,16 +77,22 @@ def _run_fault_schedule(
     workload = (
         LogWorkload(cluster)
         if workload_name in ("log", "files", "generation-files")
+        else ErasureWorkload(cluster)
+        if workload_name == "erasure"
         else NamedModelsWorkload(cluster, uses_real_engine)
         if workload_name == "models"
         else SystemWorkload(cluster, uses_real_engine, workload_name == "boosting")
     )
     operator = Operator(cluster)
-    if workload_name == "generation-files":
+    is_erasure = workload_name == "erasure"
+    if workload_name == "generation-files" or is_erasure:
         cluster.start_all_replicas()
-        command = operator.change_generation(list(range(cluster.replica_count)))
+        url = "archive" if is_erasure and scheduler.draw_boolean(0.5) else ""
+        command = operator.change_generation(list(range(cluster.replica_count)), url)
         scheduler.run_until(lambda: next(command, None) is None, "a command", step_seconds=0.02)
-    injector = FaultInjector(cluster, workload.faults, workload_name.endswith("files"))
+    injector = FaultInjector(
+        cluster, workload.faults, workload_name.endswith("files") or is_erasure
+    )
     cluster.start_all_replicas()
     scheduler.run_for(FAULT_SECONDS)
 

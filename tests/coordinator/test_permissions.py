@@ -40,6 +40,9 @@ PERMITTED_ROLES = [
     (api.Enroll([Enrollment("new_bank", 1, None)]), {"operator"}),
     (api.Revoke([12345]), {"operator"}),
     (api.PromoteVersion(1, "attempt"), {"operator"}),
+    (api.EraseTables(1.0), {"operator"}),
+    (api.SetRetention(90.0), {"operator"}),
+    (api.GetErasure(), EVERYONE),
     (api.ListRenewals(), {"operator"}),
     (api.PutRenewals({}), {"operator"}),
     (api.GetRecords(1), {"operator", "auditor"}),
@@ -96,7 +99,8 @@ def test_replicas_refuse_exactly_the_requests_that_the_role_lacks(cluster, role)
     expected = [request for request, roles in PERMITTED_ROLES if role not in roles]
     assert asyncio.run(list_refused_requests()) == expected
     actions = [event.action for event in cluster.client.list_audit_events()[event_count:]]
-    assert actions == (["enroll", "revoke", "promote"] if role == "operator" else [])
+    expected_actions = ["enroll", "revoke", "promote", "erase", "set retention"]
+    assert actions == (expected_actions if role == "operator" else [])
 
 
 @pytest.mark.parametrize("role", ["analyst", "auditor"])

@@ -70,6 +70,25 @@ def test_created_object_is_read_by_another_client_and_never_replaced(store, url,
     assert not other.has_object(70)
 
 
+def test_replaced_objects_leave_no_gap(store, url):
+    for index in 1, 2, 3:
+        store.create_object(index, b"row")
+    store.replace_objects({2: b"tombstone", 0: b"progress"})
+    contents = list(map(ArchiveStore(url).read_object, range(4)))
+    assert contents == [b"progress", b"row", b"tombstone", b"row"]
+    store.check_completeness()
+
+
+def test_replacement_removes_the_copy_that_a_crashed_writer_has_left(tmp_path):
+    (store := ArchiveStore(str(tmp_path))).initialize("cluster")
+    store.create_object(1, b"row")
+    for index in 1, 2:
+        (tmp_path / f"entries/.{index:016d}.ab.tmp").write_bytes(b"row")
+    store.replace_objects({1: b"tombstone"})
+    paths = [path for path in (tmp_path / "entries").iterdir() if path.read_bytes() == b"row"]
+    assert [path.name for path in paths] == [f".{2:016d}.ab.tmp"]
+
+
 def test_one_of_several_concurrent_writers_creates_each_object(store, url):
     writers, barrier = [ArchiveStore(url) for _ in range(4)], threading.Barrier(4, timeout=120)
     object_count = 1 if url.startswith("s3") else 50  # SeaweedFS polls a held lock once a second.

@@ -3,11 +3,10 @@
 from datetime import datetime
 from typing import Annotated
 
-import typer
-
 from fedauc.cli.options import (
     JsonOutput,
     OperatorDirectory,
+    create_date_option,
     format_time,
     open_cluster,
     print_json,
@@ -17,17 +16,10 @@ from fedauc.cli.options import (
 
 def show_audit(
     operator: OperatorDirectory,
-    since: Annotated[
-        datetime | None,
-        typer.Option(
-            parser=datetime.fromisoformat,
-            metavar="DATE",
-            help="An ISO 8601 date or time. UTC, unless it has an offset.",
-        ),
-    ] = None,
+    since: Annotated[datetime | None, create_date_option("Omit earlier events.")] = None,
     is_json_output: JsonOutput = False,
 ) -> None:
-    """List who made each enrollment, revocation, submission, cancellation and promotion."""
+    """List who made each enrollment, revocation, submission, cancellation, promotion or erasure."""
     from fedauc.rounds.quorum import join_names
 
     with open_cluster(operator) as cluster:

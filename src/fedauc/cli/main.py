@@ -12,6 +12,7 @@ from fedauc.cli.allow import update_consent
 from fedauc.cli.audit import show_audit
 from fedauc.cli.demo import run_demo
 from fedauc.cli.enroll import enroll_identity
+from fedauc.cli.erase import erase_tables
 from fedauc.cli.evaluate import show_comparison, show_evaluation
 from fedauc.cli.init import init_deployment
 from fedauc.cli.members import show_members
@@ -47,6 +48,7 @@ app.command("status")(status.show_status)
 app.command("members")(show_members)
 app.command("history")(history.show_history)
 app.command("audit")(show_audit)
+app.command("erase")(erase_tables)
 app.command("verify")(verify.verify_directory)
 app.command("export")(export.export_model)
 app.command("promote")(promote_version)

@@ -3,7 +3,7 @@
 import sys
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -20,6 +20,11 @@ OperatorDirectory = Annotated[
 ]
 ModelName = Annotated[str, typer.Option("--model", help="The named model.")]
 JsonOutput = Annotated[bool, typer.Option("--json", help="Print JSON for programs.")]
+
+
+def create_date_option(description: str) -> Any:
+    help_text = f"{description} An ISO 8601 date or time: UTC, unless it has an offset."
+    return typer.Option(parser=datetime.fromisoformat, metavar="DATE", help=help_text)
 
 
 def open_cluster(operator_directory: Path) -> "Cluster":

@@ -62,8 +62,24 @@ class AsyncCluster:
         return await members.list_members(self._connection)
 
     async def list_audit_events(self, since: datetime | None = None) -> list[AuditEvent]:
-        timestamp = since.replace(tzinfo=since.tzinfo or UTC).timestamp() if since else None
+        timestamp = _get_timestamp(since) if since else None
         return await self._call_leader(api.ListAuditEvents(timestamp), list[AuditEvent])
+
+    async def erase_tables(self, before: datetime) -> api.Erasure:
+        if (timestamp := _get_timestamp(before)) <= 0:
+            raise RequestError(f"before must be later than 1970-01-01, got {before.isoformat()}")
+        return await self._call_leader(api.EraseTables(timestamp), api.Erasure)
+
+    async def set_retention(self, days: float | None) -> api.Erasure:
+        if days is not None and not 0 < days <= api.MAX_RETENTION_DAYS:
+            raise RequestError(
+                f"the retention period must be above 0 and at most {api.MAX_RETENTION_DAYS:,} "
+                f"days, got {days}"
+            )
+        return await self._call_leader(api.SetRetention(days and float(days)), api.Erasure)
+
+    async def get_erasure(self) -> api.Erasure:
+        return await self._call_leader(api.GetErasure(), api.Erasure)
 
     async def publish_roster(self) -> None:
         directory = self._connection.config.directory
@@ -238,6 +254,10 @@ class AsyncCluster:
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: type[Result]) -> Result:
         return await self._connection.call_leader(_validate_request(request), result_type)
+
+
+def _get_timestamp(time: datetime) -> float:
+    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
 
 
 def _validate_request(request: api.OperatorRequest) -> api.OperatorRequest:

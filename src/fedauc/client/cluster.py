@@ -84,6 +84,20 @@ class Cluster:
         """Return who requested each change, oldest first. A `since` without a zone is UTC."""
         return self._run_coroutine(self._cluster.list_audit_events(since))
 
+    def erase_tables(self, before: datetime) -> api.Erasure:
+        """Commit the erasure of the held-out tables that were uploaded earlier than `before`.
+
+        A time without a zone is UTC. `ReplicaStatus.erasure` shows each replica's progress.
+        """
+        return self._run_coroutine(self._cluster.erase_tables(before))
+
+    def set_retention(self, days: float | None) -> api.Erasure:
+        """Let the cluster erase each held-out table `days` after its upload, or never."""
+        return self._run_coroutine(self._cluster.set_retention(days))
+
+    def get_erasure(self) -> api.Erasure:
+        return self._run_coroutine(self._cluster.get_erasure())
+
     def revoke(self, serials: list[int]) -> None:
         """Return once the log has revoked `serials`: of certificates, or from `list_serials`."""
         self._run_coroutine(self._cluster.revoke(serials))

@@ -17,6 +17,7 @@ _READS = (
     | api.GetModel
     | api.GetJobReport
     | api.GetPromotedVersion
+    | api.GetErasure
 )
 _RULES = {
     "analyst": "an analyst may only read jobs and models, submit a job with promote = false, and "

@@ -1,7 +1,8 @@
 """An archive's objects are created once, and read as absent only from an initialized archive.
 
     identity                 the cluster ID and a random token, written by `initialize`
-    entries/0000000000000001 one object for each log index
+    entries/0000000000000001 one object for each log index. Only an erasure replaces it
+    entries/0000000000000000 how far the erasure has got
 
 The token shows that all replicas reach the same store, and its absence shows a wrong URL or a
 missing mount. A URL becomes part of a generation's record, so credentials come only from the
@@ -34,6 +35,8 @@ class _Backend(Protocol):
     def create_layout(self) -> None: ...
 
     def create_object(self, name: str, content: bytes) -> bool: ...
+
+    def replace_objects(self, contents: dict[str, bytes]) -> None: ...
 
     def read_object(self, name: str) -> bytes:
         """Raise `FileNotFoundError` if the object is absent, as does `stat_object`."""
@@ -79,6 +82,14 @@ class ArchiveStore:
         """Store `content` atomically and durably. Return False if `index` has an object."""
         with self._convert_errors():
             return self._backend.create_object(_format_name(index), content)
+
+    def replace_objects(self, contents: dict[int, bytes]) -> None:
+        """Write each object atomically and durably, in order, and keep no earlier copy of it."""
+        with self._convert_errors():
+            self._read_identity()
+            self._backend.replace_objects(
+                {_format_name(key): item for key, item in contents.items()}
+            )
 
     def read_object(self, index: int) -> bytes | None:
         with self._convert_errors():
@@ -151,6 +162,18 @@ def _format_name(index: int) -> str:
     return f"{ENTRY_DIRECTORY}/{index:016d}"
 
 
+@contextmanager
+def _write_temporary_file(path: Path, content: bytes) -> Iterator[Path]:
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
+    try:
+        temporary_path.write_bytes(content)
+        sync_path(temporary_path)
+        yield temporary_path
+    finally:
+        temporary_path.unlink(missing_ok=True)
+        sync_path(path.parent)  # Also for an object whose creator failed before this step.
+
+
 class _DirectoryBackend:
     """obstore's `LocalStore` is not used, because it does not sync its files."""
 
@@ -164,17 +187,20 @@ class _DirectoryBackend:
 
     def create_object(self, name: str, content: bytes) -> bool:
         path = self._directory / name
-        temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
         try:
-            temporary_path.write_bytes(content)
-            sync_path(temporary_path)
-            path.hardlink_to(temporary_path)
+            with _write_temporary_file(path, content) as temporary_path:
+                path.hardlink_to(temporary_path)
             return True
         except FileExistsError:
             return False
-        finally:
-            temporary_path.unlink(missing_ok=True)
-            sync_path(path.parent)  # Also for an object whose creator failed before this step.
+
+    def replace_objects(self, contents: dict[str, bytes]) -> None:
+        for path in (self._directory / ENTRY_DIRECTORY).glob(".*.tmp"):  # Of a crashed writer.
+            if f"{ENTRY_DIRECTORY}/{path.name.split('.')[1]}" in contents:
+                path.unlink(missing_ok=True)
+        for name, content in contents.items():
+            with _write_temporary_file(self._directory / name, content) as temporary_path:
+                temporary_path.replace(self._directory / name)
 
     def read_object(self, name: str) -> bytes:
         return (self._directory / name).read_bytes()
@@ -214,6 +240,10 @@ class _S3Backend:
         except AlreadyExistsError:
             return False
         return True
+
+    def replace_objects(self, contents: dict[str, bytes]) -> None:
+        for name, content in contents.items():
+            self._store.put(name, content, mode="overwrite")
 
     def read_object(self, name: str) -> bytes:
         return self._store.get(name).bytes().to_bytes()

@@ -23,6 +23,7 @@ from fedauc.replication.interface import LogStatus
 MAX_MEMBER_COUNT = 20_000
 MAX_CHUNK_COUNT = 4096
 MAX_PAGE_SIZE = 64
+MAX_RETENTION_DAYS = 36_500
 MAX_RENEWAL_COUNT = 1000  # Per submission.
 MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
@@ -190,6 +191,22 @@ class CertificateExpiry(msgspec.Struct, frozen=True):
     warning: str  # Names the holders, from 30 days before.
 
 
+class Erasure(msgspec.Struct, frozen=True):
+    """What the log demands. Every held-out table up to `last_index` is to be erased."""
+
+    last_index: int = 0
+    before: float = 0.0  # Unix time. The entries up to `last_index` are those from before it.
+    retention_days: float | None = None
+
+
+class ErasureProgress(msgspec.Struct, frozen=True):
+    """Of one replica, and for the leader also of the archive."""
+
+    last_index: int = 0  # Of the `Erasure` that it has applied.
+    erased_index: int = 0
+    detail: str = ""  # Empty if nothing remains to be erased.
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True):
     replica_id: int
     log: LogStatus
@@ -202,6 +219,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_listening_workers: bool = True  # Whether every local worker accepts members.
     conflicting_generations: dict[str, int] = {}  # Their numbers by digest, from refused parties.
     certificate_expiries: list[CertificateExpiry] = []
+    erasure: ErasureProgress = ErasureProgress()
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -394,6 +412,22 @@ class ListAuditEvents(Request, frozen=True):
     since: float | None = None  # Unix time. It omits the events without a time.
 
 
+class EraseTables(ConditionalRequest, frozen=True):
+    """Returns `Erasure` once it is committed. Each replica then erases by itself."""
+
+    before: Annotated[float, msgspec.Meta(gt=0)]  # Unix time.
+
+
+class SetRetention(ConditionalRequest, frozen=True):
+    """Returns `Erasure`."""
+
+    days: Annotated[float, msgspec.Meta(gt=0, le=MAX_RETENTION_DAYS)] | None
+
+
+class GetErasure(Request, frozen=True):
+    """Returns `Erasure`."""
+
+
 class GetRecords(Request, frozen=True):
     """Returns `list[bytes]`: some committed log entries from `first_index`, empty at the end."""
 
@@ -422,6 +456,9 @@ OperatorRequest = (
     | GetPromotedVersion
     | PromoteVersion
     | ListAuditEvents
+    | EraseTables
+    | SetRetention
+    | GetErasure
     | GetRecords
 )
 

@@ -8,10 +8,9 @@ no backup, repair or transfer brings data back for longer than one pass. Nothing
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
 
 from fedauc.replication import archive
-from fedauc.replication.archive import ArchiveTask
+from fedauc.replication.archive import ArchivedEntry, ArchiveTask
 from fedauc.replication.archiver import create_archived_entry
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.replication.state import ReplicaState
@@ -19,28 +18,25 @@ from fedauc.replication.store import LogStore
 from fedauc.replication.tombstone import is_tombstone
 
 _MAX_STEP_ENTRY_COUNT = 128
-_MAX_STEP_BYTES = 8 << 20  # A step verifies the entries that it erases.
+_MAX_STEP_BYTES = 8 << 20  # Of the entries that a step verifies.
 _RETRY_SECONDS = 5.0
 
 
-class ErasureRequest(NamedTuple):
-    last_index: int
-    is_erasable: Callable[[bytes], bool]  # Takes at least the first `HEAD_BYTES` of an entry.
+EntrySelector = Callable[[bytes], bool]  # Takes at least the first `HEAD_BYTES` of an entry.
 
 
-def advance_erasure(store: LogStore, request: ErasureRequest) -> None:
+def advance_erasure(store: LogStore, last_index: int, is_erasable: EntrySelector) -> None:
     """Check the next entries. A damaged one is checked again after its repair."""
     if store.is_erasing:
         return
-    last_index = min(request.last_index, store.commit_index, store.durable_index)
     index, erased_indexes, byte_count = store.checked_erasure_index, [], 0
-    end_index = min(last_index, index + _MAX_STEP_ENTRY_COUNT)
+    end_index = min(last_index, store.durable_index, index + _MAX_STEP_ENTRY_COUNT)
     while index < end_index and byte_count < _MAX_STEP_BYTES and not store.is_gap(index + 1):
         index += 1
-        if request.is_erasable(store.read_head(index)):
+        if is_erasable(store.read_head(index)):
             with suppress(EntryUnavailableError):
                 # Damage can make any entry start like an erasable one.
-                if request.is_erasable(data := store.read_part(index, "data")):
+                if is_erasable(data := store.read_part(index, "data")):
                     erased_indexes.append(index)
                 byte_count += len(data)
     store.erase_entries(erased_indexes, index)
@@ -68,18 +64,27 @@ class ArchiveEraser:
             return None
         execute = archive.read_erased_index
         if self.erased_index is not None:
-            indexes = range(self.erased_index + 1, last_index + 1)[:_MAX_STEP_ENTRY_COUNT]
-            try:
-                entries = [
-                    create_archived_entry(store, index)
-                    for index in indexes
-                    if is_tombstone(store.read_head(index))
-                ]
-            except EntryUnavailableError:
+            entries, index = self._read_tombstones(self.erased_index, last_index)
+            if index == self.erased_index:
                 return None
-            execute = partial(archive.replace_entries, entries=entries, erased_index=indexes[-1])
+            execute = partial(archive.replace_entries, entries=entries, erased_index=index)
         self._is_task_open = True
         return ArchiveTask(self._url, execute, self._handle_result, self._handle_failure)
+
+    def _read_tombstones(self, index: int, last_index: int) -> tuple[list[ArchivedEntry], int]:
+        """Return those after `index`, and the last index that was read.
+
+        No later leader repeats this, so each entry is verified: damage could hide an erasable one.
+        """
+        store, entries, byte_count = self._state.store, [], 0
+        last_index = min(last_index, index + _MAX_STEP_ENTRY_COUNT)
+        with suppress(EntryUnavailableError):
+            while index < last_index and byte_count < _MAX_STEP_BYTES:
+                if is_tombstone((entry := create_archived_entry(store, index + 1)).data):
+                    entries.append(entry)
+                index += 1
+                byte_count += store.locate_record(index)[1].header.data_bytes
+        return entries, index
 
     def _handle_result(self, erased_index: int) -> None:
         self._is_task_open, self.erased_index, self.error = False, erased_index, ""

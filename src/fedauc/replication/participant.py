@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from fedauc.replication import fetching
 from fedauc.replication.archive import ArchiveTask
 from fedauc.replication.archive_watch import SuccessorSearch
-from fedauc.replication.erasure import ErasureRequest, advance_erasure
+from fedauc.replication.erasure import EntrySelector, advance_erasure
 from fedauc.replication.fetching import FetchRequest, FetchResponse, get_entry_key
 from fedauc.replication.filesystem import FileSystem
 from fedauc.replication.generation import Generation, GenerationError
@@ -65,7 +65,7 @@ class Participant:
         self._impairment = self._seal_reason = ""
         self._outbox: list[tuple[int, Message]] = []
         self._ticked_commit_index = 0
-        self._erasure: ErasureRequest | None = None
+        self._erasure: tuple[int, EntrySelector] | None = None
         self._open_store(store)
 
     @property
@@ -105,8 +105,8 @@ class Participant:
     def read_entry(self, index: int) -> bytes:
         return self._reported_commit.read_entry(self.store, index)
 
-    def erase_entries(self, last_index: int, is_erasable: Callable[[bytes], bool]) -> None:
-        self._erasure = ErasureRequest(last_index, is_erasable)
+    def erase_entries(self, last_index: int, is_erasable: EntrySelector) -> None:
+        self._erasure = last_index, is_erasable
 
     def confirm_leadership(self, callback: Callable[[], None]) -> None:
         if self.node:
@@ -215,7 +215,8 @@ class Participant:
         if handler := self.node or self._transfer:
             handler.handle_tick(elapsed_seconds)
         if self._erasure and self.node and self._reported_commit.is_verified:
-            advance_erasure(self.store, self._erasure)
+            last_index, is_erasable = self._erasure
+            advance_erasure(self.store, min(last_index, self.store.commit_index), is_erasable)
         has_committed = self.store.commit_index != self._ticked_commit_index
         self._ticked_commit_index = self.store.commit_index
         is_following = self.node is not None and self.node.follower is not None

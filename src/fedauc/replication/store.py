@@ -206,7 +206,7 @@ class LogStore:
         return (content or b"")[: min(record.header.data_bytes, HEAD_BYTES)]
 
     def erase_entries(self, indexes: list[int], checked_index: int) -> None:
-        """Erase committed, durable entries. No earlier erasure may be pending."""
+        """Erase durable entries. No earlier erasure may be pending."""
         self.checked_erasure_index = checked_index
         if indexes:
             headers = (self.locate_record(index)[1].header for index in indexes)

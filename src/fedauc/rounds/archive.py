@@ -3,11 +3,13 @@
 import bisect
 import math
 from collections.abc import Callable, Generator, Iterable
+from contextlib import suppress
 from copy import copy, deepcopy
 from itertools import takewhile
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from fedauc.data.released_split import get_split
 from fedauc.data.spec import FeatureSpec
@@ -41,6 +43,10 @@ MAX_READ_BYTES = 16 << 20  # Of chunks, in one callback of the event loop.
 RecordType = TypeVar("RecordType", bound=DecodedRecord)
 
 
+class TableErasedError(TrainingError):
+    """A replica that is behind, or was restored, holds a later erasure than it has applied."""
+
+
 class Archive:
     def __init__(self, log: ReplicatedLog, state: ModelState) -> None:
         self._log = log
@@ -69,13 +75,26 @@ class Archive:
                 f"fedauc was upgraded during the job, from record format {job.format_version} to "
                 f"{RECORD_FORMAT_VERSION}; its committed versions remain; submit it again"
             )
-        return self._read_typed_record(job.start_index, JobStarted)
+        record = self._read_typed_record(job.start_index, JobStarted)
+        with suppress(TableErasedError):  # The table is erased too, and training needs both.
+            if record.probe_index:
+                plan = replace(record.plan, probe_rows=self.read_chunk(record.probe_index))
+                return replace(record, plan=plan)
+        return record
 
     def read_queued_job(self, job: Job) -> JobQueued:
         return self._read_typed_record(job.submit_index, JobQueued)
 
     def read_chunk(self, index: int) -> bytes:
-        return self._read_typed_record(index, ChunkStored).data
+        record = self.read_record(index)
+        if record is None:
+            raise TableErasedError(
+                f"the held-out table in log entry {index} was erased before a restore; "
+                "repeat that `fedauc erase`, and submit the job again"
+            )
+        if not isinstance(record, ChunkStored):
+            raise RecordError(f"entry {index} is not a ChunkStored record")
+        return record.data
 
     def read_chunks(
         self, indexes: Iterable[int], is_needed: Callable[[bytes], bool] = lambda chunk: True
@@ -208,6 +227,9 @@ class ArchiveCopy(Archive):
     def read_record(self, index: int) -> DecodedRecord | None:
         return decode_record(self._entries[index])
 
+    def read_chunk(self, index: int) -> bytes:
+        raise TableErasedError("a copy of the archive holds no table")
+
     def read_version(self, version: int) -> tuple[VersionRecord, bytes]:
         return self._versions[version]
 
@@ -221,6 +243,6 @@ def _restore_split(job: JobDescription, has_member_rows: bool) -> FeatureSpec:
         fraction = resolve_reference_fraction(settings["reference_fraction"], has_reference)
         split = get_split(spec, settings["split_column"], fraction)
     if split and not split.table_digest:
-        split = msgspec.structs.replace(split, file_digest=job.table_digests.get("holdout", ""))
-    split = split and msgspec.structs.replace(split, has_member_rows=has_member_rows)
-    return msgspec.structs.replace(spec, split=split)
+        split = replace(split, file_digest=job.table_digests.get("holdout", ""))
+    split = split and replace(split, has_member_rows=has_member_rows)
+    return replace(spec, split=split)

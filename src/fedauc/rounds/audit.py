@@ -1,5 +1,7 @@
 """A request's author is in the record of its change, so no change is committed without one."""
 
+from datetime import UTC, datetime
+
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.audit import AuditEvent
@@ -10,6 +12,8 @@ from fedauc.rounds.records import (
     JobDescription,
     KeyChanged,
     MembersEnrolled,
+    RetentionSet,
+    TablesErased,
     VersionPromoted,
 )
 
@@ -38,6 +42,11 @@ def create_audit_event(
             action = "promote"
             subjects = [f"version {promotion.version}", f"model {record.model_name}"]
             time, role, name = promotion.promoted_at, "operator", promotion.operator
+        case TablesErased(before=before):
+            date = datetime.fromtimestamp(before, UTC).isoformat(timespec="seconds")
+            action, subjects = "erase", [f"tables before {date}"]
+        case RetentionSet(days):
+            action, subjects = "set retention", [f"{days:g} days" if days else "none"]
         case _:
             return None
     if author := record.author:

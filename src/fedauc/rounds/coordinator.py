@@ -17,6 +17,7 @@ from fedauc.protocol.member_messages import WorkerHost
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.admission import Admission
+from fedauc.rounds.archive import TableErasedError
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.model_runtime import AbortState, ModelRuntime
 from fedauc.rounds.records import (
@@ -29,6 +30,7 @@ from fedauc.rounds.records import (
     compute_digest,
     decode_record,
     encode_record,
+    is_chunk_entry,
 )
 from fedauc.rounds.role_messages import HelperResult, RoleMessage, RoleRequest
 from fedauc.rounds.roles import ReplicaRoles
@@ -190,6 +192,8 @@ class Coordinator:
                     return
                 self._restore_checkpoint(self._checkpoint, status.commit_index)
             self._apply_entries(status.commit_index)
+            if erasable_index := self.state.get_erasable_index():
+                self._log.erase_entries(erasable_index, is_chunk_entry)
             if self.state.applied_index < status.commit_index:
                 self._deadline = -math.inf
             elif self.state.applied_index == status.commit_index:
@@ -291,9 +295,17 @@ class Coordinator:
             assert self.state.applied_index >= commit_index
             callback()
 
+    def _send_chunks(self, model: ModelRuntime) -> bool:
+        try:
+            return model.feed.send_chunks()
+        except TableErasedError as error:
+            if self.serving_term:  # A follower's job has ended in an entry that it still lacks.
+                model.abort_job(model.state.jobs[-1].job_id, "failed", str(error))
+            return True
+
     def _advance_model(self, model: ModelRuntime) -> None:
         try:
-            if not model.feed.send_chunks():
+            if not self._send_chunks(model):
                 self._deadline = -math.inf
                 return
             record, model.committed_version = model.committed_version, None

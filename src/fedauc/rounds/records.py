@@ -1,8 +1,8 @@
 """The records of the replicated log. docs/architecture.md describes their encoding.
 
 The leader computes a record and every replica stores the same bytes, so a version's digest is the
-SHA-256 of its log entry. Entries are never rewritten: `decode_record` reads the format version
-first, and converts a record of an earlier format in memory.
+SHA-256 of its log entry. Only a `ChunkStored` is ever erased, and no entry is rewritten:
+`decode_record` reads the format version first, and converts an earlier format in memory.
 """
 
 import hashlib
@@ -72,10 +72,21 @@ class KeyChanged(BaseRecord, frozen=True):
 
 
 class ChunkStored(BaseRecord, frozen=True):
-    """A part of a held-out table."""
+    """A part of a held-out table, of its scores, or a job's probe rows."""
 
     data: bytes
     model_name: str = DEFAULT_MODEL
+
+
+class TablesErased(BaseRecord, frozen=True):
+    """Each `ChunkStored` up to `last_index` is erased, once no queued or running job needs one."""
+
+    last_index: int
+    before: float  # The Unix time from which the leader derived `last_index`.
+
+
+class RetentionSet(BaseRecord, frozen=True):
+    days: float | None  # The leader appends a `TablesErased` for each table of this age.
 
 
 class JobDescription(BaseRecord, frozen=True, kw_only=True):
@@ -95,6 +106,7 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     request_digest: str = ""
     table_digests: dict[str, str] = {}
     table_findings: list[DataFinding] = []
+    probe_index: int = 0  # Of the `ChunkStored` with its probe rows, or 0 if the record has them.
 
     @property
     def model_name(self) -> str:
@@ -196,6 +208,8 @@ Record = (
     | CertificatesRevoked
     | KeyChanged
     | ChunkStored
+    | TablesErased
+    | RetentionSet
     | JobQueued
     | JobStarted
     | UpdatesAccepted
@@ -218,12 +232,17 @@ _decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
+def is_chunk_entry(head: bytes) -> bool:
+    """Return whether an entry that starts with `head` is a `ChunkStored`, in any format."""
+    return head.startswith(b"\xa4type\xabChunkStored", 1)  # After the size of its map.
+
+
 def encode_record(record: Record) -> bytes:
     return msgspec.msgpack.encode(record)
 
 
 def decode_record(entry: bytes) -> DecodedRecord | None:
-    """Return None for the empty entry with which a leader starts its term."""
+    """Return None for an erased entry, and the empty one with which a leader starts its term."""
     if not entry:
         return None
     try:

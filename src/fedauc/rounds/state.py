@@ -11,7 +11,7 @@ from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import Allowlist
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.audit import AuditEvent
-from fedauc.protocol.operator_messages import Job, ModelSummary
+from fedauc.protocol.operator_messages import Erasure, Job, ModelSummary
 from fedauc.rounds.audit import create_audit_event
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import (
@@ -22,11 +22,15 @@ from fedauc.rounds.records import (
     DecodedRecord,
     JobAborted,
     JobDescription,
+    JobQueued,
+    JobStarted,
     KeyChanged,
     MembersEnrolled,
     MembersReported,
     RecordError,
+    RetentionSet,
     RoundRepeated,
+    TablesErased,
     VersionCommitted,
     VersionPromoted,
 )
@@ -42,7 +46,13 @@ def is_change_record(record: DecodedRecord | None) -> bool:
         return record.snapshot.is_final
     return isinstance(
         record,
-        MembersEnrolled | AllowlistRecord | VersionPromoted | JobDescription | JobAborted,
+        MembersEnrolled
+        | AllowlistRecord
+        | VersionPromoted
+        | JobDescription
+        | JobAborted
+        | TablesErased
+        | RetentionSet,
     )
 
 
@@ -61,7 +71,7 @@ def apply_allowlist_record(allowlist: Allowlist, record: AllowlistRecord) -> All
 
 class ClusterState(msgspec.Struct):
     applied_index: int = 0
-    # The log index of the newest enrollment, revocation, promotion, or change of a job's state.
+    # The log index of the newest enrollment, revocation, promotion, erasure or job state.
     change_index: int = 0
     roster: list[Enrollment] = []  # A member keeps its index for the life of the cluster.
     allowlist: Allowlist = Allowlist()
@@ -73,6 +83,8 @@ class ClusterState(msgspec.Struct):
     )
     job_model_names: list[str] = []  # In the order of the job IDs, which count from 1.
     audit_events: list[AuditEvent] = []
+    erasure: Erasure = Erasure()
+    first_chunk_indexes: dict[int, int] = {}  # By ID, of each queued or running job.
 
     @property
     def next_job_id(self) -> int:
@@ -99,6 +111,16 @@ class ClusterState(msgspec.Struct):
         models = self.models.values() if model_name is None else [self.get_model(model_name)]
         jobs = (job for model in models for job in model.list_jobs())
         return sorted(jobs, key=lambda job: job.job_id)
+
+    def get_erasable_index(self) -> int:
+        """Return the log index up to which no chunk is needed again. It never decreases."""
+        used_indexes = self.first_chunk_indexes.values()
+        return min([self.erasure.last_index, *(index - 1 for index in used_indexes)])
+
+    def list_erasure_blockers(self) -> list[int]:
+        """Return the IDs of the jobs that must end before the erasure can."""
+        items = self.first_chunk_indexes.items()
+        return [job_id for job_id, index in items if index <= self.erasure.last_index]
 
     def summarize_models(self) -> list[ModelSummary]:
         return [model.create_summary() for model in self.models.values()]
@@ -151,12 +173,31 @@ class ClusterState(msgspec.Struct):
             self._enroll_members(record)
         elif isinstance(record, AllowlistRecord):
             self._set_allowlist(apply_allowlist_record(self.allowlist, record))
+        elif isinstance(record, TablesErased):
+            self._erase_tables(record)
+        elif isinstance(record, RetentionSet):
+            self.erasure = msgspec.structs.replace(self.erasure, retention_days=record.days)
         elif record and (model := self.find_record_model(record)):
             model.applied_index = self.applied_index
             if not isinstance(record, JobDescription) or record.job_id in model.queue:
                 model.apply_record(record, entry)
             elif record.job_id == self.next_job_id and model.add_job(record):
                 self.job_model_names.append(model.name)
+                if isinstance(record, JobQueued | JobStarted) and record.chunk_indexes:
+                    self.first_chunk_indexes[record.job_id] = min(record.chunk_indexes.values())
+            if self.change_index == self.applied_index:
+                items = self.first_chunk_indexes.items()
+                self.first_chunk_indexes = {
+                    job_id: index for job_id, index in items if not self.get_job(job_id).has_ended
+                }
+
+    def _erase_tables(self, record: TablesErased) -> None:
+        last_index = max(self.erasure.last_index, record.last_index)
+        before = max(self.erasure.before, record.before)
+        self.erasure = msgspec.structs.replace(self.erasure, last_index=last_index, before=before)
+        for model in self.models.values():  # A later job uploads these chunks again.
+            items = model.chunk_indexes.items()
+            model.chunk_indexes = {digest: index for digest, index in items if index > last_index}
 
     def _enroll_members(self, record: MembersEnrolled) -> None:
         roster = {member.name: member for member in self.roster + record.enrollments}

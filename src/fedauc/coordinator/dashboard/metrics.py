@@ -74,6 +74,11 @@ class ReplicaMetrics:
                 "Known generations that neither supersede its own nor precede it.",
                 len(replica.conflicting_generations),
             ),
+            (
+                "erasure_pending",
+                "1 until it has erased what the log demands.",
+                bool(replica.erasure.detail),
+            ),
             ("archive_enabled", "1 if it has an archive.", bool(self.generation.archive_url)),
             (
                 "archive_failing",
