@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from fedauc.data.batch import POINT_GROUPED_CODE
 from fedauc.data.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
 from fedauc.data.spec import (
-    MAX_BUCKET_COUNT,
     MAX_LOOKUP_VALUES,
     MAX_TEXT_LENGTH,
     CategoricalFeature,
@@ -160,7 +159,10 @@ class CategoricalColumn:
 
 
 def create_categorical_features(
-    columns: Mapping[str, CategoricalColumn], max_width: int, keeps_stale_inputs: bool
+    columns: Mapping[str, CategoricalColumn],
+    max_width: int,
+    keeps_stale_inputs: bool,
+    bucket_limit: int,
 ) -> list[CategoricalFeature]:
     """`max_width` limits the indicators that this table requests. Inherited ones are added."""
     sizes = [len(column.values) for column in columns.values()]
@@ -177,7 +179,7 @@ def create_categorical_features(
     current = _truncate_lists(current, MAX_LOOKUP_VALUES)
     stale = [column.list_stale_lookup_values() for column in columns.values()]
     stale = _truncate_lists(stale, MAX_LOOKUP_VALUES - sum(map(len, current)))
-    bucket_counts = _share_buckets(list(columns.values()))
+    bucket_counts = share_buckets(list(columns.values()), bucket_limit)
 
     features = []
     for index, (name, column) in enumerate(columns.items()):
@@ -187,7 +189,7 @@ def create_categorical_features(
     return features
 
 
-def _share_buckets(columns: list[CategoricalColumn]) -> list[int]:
+def share_buckets(columns: list[CategoricalColumn], bucket_limit: int) -> list[int]:
     """Double the count that removes the most collisions per added bucket, while one can double.
 
     The share of colliding values is about `request / count`, so counts follow the square roots of
@@ -196,8 +198,8 @@ def _share_buckets(columns: list[CategoricalColumn]) -> list[int]:
     counts = [column.get_inherited_bucket_count() for column in columns]
     requests = [column.request_bucket_count() for column in columns]
     # New columns leave a quarter of the free buckets for those of later jobs.
-    limit = MAX_BUCKET_COUNT - (MAX_BUCKET_COUNT - sum(counts)) // 4
-    limits = [MAX_BUCKET_COUNT * 3 // 4 if count else limit for count in counts]
+    limit = bucket_limit - (bucket_limit - sum(counts)) // 4
+    limits = [bucket_limit * 3 // 4 if count else limit for count in counts]
     while indexes := [
         index
         for index, count in enumerate(counts)

@@ -25,6 +25,7 @@ from fedauc.data.categories import (
     CategoricalColumn,
     compute_min_listed_rows,
     create_categorical_features,
+    share_buckets,
 )
 from fedauc.data.errors import DataError
 from fedauc.data.inference import (
@@ -44,6 +45,7 @@ from fedauc.data.spec import (
     FeatureSettings,
     FeatureSpec,
     NumericFeature,
+    get_bucket_limit,
     inherit_basis_counts,
     normalize_column_name,
 )
@@ -118,9 +120,11 @@ def fit_spec(
         except UnusableColumnError as error:
             reasons[column] = str(error)
 
-    features = _create_features(fitted, quantities, inherited, keeps_stale_inputs=False)
+    has_lookup_weights = not parent or parent.has_lookup_weights
+    arguments = fitted, quantities, inherited, get_bucket_limit(has_lookup_weights)
+    features = _create_features(*arguments, keeps_stale_inputs=False)
     if parent:
-        extended = _create_features(fitted, quantities, inherited, keeps_stale_inputs=True)
+        extended = _create_features(*arguments, keeps_stale_inputs=True)
         width_limit = min(sum(f.width for f in features) + MAX_STALE_INPUT_COUNT, MAX_INPUT_WIDTH)
         features = extended if sum(f.width for f in extended) <= width_limit else features
     for feature in features:
@@ -128,7 +132,7 @@ def fit_spec(
     if not features:
         raise DataError("no column is usable as a feature", batches[0].path, detail=str(reasons))
     try:
-        spec = settings.create_spec(features, reasons)
+        spec = settings.create_spec(features, reasons, has_lookup_weights)
     except ValueError as error:
         raise DataError(f"{error}; list columns in features.ignore", batches[0].path) from error
     return inherit_basis_counts(spec, parent) if parent else spec
@@ -151,10 +155,31 @@ def update_hidden_values(
     return replace(spec, features=tuple(map(update_feature, spec.features)))
 
 
+def remove_lookup_weights(batches: Sequence[Batch], spec: FeatureSpec) -> FeatureSpec:
+    """Return a spec whose buckets only the rules read, and which therefore has more of them."""
+    hashed = [f for f in spec.features if isinstance(f, CategoricalFeature) and f.bucket_count]
+
+    def count_values(feature: CategoricalFeature) -> CategoricalColumn:
+        counts = Column(batches, feature.column).count_categories()
+        return CategoricalColumn(counts, feature, is_public=False)
+
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+        columns = list(executor.map(count_values, hashed))
+    refined: dict[str, Feature] = {
+        feature.column: replace(feature, bucket_count=count)
+        for feature, count in zip(
+            hashed, share_buckets(columns, get_bucket_limit(False)), strict=True
+        )
+    }
+    features = tuple(refined.get(feature.column, feature) for feature in spec.features)
+    return replace(spec, features=features, has_lookup_weights=False)
+
+
 def _create_features(
     fitted: dict[str, NumericFeature | CategoricalColumn],
     quantities: dict[str, NumericFeature],
     inherited: dict[str, Feature],
+    bucket_limit: int,
     keeps_stale_inputs: bool,
 ) -> list[Feature]:
     """Share the inputs among the columns, and return the features in the order of `fitted`."""
@@ -164,7 +189,9 @@ def _create_features(
     max_width = MAX_INPUT_WIDTH - len(fitted) - len(quantities)
     features: dict[str, Feature] = {
         feature.column: replace(feature, quantity=quantities.get(feature.column))
-        for feature in create_categorical_features(columns, max_width, keeps_stale_inputs)
+        for feature in create_categorical_features(
+            columns, max_width, keeps_stale_inputs, bucket_limit
+        )
     }
     for new in _limit_indicators(
         numeric, MAX_INPUT_WIDTH - sum(f.width for f in features.values())

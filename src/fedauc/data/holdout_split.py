@@ -104,14 +104,25 @@ def split_table(
 
 def extend_report_filter(holdout: SplitHoldout, member_count: int) -> SplitHoldout:
     """Add the report's legitimate rows to the filter, if `member_count` copies are affordable."""
-    assert holdout.spec.split is not None
-    fraction = holdout.spec.split.rules[0].reference_fraction
-    is_report = mark_report_rows(holdout.row_hashes, holdout.labels, fraction)
+    is_report = _mark_report_rows(holdout)
     row_count = int(is_report.sum())
     is_too_large = row_count > MAX_FILTER_ROW_COUNT or row_count * member_count > MAX_SENT_ROW_COUNT
     if is_too_large or holdout.spec.member_rule:
         return holdout
     return _set_report_filter(holdout, is_report, [holdout.labels, ~holdout.labels])
+
+
+def replace_spec(holdout: SplitHoldout, spec: FeatureSpec) -> SplitHoldout:
+    """`spec` may encode the rows differently. Call `extend_report_filter` afterwards."""
+    reference = holdout.reference and dataclasses.replace(holdout.reference, spec=spec)
+    holdout = dataclasses.replace(holdout, spec=spec, reference=reference)
+    return _set_report_filter(holdout, _mark_report_rows(holdout), [holdout.labels])
+
+
+def _mark_report_rows(holdout: Holdout) -> Mask:
+    assert holdout.spec.split is not None
+    fraction = holdout.spec.split.rules[0].reference_fraction
+    return mark_report_rows(holdout.row_hashes, holdout.labels, fraction)
 
 
 def _set_report_filter(holdout: SplitHoldout, is_report: Mask, classes: list[Mask]) -> SplitHoldout:

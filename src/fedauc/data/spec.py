@@ -31,6 +31,8 @@ MAX_TEXT_LENGTH = 256  # Of a column name or a category.
 MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 MAX_OUTPUT_MAGNITUDE = 100.0
 MAX_LOOKUP_VALUES, MAX_BUCKET_COUNT = 8192, 65_536  # Over all columns.
+# The limit without lookup weights. Both classes' counts of all buckets fit in an update of 4 MiB.
+MAX_COUNTED_BUCKET_COUNT = 7 * 65_536
 # A lookup input is an index times this: exact in float32, and too small to affect a dense layer.
 LOOKUP_INPUT_UNIT = 2.0**-40
 MAX_BASIS_COUNT = 4  # The default model's basis functions per continuous input.
@@ -92,7 +94,7 @@ class CategoricalFeature(msgspec.Struct, frozen=True, tag="categorical", omit_de
     """Encodes to [quantity, one indicator per category, lookup input].
 
     The lookup input is a position: from 1 for `lookup_values`, then one per bucket, and 0 for a
-    value that has neither. The model has one weight per position (`algorithms/lookup.py`).
+    value that has neither. See `FeatureSpec.has_lookup_weights`.
     """
 
     column: str
@@ -208,6 +210,9 @@ class FeatureSpec(msgspec.Struct, frozen=True):
     report_filter: HashFilter | None = None  # Only for a job's members: see `report_filter.py`.
     member_rule: SplitRule | None = None  # Members train only on its rows: see `member_rule.py`.
     ranges: Ranges = {}  # A member leaves out a file with a value outside its column's range.
+    # If True, the network has one weight per lookup position (`algorithms/lookup.py`). Otherwise
+    # only the rules read the positions, through the members' counts (`trees/statistics.py`).
+    has_lookup_weights: bool = True
 
     def __post_init__(self) -> None:
         if not 1 <= self.input_width <= MAX_INPUT_WIDTH:
@@ -219,8 +224,9 @@ class FeatureSpec(msgspec.Struct, frozen=True):
         categorical = [f for f in self.features if isinstance(f, CategoricalFeature)]
         if sum(len(feature.lookup_values) for feature in categorical) > MAX_LOOKUP_VALUES:
             raise ValueError(f"the features have more than {MAX_LOOKUP_VALUES} lookup_values")
-        if sum(feature.bucket_count for feature in categorical) > MAX_BUCKET_COUNT:
-            raise ValueError(f"the features' bucket_count exceeds {MAX_BUCKET_COUNT} in total")
+        limit = get_bucket_limit(self.has_lookup_weights)
+        if sum(feature.bucket_count for feature in categorical) > limit:
+            raise ValueError(f"the features' bucket_count exceeds {limit} in total")
 
     @property
     def input_width(self) -> int:
@@ -231,13 +237,19 @@ class FeatureSpec(msgspec.Struct, frozen=True):
         return [feature.column for feature in self.features]
 
     def list_lookup_inputs(self) -> tuple[tuple[int, int], ...]:
-        """Return the index of each lookup input, and the count of its positions."""
+        """Return the index of each lookup input that has weights, and its count of positions."""
         ends = accumulate(feature.width for feature in self.features)
         return tuple(
             (end - 1, feature.lookup_size)
             for feature, end in zip(self.features, ends, strict=True)
-            if isinstance(feature, CategoricalFeature) and feature.lookup_size
+            if self.has_lookup_weights
+            and isinstance(feature, CategoricalFeature)
+            and feature.lookup_size
         )
+
+
+def get_bucket_limit(has_lookup_weights: bool) -> int:
+    return MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
 
 
 class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -266,12 +278,16 @@ class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
                 raise ValueError(f"feature {feature.column!r}: write each category as a string")
 
     def create_spec(
-        self, features: Sequence[Feature], ignored_columns: dict[str, str]
+        self,
+        features: Sequence[Feature],
+        ignored_columns: dict[str, str],
+        has_lookup_weights: bool = True,
     ) -> FeatureSpec:
         keys = set(map(normalize_column_name, self.optional))
         optional = tuple(f.column for f in features if normalize_column_name(f.column) in keys)
         ranges = self._select_ranges(features, ignored_columns)
-        return FeatureSpec(tuple(features), ignored_columns, optional, self.labels, ranges=ranges)
+        fields = tuple(features), ignored_columns, optional, self.labels
+        return FeatureSpec(*fields, ranges=ranges, has_lookup_weights=has_lookup_weights)
 
     def _select_ranges(self, features: Sequence[Feature], ignored: dict[str, str]) -> Ranges:
         """Return `ranges` under the features' column names, without the `ignored` columns."""
@@ -377,7 +393,8 @@ def list_source_lookups(old_spec: FeatureSpec, new_spec: FeatureSpec) -> list[in
         listed = old.get_positions()[list(map(old_matcher.find_index, new.lookup_values))]
         return [0, *listed.tolist(), *buckets.tolist()]
 
-    return _join_sources(old_spec, new_spec, get_size, list_sources)
+    has_weights = new_spec.has_lookup_weights
+    return _join_sources(old_spec, new_spec, get_size, list_sources) if has_weights else []
 
 
 def has_equal_layout(old_spec: FeatureSpec, new_spec: FeatureSpec) -> bool:

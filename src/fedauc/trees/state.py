@@ -60,7 +60,7 @@ class Counts(msgspec.Struct):
     """The rounds that count large vocabularies. See `statistics.py`."""
 
     features: list[FeatureInputs]
-    first_column: int  # The features' pairs of digit columns start at this index.
+    first_column: int  # The features' digit columns start at this index.
     sums: list[np.ndarray] = []  # By finished fold: float32 [2, cell_count].
     noise_variances: tuple[float, float] = 0.0, 0.0  # By class, of a cell's total over the folds.
 

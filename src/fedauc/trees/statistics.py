@@ -2,7 +2,7 @@
 
 Invariant: a row that enters the sums gets a rare value's bins from the other folds' counts, so they
 do not depend on its own label. The stage's first rounds count one fold each. Their requests have
-the ordinary form: two columns hold the digits of a code, with one probe per high digit.
+the ordinary form: three columns hold a code's digits, and each probe fixes the first two.
 """
 
 from typing import NamedTuple
@@ -28,7 +28,7 @@ from fedauc.trees.nodes import NO_NODES, Nodes, pack_masks
 from fedauc.trees.request import RoundRequest, Segments
 from fedauc.trees.state import Counts
 
-RADIX = MISSING_BIN
+RADIX, DIGIT_COUNT = MISSING_BIN, 3
 ROOT_SCALE = 0.25
 PRIOR_ROW_COUNT = 3.0  # Of the rarer class. A count's noise deviation is added.
 LISTED_PRIOR_MULTIPLE = 10  # A value with this many times the prior's rows can have its own bin.
@@ -54,20 +54,21 @@ class ValueEstimates(NamedTuple):
 
 
 def create_digit_columns(feature: FeatureInputs) -> list[Column]:
-    digits = np.divmod(_list_cells(feature), RADIX)
+    digits = np.unravel_index(np.arange(count_codes(feature)), (RADIX,) * DIGIT_COUNT)
     return [create_category_column(feature, bins, is_ordered=False) for bins in digits]
 
 
 def create_count_request(counts: Counts, round_index: int) -> RoundRequest:
     """Request the first fold that `counts.sums` lacks."""
-    columns, highs, cell_counts = [], [], [1]
+    first_columns, digits, cell_counts = [], [], [1]
     for index, feature in enumerate(counts.features):
-        for start in range(0, cell_count := _count_cells(feature), RADIX):
-            columns.append(counts.first_column + 2 * index)
-            highs.append(start // RADIX)
+        for start in range(0, cell_count := count_codes(feature), RADIX):
+            first_columns.append(counts.first_column + DIGIT_COUNT * index)
+            digits.append(divmod(start // RADIX, RADIX))
             cell_counts.append(min(cell_count - start, RADIX))
-    masks = pack_masks(np.arange(BIN_COUNT) == np.array(highs)[:, None])
-    probes = Nodes.from_depths(np.append(0, np.ones_like(columns)), np.array(columns), masks)
+    masks = pack_masks(np.arange(BIN_COUNT) == np.array(digits)[..., None])
+    columns = np.add.outer(first_columns, range(DIGIT_COUNT))
+    probes = Nodes.from_depths(np.append(0, [2] * len(columns)), columns[:, :2].ravel(), masks)
     sizes = np.array(cell_counts, np.uint8)
     return RoundRequest(
         round_index=round_index,
@@ -82,7 +83,7 @@ def create_count_request(counts: Counts, round_index: int) -> RoundRequest:
         segment_counts=np.ones(len(probes), np.uint16),
         scales=np.append(ROOT_SCALE, np.ones(len(columns))).astype(np.float16),
         segments=Segments(
-            columns=np.array([columns[0], *columns], np.int16) + np.int16(1),
+            columns=np.append(columns[0, 2], columns[:, 2]).astype(np.int16),
             lows=np.zeros_like(sizes),
             highs=sizes - 1,
             cell_counts=sizes,
@@ -94,12 +95,11 @@ def create_count_request(counts: Counts, round_index: int) -> RoundRequest:
 
 def create_statistic_columns(counts: Counts, step_fraud_rows: FloatArray) -> list[Column]:
     """Return per feature its values' frequency, its most frequent values, and their fraud rate."""
-    ends = np.cumsum(list(map(_count_cells, counts.features)))
+    ends = np.cumsum(list(map(count_codes, counts.features)))
     parts = np.split(np.array(counts.sums, np.float64), ends[:-1], axis=2)
     deviations, step_folds = np.sqrt(counts.noise_variances), compute_folds(step_fraud_rows)
     columns: list[Column] = []
-    for feature, part in zip(counts.features, parts, strict=True):
-        sums = part[..., _list_cells(feature)]
+    for feature, sums in zip(counts.features, parts, strict=True):
         estimates = _estimate_values(sums, deviations)
         columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
         columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
@@ -151,12 +151,3 @@ def _create_ordered_column(feature: FeatureInputs, values: Array, weights: Array
     bins = np.unique(quantiles).searchsorted(values).astype(np.uint8)
     column = create_category_column(feature, bins[-1], is_ordered=True)
     return msgspec.structs.replace(column, fold_bins=bins[:-1].tobytes())
-
-
-def _count_cells(feature: FeatureInputs) -> int:
-    return min(count_codes(feature), RADIX**2)
-
-
-def _list_cells(feature: FeatureInputs) -> NDArray[np.intp]:
-    """Return each code's cell."""
-    return np.arange(count_codes(feature)) % RADIX**2
