@@ -224,9 +224,8 @@ class FeatureSpec(msgspec.Struct, frozen=True):
         categorical = [f for f in self.features if isinstance(f, CategoricalFeature)]
         if sum(len(feature.lookup_values) for feature in categorical) > MAX_LOOKUP_VALUES:
             raise ValueError(f"the features have more than {MAX_LOOKUP_VALUES} lookup_values")
-        limit = get_bucket_limit(self.has_lookup_weights)
-        if sum(feature.bucket_count for feature in categorical) > limit:
-            raise ValueError(f"the features' bucket_count exceeds {limit} in total")
+        if sum(feature.bucket_count for feature in categorical) > MAX_COUNTED_BUCKET_COUNT:
+            raise ValueError(f"the features have more than {MAX_COUNTED_BUCKET_COUNT} buckets")
 
     @property
     def input_width(self) -> int:

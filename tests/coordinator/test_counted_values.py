@@ -1,0 +1,101 @@
+"""A job whose merchants are learned from the members' counts, on a running cluster."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from sklearn.metrics import roc_auc_score
+
+from fedauc.api import JobSpec, Predictor, predict_table
+from fedauc.client import counted_values
+from fedauc.client.submission import read_job_holdout
+from fedauc.data.spec import MAX_BUCKET_COUNT
+from testing.boosted_jobs import SMALL_NETWORK
+from tests.client.support import run_onnx_outputs
+from tests.coordinator import live_cluster
+
+MEMBER_COUNT, MERCHANT_COUNT = 8, 6000
+JOB = {"model": SMALL_NETWORK, "quorum_fraction": 1.0, "rounds": 34, "boosting_rounds": 30}
+
+
+def create_table(seed, fraud_count, legitimate_count):
+    """Half of the fraud rows are at a tenth of the merchants, so the best AUC is 0.725."""
+    generator, row_count = np.random.default_rng(seed), fraud_count + legitimate_count
+    merchants = generator.integers(MERCHANT_COUNT, size=row_count)
+    merchants[:fraud_count:2] %= MERCHANT_COUNT // 10
+    return pa.table(
+        {
+            "amount": generator.normal(size=row_count),
+            "merchant": np.char.add("shop ", merchants.astype(str)),
+            "label": (np.arange(row_count) < fraud_count).astype(int),
+        }
+    )
+
+
+def write_tables(directory, settings):
+    (directory / "members").mkdir(parents=True)
+    pq.write_table(create_table(0, 3000, 8000), directory / "holdout.parquet")
+    for index in range(MEMBER_COUNT):
+        path = directory / "members" / f"member_{index:04d}.parquet"
+        pq.write_table(create_table(index + 1, 4500, 20_000), path)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(live_cluster, "write_consortium", write_tables)
+        patch.setattr(counted_values, "MIN_FRAUD_CEILING", MEMBER_COUNT * 5000)
+        with live_cluster.run_cluster(tmp_path_factory.mktemp("counted")) as cluster:
+            yield cluster
+
+
+def train_model(cluster, **settings):
+    job = cluster.client.wait_for_job(cluster.submit_job(**JOB | settings).job_id)
+    return cluster.client.get_model(job.last_version)
+
+
+@pytest.fixture(scope="module")
+def model(cluster):
+    return train_model(cluster)
+
+
+def test_rules_learn_merchants_from_more_buckets_than_a_network_has(model):
+    spec, table = model.feature_spec, create_table(99, 4000, 8000)
+    assert not spec.list_lookup_inputs() and spec.features[1].bucket_count > MAX_BUCKET_COUNT
+    assert roc_auc_score(table["label"], predict_table(model, table)) > 0.7
+
+
+def test_onnx_and_reasons_use_the_counted_merchants(cluster, model, tmp_path):
+    table, path = create_table(98, 200, 200), tmp_path / "model.onnx"
+    result = cluster.run_command("export", "--version", model.version, "--output", path)
+    assert result.returncode == 0, result.stderr
+    scores = predict_table(model, table)
+    np.testing.assert_allclose(run_onnx_outputs(path, table)["score"], scores, rtol=0, atol=1e-5)
+    explained = Predictor(model, reason_count=1).score_table(table.take([scores.argmax()]))
+    assert explained["reason_1"][0].as_py().startswith("merchant")
+
+
+def test_warm_start_keeps_the_counted_buckets(cluster, model):
+    child = train_model(cluster, warm_start_version=model.version, promote=False)
+    assert not child.feature_spec.has_lookup_weights
+    assert (
+        child.feature_spec.features[1].bucket_count == model.feature_spec.features[1].bucket_count
+    )
+
+
+@pytest.mark.parametrize(
+    ("settings", "fraud_ceiling", "has_lookup_weights"),
+    [
+        ({}, 10**6, False),
+        ({}, 10_000, True),
+        ({"boosting_rounds": 0}, 10**6, True),
+        ({"rounds": 40}, 10**6, True),
+        ({"reference_fraction": 0.1}, 10**6, True),
+    ],
+)
+def test_job_keeps_lookup_weights_unless_its_rules_can_replace_them(
+    cluster, settings, fraud_ceiling, has_lookup_weights
+):
+    job = JobSpec(holdout=cluster.holdout, **settings)
+    holdout = counted_values.select_value_model(job, read_job_holdout(job, None), fraud_ceiling)
+    assert holdout.spec.has_lookup_weights == has_lookup_weights
