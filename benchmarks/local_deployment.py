@@ -19,7 +19,7 @@ from fedauc.protocol.operator_messages import Job, ReplicaStatus
 from fedauc.simulation.local_cluster import POLL_SECONDS, LocalCluster, find_leader
 from fedauc.simulation.local_members import LocalMembers
 from fedauc.simulation.process_groups import supervise_groups
-from fedauc.simulation.scenario import Scenario
+from fedauc.simulation.scenario import load_scenario
 from fedauc.simulation.settings import SimulationSettings
 
 TIMEOUT_SECONDS = 300.0
@@ -94,19 +94,21 @@ async def run_deployment(
     worker_count: int,
     idle_member_names: Sequence[str] = (),
     replica_count: int = 3,
+    scenario_path: Path | None = None,
 ) -> AsyncIterator[LocalDeployment]:
     """The members in `idle_member_names` are enrolled, but the member host does not run them."""
     with ExitStack() as stack:
         start_group = stack.enter_context(supervise_groups())
         cluster = LocalCluster(directory, replica_count, start_group, stack)
-        await cluster.start(Scenario(), worker_count, [])
+        await cluster.start(load_scenario(scenario_path), worker_count, [])
         files = list_member_files(data_directory)
         members = LocalMembers(directory, cluster.deployment_directory, files, start_group)
         members.enroll_members(spec)
         if idle_member_names:
             idle_members = [(name, (10, 10)) for name in idle_member_names]
             enroll_members(cluster.deployment_directory, idle_members)
-        members.start(SimulationSettings(data_directory, directory), spec, False, None)
+        settings = SimulationSettings(data_directory, directory, scenario_path=scenario_path)
+        members.start(settings, spec, False, None)
         await asyncio.wait_for(members.wait_until_connected(), TIMEOUT_SECONDS)
         client = stack.enter_context(closing(AsyncCluster(cluster.operator_directory)))
         holdout = str(find_holdout(data_directory))

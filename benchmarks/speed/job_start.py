@@ -1,9 +1,10 @@
 """Shows where the time goes between `job submit` and a job's first version.
 
-    python -m benchmarks.speed.job_start DATA_DIR [--jobs 3] [--workers 4]
+    python -m benchmarks.speed.job_start DATA_DIR [--scenario FILE] [--jobs cold warm]
 
-The first job starts cold, and the others warm. Each gets the held-out rows in another order, so it
-uploads them again, as a daily job does. Times are seconds from the submission's start.
+Each job has the default settings, and is cancelled after its first version, which is then promoted.
+Each gets the held-out rows in another order, so it uploads them again, as a daily job does. Times
+are seconds from the submission's start.
 """
 
 import argparse
@@ -16,13 +17,14 @@ from typing import Any
 import numpy as np
 import pyarrow.parquet as pq
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks.local_deployment import run_deployment
 from fedauc.client.async_cluster import AsyncCluster
+from fedauc.data.loading import list_member_files
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec
-
-ROUND_COUNT = 3
+from fedauc.simulation.sizing import compute_worker_count
 
 
 class TimedCluster(AsyncCluster):
@@ -33,14 +35,19 @@ class TimedCluster(AsyncCluster):
         times["started"] = time.monotonic() - self._start_time
         times["client_cpu"] = time.process_time() - start_cpu_time
         async for progress in self.watch_job(job.job_id):
-            if progress.versions and "first_commit" not in times:
+            if progress.versions:
                 times["first_commit"] = time.monotonic() - self._start_time
                 times |= {f"round_{k}": v for k, v in progress.versions[0].phase_seconds.items()}
+                times["participant_count"] = progress.versions[0].participant_count
+                break
+        await self.promote_version((await self.cancel_job(job.job_id)).last_version)
         return times
 
     async def _call_leader(self, request: api.OperatorRequest, result_type: Any) -> Any:
         if isinstance(request, api.AnnounceJob):
             self._times["announced"] = time.monotonic() - self._start_time
+        if isinstance(request, api.SubmitJob):
+            self._times["submitted"] = time.monotonic() - self._start_time
         if not isinstance(request, api.PutChunk):
             return await super()._call_leader(request, result_type)
         self._times.setdefault("upload_start", time.monotonic() - self._start_time)
@@ -53,26 +60,29 @@ class TimedCluster(AsyncCluster):
 async def run_jobs(directory: Path, arguments: argparse.Namespace) -> None:
     data_directory, path = arguments.data_directory, directory / "holdout.parquet"
     table = pq.read_table(data_directory / "holdout.parquet")
-    spec = JobSpec(holdout=str(path), rounds=ROUND_COUNT, warm_start_version="latest")
-    async with run_deployment(directory, data_directory, spec, arguments.workers) as deployment:
+    worker_count = compute_worker_count(len(list_member_files(data_directory)))
+    async with run_deployment(
+        directory, data_directory, JobSpec(), worker_count, scenario_path=arguments.scenario
+    ) as deployment:
         client = TimedCluster(deployment.cluster.operator_directory)
         await deployment.wait_until_healthy(0)
-        for seed in range(arguments.jobs):
+        for seed, kind in enumerate(arguments.jobs):
             order = np.random.default_rng(seed).permutation(len(table))
             pq.write_table(table.take(order), path, row_group_size=1 << 16)
+            spec = JobSpec(holdout=str(path), has_immutable_rows=True)
+            if kind == "warm":
+                spec = replace(spec, warm_start_version="latest")
             times = await client.measure_job(spec)
-            print(
-                json.dumps({key: round(value, 2) for key, value in times.items() if value > 0.05}),
-                flush=True,
-            )
+            times = {key: round(value, 2) for key, value in times.items() if value > 0.05}
+            print(kind, json.dumps(times), flush=True)
         client.close()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--jobs", type=int, default=3)
-    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--scenario", type=Path)
+    parser.add_argument("--jobs", nargs="+", choices=["cold", "warm"], default=["cold", "warm"])
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_jobs(Path(directory), parser.parse_args()))
 
