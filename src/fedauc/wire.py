@@ -32,7 +32,9 @@ def decode_strictly(data: bytes | msgspec.Raw, instruction_type: type[Instructio
         instruction = msgspec.msgpack.decode(data, type=instruction_type)
     except msgspec.ValidationError as error:
         raise UnsupportedFeatureError(f"a received value ({error})") from error
-    require_no_names("field", list_unsupported_fields(msgspec.msgpack.decode(data), instruction))
+    if msgspec.msgpack.encode(instruction) != bytes(data):  # Otherwise no field was dropped.
+        fields = msgspec.msgpack.decode(data)
+        require_no_names("field", list_unsupported_fields(fields, instruction))
     return instruction
 
 

@@ -50,9 +50,8 @@ def test_member_keeps_no_report_row(tmp_path, id_column, member_count, has_both_
 def test_false_match_removes_no_frequent_row(tmp_path):
     holdout = read_table(tmp_path, create_window(0, 10))
     rows = holdout.features[holdout.labels & mark_parts(holdout)[0]][:2].repeat([3, 40], axis=0)
-    assert (
-        remove_report_rows(MemberRows(rows, rows, (43, 43)), holdout.spec, None).row_counts[0] == 40
-    )
+    kept = remove_report_rows(MemberRows(rows.copy(), rows.copy(), (43, 43)), holdout.spec, None)
+    assert kept.row_counts[0] == 40 and np.array_equal(kept.positive, rows[3:])
 
 
 @pytest.mark.parametrize("column_count", [4, 9, 12, 24])
@@ -61,5 +60,5 @@ def test_rows_that_are_equal_by_chance_stay_with_the_member(tmp_path, column_cou
     table = pa.table(list(flags), [*(f"flag_{index}" for index in range(column_count)), "label"])
     spec = read_table(tmp_path, table[:2000]).spec
     features = read_table(tmp_path, table[2000:], spec=spec).features
-    kept = remove_report_rows(MemberRows(features, features, (6000, 6000)), spec, None)
+    kept = remove_report_rows(MemberRows(features, features.copy(), (6000, 6000)), spec, None)
     assert len(kept.positive) > 0.96 * len(features)

@@ -96,8 +96,7 @@ def _encode_categories(
         codes = np.fromiter(map(matcher.parse_code, spellings), np.float32)
         values = np.interp(codes, quantity.get_knots(), quantity.outputs)
         output[0] = np.nan_to_num(values)[spelling_indexes]
-    indexes = np.fromiter(map(matcher.find_index, spellings), np.intp)[spelling_indexes]
-    encode_value_indexes(indexes, feature, output)
+    encode_value_indexes(matcher.find_indexes(spellings)[spelling_indexes], feature, output)
 
 
 def encode_value_indexes(

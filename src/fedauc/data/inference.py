@@ -86,12 +86,12 @@ class Column:
 
     @cached_property
     def spelling_counts(self) -> Counter[str]:
-        counts: Counter[str] = Counter()
+        counts: dict[str, int] = {}
         for batch in self.batches:
             spellings, indexes = batch.read_categories(self.name)
             for spelling, count in zip(spellings, np.bincount(indexes).tolist(), strict=False):
-                counts[spelling] += count
-        return +counts
+                counts[spelling] = counts.get(spelling, 0) + count
+        return Counter({spelling: count for spelling, count in counts.items() if count})
 
     def count_categories(self) -> Counter[str]:
         counts = merge_spellings(self.spelling_counts)

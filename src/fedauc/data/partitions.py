@@ -29,6 +29,7 @@ from fedauc.data.labels import LabelReader, list_label_spellings
 from fedauc.data.member_rule import ReservedRowFilter
 from fedauc.data.merging import merge_small_batches
 from fedauc.data.ranges import check_ranges
+from fedauc.data.read_ahead import submit_ahead
 from fedauc.data.report_filter import remove_report_rows
 from fedauc.data.row_hashes import exclude_columns
 from fedauc.data.rows import MemberRows
@@ -38,6 +39,7 @@ from fedauc.data.spec import FeatureSpec, LabelValues, NumericFeature, Ranges, n
 from fedauc.data.split import SplitRule
 from fedauc.data.storage.base import SourceFile
 from fedauc.data.tables import CsvTable, open_table
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 RowCounts = tuple[int, int]  # Positive, negative.
 MIN_SAMPLE_SIZE = 256  # Per class, unless the partition has fewer rows.
@@ -289,9 +291,19 @@ def encode_sample(sample: JobSample, spec: FeatureSpec, seed: int | None) -> Mem
     keys[targets] = _concatenate_priorities(sample.partitions)[rows] % 1
     targets = targets[order := rows.argsort(kind="stable")]
     encoder, features = Encoder(spec), np.empty((len(rows), spec.input_width), np.float32)
-    for batch in merge_small_batches(_take_rows(sample.partitions, rows[order])):
-        features[targets[: len(batch)]] = encoder.encode_batch(batch)
-        targets = targets[len(batch) :]
+
+    def list_tasks() -> Iterator[tuple[Batch, NDArray[np.intp]]]:
+        start = 0
+        for batch in merge_small_batches(_take_rows(sample.partitions, rows[order])):
+            yield batch, targets[start : (start := start + len(batch))]
+
+    def encode_batch(task: tuple[Batch, NDArray[np.intp]]) -> None:
+        features[task[1]] = encoder.encode_batch(task[0])
+
+    # A job's first round waits for its largest member.
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+        for _, future in submit_ahead(executor, encode_batch, list_tasks(), COLUMN_THREAD_COUNT):
+            future.result()
     member_rows = MemberRows(features[:boundary], features[boundary:], sample.row_counts)
     id_hashes = convert_to_hashes(keys) if spec.id_column else None
     return remove_report_rows(member_rows, spec, id_hashes)

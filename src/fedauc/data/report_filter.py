@@ -19,6 +19,7 @@ from fedauc.data.spec import FeatureSpec
 # The share of a class's rows that occur twice in the held-out table estimates the share of new rows
 # that equal one of its unique rows by chance (Good-Turing). Members would lose those.
 MAX_CHANCE_MATCH_SHARE = 0.05
+_BLOCK_ROW_COUNT = 256
 
 
 def create_report_filter(
@@ -44,7 +45,10 @@ def create_report_filter(
 def remove_report_rows(
     rows: MemberRows, spec: FeatureSpec, id_hashes: NDArray[np.uint64] | None
 ) -> MemberRows:
-    """`id_hashes` are those of the positive and then the negative rows, given an `id_column`."""
+    """`id_hashes` are those of the positive and then the negative rows, given an `id_column`.
+
+    The result reuses the memory of `rows`, whose content is lost.
+    """
     if (report_filter := spec.report_filter) is None:
         return rows
     samples, counts = [rows.positive, rows.negative], list(rows.row_counts)
@@ -60,11 +64,20 @@ def remove_report_rows(
         )
         is_removed[is_removed] = copy_counts[indexes] <= MAX_COPY_COUNT
         if is_removed.any():
-            samples[index] = sample[~is_removed]
+            samples[index] = _compact_rows(sample, np.flatnonzero(~is_removed))
             counts[index] = counts[index] * len(samples[index]) // len(sample)
     return rows._replace(
         positive=samples[0], negative=samples[1], row_counts=(counts[0], counts[1])
     )
+
+
+def _compact_rows(rows: NDArray[np.float32], indexes: NDArray[np.intp]) -> NDArray[np.float32]:
+    """A copy of a large member's rows would double its peak memory."""
+    kept_rows = rows[: len(indexes)]
+    for start in range(0, len(indexes), _BLOCK_ROW_COUNT):
+        block = slice(start, start + _BLOCK_ROW_COUNT)
+        kept_rows[block] = rows[indexes[block]]
+    return kept_rows
 
 
 def estimate_shared_count(match_count: int, sample_size: int, spec: FeatureSpec) -> int:

@@ -39,6 +39,11 @@ _NUMBER = re.compile(
 # Java writes a double from 1e7 on as `1.0082099E7`. Only integers of up to 15 digits match.
 JAVA_CODE = "|".join(rf"-?[1-9]\.\d{{1,{exponent}}}E{exponent}" for exponent in range(7, 15))
 _JAVA_CODE = re.compile(JAVA_CODE, re.ASCII)
+# Most identifiers: an integer, or ASCII that is no number and has nothing to strip. Every kind of
+# key of such a text is its lower case.
+PLAIN_TEXT = re.compile(
+    r"[1-9][0-9]*|(?:[A-Za-z]|[0-9][-0-9Ee]*[A-DF-Za-df-z])(?:[ -~]*[A-Za-z0-9])?"
+)
 
 
 class CategoryMatcher:
@@ -92,12 +97,14 @@ def parse_code(key: str) -> float:
 
 def compute_canonical_key(text: str) -> str:
     """Return one key for the spellings of all lengths, such as `Straße` and `STRASSE`."""
+    if PLAIN_TEXT.fullmatch(text):
+        return text.lower()
     return compute_key(text if text.isascii() else unicodedata.normalize("NFKC", text.upper()))
 
 
 def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
     """Return the row count of each category, under the spelling that matches most of its rows."""
-    groups: dict[str, Counter[str]] = {}
+    groups: dict[str, dict[str, int]] = {}
     for text, count in spelling_counts.items():
         key, spelling = compute_canonical_key(text), text
         if key in MISSING_SPELLINGS and key not in ("na", "none"):
@@ -106,23 +113,28 @@ def merge_spellings(spelling_counts: Mapping[str, int]) -> Counter[str]:
         elif _NUMBER.fullmatch(key):
             key = fold_text(text) if "." in key else key  # Version 1.10 is not 1.1.
             spelling = key if text == text.strip() else text  # ONNX cannot trim a lookup value.
-        groups.setdefault(key, Counter())[spelling] += count
+        if group := groups.get(key):
+            group[spelling] = group.get(spelling, 0) + count
+        else:
+            groups[key] = {spelling: count}
     # R and Python write a missing value as `NA` and `None`. Either is a category (North America)
     # only if the column also spells a missing value in another way.
     keys = groups.keys() & {"na", "none", MISSING_CATEGORY}
     if len(keys) == 1 and groups[key := keys.pop()].keys() & {"NA", "None"}:
-        groups[MISSING_CATEGORY] = Counter({MISSING_CATEGORY: groups.pop(key).total()})
-    return Counter({_select_spelling(group): group.total() for group in groups.values()})
+        groups[MISSING_CATEGORY] = {MISSING_CATEGORY: sum(groups.pop(key).values())}
+    return Counter({_select_spelling(group): sum(group.values()) for group in groups.values()})
 
 
-def _select_spelling(counts: Counter[str]) -> str:
+def _select_spelling(counts: dict[str, int]) -> str:
+    if len(counts) == 1:
+        return next(iter(counts))
+
     def count_matches(spelling: str) -> tuple[int, int, str]:
         keys = list_keys(spelling)
         match_count = sum(counts[text] for text in counts if compute_key(text) in keys)
         return match_count, counts[spelling], spelling
 
-    candidates = sorted(counts, key=lambda text: (-counts[text], text))[:8]
-    return max(candidates, key=count_matches) if len(candidates) > 1 else candidates[0]
+    return max(sorted(counts, key=lambda text: (-counts[text], text))[:8], key=count_matches)
 
 
 def list_keys(category: str) -> list[str]:
