@@ -88,7 +88,10 @@ class Consortium:
             return create_update(member_index, model.version, rows.row_counts)
         assert model.broadcast is not None
         trainer = create_local_trainer(assignment.plan, rows, noise_seed=0)
-        self.received_increments[model.job_id, model.version].add(model.increments)
+        if model.digest:
+            self.received_increments[model.job_id, model.version].add(model.increments)
+        else:  # The history checker compares a proposal's own increment, if its update counts.
+            self.received_increments[model.job_id, model.version - 1].add(model.increments[:-1])
         broadcast = join_broadcast(model.broadcast, model.increments)
         return trainer.compute_update(broadcast, model.version)
 

@@ -198,7 +198,7 @@ class MemberHost:
         connection.outbound.send(message)
 
     def _send_extra(self, replica_id: int, mask_key: bytes, name: str, update: Update) -> None:
-        model = self.session.model
+        model = self.session.get_epoch_model()
         if self.session.leader_id == replica_id and model and model.version == update.base_version:
             self._counts[name] += 1
             self._recorder.record_sent(self.name, replica_id, update, mask_key)
@@ -217,6 +217,9 @@ class MemberHost:
             return
         update = self._compute_update(assignment, model)
         self._encoded_length = update.gradients.shape[1]
+        if not model.digest:
+            is_replaced = not model.has_same_content(self.session.get_epoch_model())
+            self._counts[f"update on {'a replaced' if is_replaced else 'a'} proposal"] += 1
         self.session.submit_update(model, update)
         self._start_task()  # The round may have been repeated since the computation.
 

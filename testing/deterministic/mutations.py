@@ -8,13 +8,14 @@ import msgspec
 from fedauc.masking.leader import LeaderAggregator
 from fedauc.member.promoted_model import PromotionFollower
 from fedauc.member.session import MemberSession
+from fedauc.protocol.member_messages import RoundModel
 from fedauc.replication import chain, records, startup
 from fedauc.replication.election import Election
 from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.store import LogStore
-from fedauc.rounds import training_driver
+from fedauc.rounds import model_state, training_driver
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.ingest import Ingest
@@ -25,6 +26,7 @@ from fedauc.rounds.quorum import Quorum
 from fedauc.rounds.relay import Relay
 from fedauc.rounds.roles import ReplicaRoles, _Epoch
 from fedauc.rounds.subscriptions import Subscriptions
+from fedauc.rounds.worker_messages import Publish
 from fedauc.training import sum_planner
 from testing.deterministic.generation_mutations import GENERATION_MUTATIONS
 from testing.deterministic.mutation import Mutation
@@ -81,8 +83,8 @@ def _sum_updates_twice(
 
 
 def _resend_masked_payload(original: Any, session: Any, leader_id: int, key: object) -> None:
-    if session._update:
-        session._send(leader_id, session._update)
+    for update in session._updates.values():
+        session._send(leader_id, update)
     original(session, leader_id, key)
 
 
@@ -92,8 +94,8 @@ def _skip_range_check(original: Any, aggregator: LeaderAggregator, indexes: obje
 
 def _offer_update_of_any_epoch(original: Any, subscriptions: Any, key: Any) -> None:
     for link in subscriptions.links.values():
-        if link.update and link.update.payload:
-            link.update = dataclasses.replace(link.update, helper_key=key.public_key)
+        for update_id, update in link.updates.items():
+            link.updates[update_id] = dataclasses.replace(update, helper_key=key.public_key)
     original(subscriptions, key)
 
 
@@ -147,8 +149,38 @@ def _share_helper_epoch(original: Any, roles: Any, sender_id: int, message: Any)
     original(roles, sender_id, msgspec.structs.replace(message, model_name="default"))
 
 
+def _store_proposal(original: Any, session: Any, proposal: Any) -> None:
+    session._handle_model(proposal.iterate, None)
+
+
+def _publish_proposal(original: Any, subscriptions: Subscriptions, message: Any) -> None:
+    subscriptions.publish_state(Publish(message.iterate, None, message.deferred_members, []))
+
+
+def _keep_proposal_in_new_epoch(original: Any, session: Any, leader_id: int, key: Any) -> None:
+    if session._proposal:
+        session._proposal = msgspec.structs.replace(session._proposal, helper_key=key.public_key)
+    original(session, leader_id, key)
+
+
+def _confirm_any_proposal(original: Any, model: RoundModel, other: RoundModel | None) -> bool:
+    return other is not None and other.position == model.position
+
+
 MUTATIONS = {
     **GENERATION_MUTATIONS,
+    "stored-proposal": Mutation("system", MemberSession, "_handle_proposal", _store_proposal),
+    "published-proposal": Mutation("system", Subscriptions, "propose_iterate", _publish_proposal),
+    "proposal-of-old-epoch": Mutation(
+        "system", MemberSession, "_handle_helper_key", _keep_proposal_in_new_epoch
+    ),
+    "proposal-by-number": Mutation("system", RoundModel, "has_same_content", _confirm_any_proposal),
+    "one-accepted-update": Mutation(
+        "system",
+        model_state,
+        "add_accepted_updates",
+        lambda original, newest, previous, updates: original(newest, {}, updates),
+    ),
     "model-for-outsider": Mutation("models", Ingest, "_find_membership", _admit_every_member),
     "shared-helper-epoch": Mutation("models", ReplicaRoles, "handle_request", _share_helper_epoch),
     "trial-before-daily-job": Mutation(

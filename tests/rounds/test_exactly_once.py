@@ -66,8 +66,8 @@ def test_second_payload_under_one_id_is_a_conflict(system):
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_replay_of_an_older_update_is_superseded(system, has_failover):
     member = system.members[0]
-    system.send_updates()
-    system.send_updates()
+    for _ in range(3):
+        system.send_updates()
     if has_failover:
         system.restart()
         for other_member in system.members:
@@ -75,7 +75,7 @@ def test_replay_of_an_older_update_is_superseded(system, has_failover):
     member.send(member.updates[0])
     system.run_until_idle()
     system.send_updates()
-    assert list_statuses(member) == ["accepted", "accepted", "superseded", "accepted"]
+    assert list_statuses(member) == [*["accepted"] * 3, "superseded", "accepted"]
     assert [record.updates[0].base_version for record in system.list_records()] == [0, 1, 2]
 
 

@@ -73,7 +73,7 @@ def create_rare_messages():
     repeated_model = messages.RoundModel(1, 2, bytes(32), bytes(32), b"broadcast")
     sent = [
         decline,
-        messages.Subscribe((1, 2, False), unanswered, decline, None, bytes(32)),
+        messages.Subscribe((1, 2, False), unanswered, decline, None, bytes(32), unanswered),
         messages.Unsubscribe(),
         messages.HelperUpload(2, b"payload", bytes(32)),
     ]

@@ -2,7 +2,8 @@
 
     JobDriver.create_request   the base version -> the screening vectors and the sum's scale
     SumRound.run               collects the updates, and screens and opens their sum
-    JobDriver.apply_sum        the opened sum -> the content of the next version
+    JobDriver.apply_sum        the opened sum -> the next version's snapshot
+    JobDriver.evaluate_version that snapshot -> its metrics, while members work on the next round
 
 A method that returns `Steps` is a generator, which yields a deadline to wait. Long computations run
 as tasks, so that they do not delay the log's heartbeats.
@@ -37,8 +38,7 @@ class SumRequest(NamedTuple):
     plan_sum: Callable[[Summaries, NDArray[np.int64], bool, np.random.Generator], ScreeningPlan]
 
 
-class VersionContent(NamedTuple):
-    snapshot: Snapshot
+class VersionEvaluation(NamedTuple):
     metrics: Metrics
     promotion: Promotion | None  # Set if the snapshot is final.
 
@@ -58,7 +58,10 @@ class PhaseTimer:
 
 
 class JobDriver(Protocol):
-    """Serves one epoch: `load_state`, and then `create_request` and `apply_sum` in turns."""
+    """Serves one epoch: `load_state`, and then `create_request` and `apply_sum` in turns.
+
+    `evaluate_version` follows each `apply_sum`, and runs beside the next `create_request`.
+    """
 
     def load_state(self) -> Steps[None]:
         """Resume from committed state."""
@@ -66,7 +69,9 @@ class JobDriver(Protocol):
     def create_request(self) -> Steps[SumRequest]:
         """Prepare the round after the newest snapshot, which may not be committed yet."""
 
-    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[VersionContent]: ...
+    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]: ...
+
+    def evaluate_version(self) -> Steps[VersionEvaluation]: ...
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         """Take a worker's result, unless it answers no open request of this driver."""

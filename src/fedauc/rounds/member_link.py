@@ -1,11 +1,11 @@
 """A worker's state for one connection of an authenticated member."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedauc.errors import FedaucError
 from fedauc.pki.identity import DEFAULT_MODEL, Identity
-from fedauc.protocol.member_messages import Position, ReplicaMessage, WorkerHost
+from fedauc.protocol.member_messages import Position, Proposal, ReplicaMessage, WorkerHost
 from fedauc.rounds.shard import HeldUpdate
 
 # A correct member sends one message per model. The rest of the allowance is for retries.
@@ -30,7 +30,9 @@ class MemberLink:
     newest: Position | None = None  # As the member claims.
     newest_sent: Position = (0, 0, False)
     read_id: int = 0  # No model is sent until this linearizable read is confirmed.
-    update: HeldUpdate | None = None  # The update that has no answer yet.
+    # Those without an answer, by job ID and base version, in the order of their arrival.
+    updates: dict[tuple[int, int], HeldUpdate] = field(default_factory=dict)
+    proposal: Proposal | None = None  # The one that was sent since the newest model.
     noticed_job_id: int = 0
     announced_spec: bytes = b""  # Of the last announcement since the member subscribed.
     has_declined: bool = False

@@ -117,7 +117,8 @@ class ModelFeed:
         environment, workers = self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if not worker.has_publication]:
             self._send_promotion()  # It precedes the first model of a subscription.
-            accepted, self._staged = list(self._state.accepted.values()), None
+            accepted = [*self._state.previously_accepted.values(), *self._state.accepted.values()]
+            self._staged = None
             publication = self._create_publication(accepted, leader, has_parent=False)
             for message in (publication, *(leader.list_epoch_messages() if leader else [])):
                 environment.send(indexes, message)

@@ -21,6 +21,7 @@ from fedauc.rounds.worker_messages import (
     Failure,
     LoadJob,
     OpenRound,
+    Propose,
     Publish,
     RefuseUpdate,
     RequestUploads,
@@ -72,6 +73,8 @@ class ModelIngest:
         match message:
             case Publish():
                 subscriptions.publish_state(message)
+            case Propose():
+                subscriptions.propose_iterate(message)
             case StageUpdates():
                 subscriptions.stage_updates(message.updates)
             case SendDeferredModels():

@@ -4,6 +4,7 @@ A model has its own member indexes, gapless version numbers and promoted version
 running job. Its other jobs wait in the queue, where a trial is behind every job that may promote.
 """
 
+from collections.abc import Iterable
 from itertools import takewhile
 
 import msgspec
@@ -37,6 +38,18 @@ from fedauc.rounds.records import (
 )
 
 
+def add_accepted_updates(
+    newest: dict[int, UpdateRecord],
+    previous: dict[int, UpdateRecord],
+    updates: Iterable[UpdateRecord],
+) -> None:
+    """Keep each member's last two updates, by member index. An update may be added again."""
+    for update in updates:
+        if (held := newest.get(update.member_index)) and held.base_version < update.base_version:
+            previous[update.member_index] = held
+        newest[update.member_index] = update
+
+
 class JobState(msgspec.Struct):
     """Where the log holds the training state of the model's newest started job."""
 
@@ -66,6 +79,7 @@ class ModelState(msgspec.Struct):
     digest: bytes = GENESIS_DIGEST
     parent_digest: bytes = GENESIS_DIGEST
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
+    previously_accepted: dict[int, UpdateRecord] = {}  # The one before. It too may lack a receipt.
 
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
@@ -257,7 +271,7 @@ class ModelState(msgspec.Struct):
                 f"version {self.version}"
             )
         self._require_running_job(record.job_id)
-        self.accepted.update({update.member_index: update for update in record.updates})
+        add_accepted_updates(self.accepted, self.previously_accepted, record.updates)
         self.version, self.digest, self.parent_digest = record.version, digest, self.digest
         job_state = self.job_state
         self.version_index = job_state.snapshot_index = self.applied_index

@@ -3,6 +3,9 @@
 Members are answered only from committed state (`Publish`). An update without an answer is held
 until committed state gives it one, so the leader never has to track a retry. If a round is dropped,
 the next epoch's `HelperKey` makes the members compute their updates again.
+
+A `Proposal` answers nothing. An update on it is held like any other, and is offered to a round only
+once its base version is published, and only under the key for which it is masked.
 """
 
 from collections.abc import Callable, Iterator
@@ -14,10 +17,13 @@ from fedauc.protocol.compressed_spec import compress_spec
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.features import list_required_features
 from fedauc.protocol.member_messages import (
+    MAX_UNANSWERED_UPDATES,
     Assignment,
+    Confirmation,
     Decline,
     HelperKey,
     Notice,
+    Proposal,
     Receipt,
     ReceiptStatus,
     Reply,
@@ -27,6 +33,7 @@ from fedauc.protocol.member_messages import (
     compute_payload_digest,
 )
 from fedauc.rounds.member_link import MESSAGES_PER_MODEL, MemberLink
+from fedauc.rounds.model_state import add_accepted_updates
 from fedauc.rounds.promotion_delivery import PromotionDelivery
 from fedauc.rounds.records import UpdateRecord
 from fedauc.rounds.shard import HeldUpdate, Shard
@@ -34,6 +41,7 @@ from fedauc.rounds.worker_messages import (
     AnnounceJob,
     MemberReport,
     Presence,
+    Propose,
     Publish,
     RefuseUpdate,
     RequestRead,
@@ -60,8 +68,10 @@ class Subscriptions:
         self._engine, self._send = engine, send
         self._get_shard, self._read_ids = get_shard, read_ids
         self._model: RoundModel | None = None
-        self._accepted: dict[int, UpdateRecord] = {}  # By member index.
-        self._staged: dict[int, UpdateRecord] = {}  # The same. No answer may depend on these.
+        self._proposal: Proposal | None = None  # Of the child of `_model`, in the current epoch.
+        self._accepted: dict[int, UpdateRecord] = {}  # This and the next are as in `ModelState`.
+        self._previously_accepted: dict[int, UpdateRecord] = {}
+        self._staged: list[UpdateRecord] = []  # No answer may depend on these.
         self._ended_job_ids: list[int] = []  # See `Publish`.
         self._helper_key: HelperKey | None = None
         self._deferred_members: set[int] = set()
@@ -71,7 +81,7 @@ class Subscriptions:
     def remove_link(self, link: MemberLink) -> None:
         self.unoffered_links.pop(link, None)
         self.working_links.discard(link)
-        link.update = None
+        link.updates = {}
         if self.links.get(link.name) is link:
             del self.links[link.name]
             self.promotions.remove_subscriber(link.name)
@@ -114,27 +124,35 @@ class Subscriptions:
         self._serve_subscribers()
 
     def start_epoch(self, key: HelperKey) -> None:
-        self._helper_key = key
+        self._helper_key, self._proposal = key, None
         if shard := self._get_shard():
             shard.end_round()
         for link in list(self.links.values()):
             link.message_allowance = MESSAGES_PER_MODEL
-            if link.update:
+            if link.updates:
                 self.working_links.add(link)
             self._send_key(link)
 
     def stage_updates(self, updates: list[UpdateRecord]) -> None:
-        self._staged = {update.member_index: update for update in updates}
+        self._staged = updates
+
+    def propose_iterate(self, message: Propose) -> None:
+        if self._helper_key:
+            self._proposal = Proposal(message.iterate, self._helper_key.public_key)
+            self._deferred_members = message.deferred_members
+            for link in list(self.links.values()):
+                self._send_proposal(link)
 
     def publish_state(self, message: Publish) -> None:
         model = message.model and message.model.complete_increments(self._model)
-        if (shard := self._get_shard()) and model != self._model:
-            shard.end_round()
+        if model != self._model:
+            self._proposal = None
             self.working_links.clear()
+            if shard := self._get_shard():
+                shard.end_round()
         self._model, self._ended_job_ids = model, message.ended_job_ids
-        if message.accepted is not None:
-            self.stage_updates(message.accepted)
-        self._accepted.update(self._staged)
+        accepted = self._staged if message.accepted is None else message.accepted
+        add_accepted_updates(self._accepted, self._previously_accepted, accepted)
         self._deferred_members = message.deferred_members
         self._serve_subscribers()
 
@@ -143,7 +161,7 @@ class Subscriptions:
         self._serve_subscribers()
 
     def open_round(self) -> None:
-        self.unoffered_links = {link: None for link in self.links.values() if link.update}
+        self.unoffered_links = {link: None for link in self.links.values() if link.updates}
 
     def offer_updates(self) -> None:
         """Offer the held updates to the open round, as one batch."""
@@ -152,30 +170,26 @@ class Subscriptions:
             return
         links, self.unoffered_links = self.unoffered_links, {}
         for link in links:
-            update, member_index = link.update, _get_member_index(shard, link)
-            if (
-                update is None
-                or member_index is None
-                or update.helper_key not in (key.public_key, b"")
-                or (update.job_id, update.base_version) != (model.job_id, model.version)
-            ):
+            update = link.updates.get((model.job_id, model.version))
+            member_index = _get_member_index(shard, link)
+            if member_index is None or not update or update.helper_key not in (key.public_key, b""):
                 continue
             try:
                 shard.offer_update(member_index, update, key.public_key)
             except MalformedUpdateError as error:
                 shard.report_refusal(link.name, str(error))
                 if not isinstance(error, KeyTagError):  # A newer leader may accept that payload.
-                    self._send_reply(link, _create_receipt(update, "malformed", str(error)))
+                    self._serve_link(link, _create_receipt(update, "malformed", str(error)))
         shard.report_arrivals()
 
     def refuse_update(self, message: RefuseUpdate) -> None:
-        link = self.links.get(message.name)
-        if link and link.update and link.update.digest == message.digest:
-            self._send_reply(link, _create_receipt(link.update, "malformed", message.reason))
+        if link := self.links.get(message.name):
+            for update in [item for item in link.updates.values() if item.digest == message.digest]:
+                self._serve_link(link, _create_receipt(update, "malformed", message.reason))
 
     def request_uploads(self, names: list[str]) -> None:
         for name in names:
-            if (link := self.links.get(name)) and link.update:
+            if (link := self.links.get(name)) and link.updates:
                 self._send_key(link)
 
     def _send_key(self, link: MemberLink) -> None:
@@ -188,7 +202,7 @@ class Subscriptions:
     def _add_subscriber(self, link: MemberLink, message: Subscribe) -> None:
         self.links[link.name] = link
         link.is_model_requested, link.announced_spec = True, b""
-        link.newest, link.update, link.read_id = message.newest, None, 0
+        link.newest, link.updates, link.proposal, link.read_id = message.newest, {}, None, 0
         if message.newest is None:
             # A restarted member may have seen a version that a deposed leader does not have.
             link.read_id = next(self._read_ids)
@@ -197,21 +211,17 @@ class Subscriptions:
         self.promotions.add_subscriber(link.name, link.send, message.promoted_digest, link.read_id)
         if message.report:
             self._send(MemberReport(link.name, message.report))
-        if message.unanswered:
-            self._hold_update(link, HeldUpdate(*msgspec.structs.astuple(message.unanswered)))
+        for update in filter(None, (message.unanswered, message.next_unanswered)):
+            self._hold_update(link, HeldUpdate(*msgspec.structs.astuple(update)))
 
     def _report_presence(self, link: MemberLink, decline: Decline | None) -> None:
         link.has_declined = decline is not None
         self._send(Presence(link.name, True, decline))
 
     def _hold_update(self, link: MemberLink, update: HeldUpdate) -> None:
-        held = link.update
-        is_other = held and (update.job_id, update.base_version) != (held.job_id, held.base_version)
-        if is_other and (receipt := self._find_receipt(link, update)):
-            link.send(Reply(receipt, None, None))  # The held update still needs its own receipt.
-            return
-        link.update = update
-        link.is_model_requested = True
+        update_id = update.job_id, update.base_version
+        link.updates.pop(update_id, None)
+        link.updates[update_id] = update
         self.unoffered_links[link] = None
         self.working_links.discard(link)
 
@@ -219,23 +229,34 @@ class Subscriptions:
         for link in list(self.links.values()):
             self._serve_link(link)
 
-    def _serve_link(self, link: MemberLink) -> None:
-        if link.update is None:
-            self._send_reply(link, None)
-        elif receipt := self._find_receipt(link, link.update):
+    def _serve_link(self, link: MemberLink, refusal: Receipt | None = None) -> None:
+        """Send the receipts that are due, and then the newest model and its proposed child."""
+        answers = (self._find_receipt(link, update) for update in link.updates.values())
+        receipts = [refusal] if refusal else list(filter(None, answers))
+        for receipt in receipts:
+            del link.updates[receipt.job_id, receipt.base_version]
+            link.is_model_requested = True
             if receipt.status == "expired" and (shard := self._get_shard()):
                 shard.report_refusal(link.name, None)
-            self._send_reply(link, receipt)
+        if len(link.updates) > MAX_UNANSWERED_UPDATES:  # The member has abandoned the oldest.
+            del link.updates[next(iter(link.updates))]
+        for receipt in receipts[:-1]:
+            link.send(Reply(receipt, None, None))
+        self._send_reply(link, receipts[-1] if receipts else None)
+        self._send_proposal(link)
 
     def _find_receipt(self, link: MemberLink, update: HeldUpdate) -> Receipt | None:
         """Return the answer that committed state gives. No later state can accept it instead."""
         model = self._model
         update_id = update.job_id, update.base_version
-        if model is None or update.base_version > model.version:
+        if model is None:
             return None
-        if update.base_version == model.version and update.job_id not in self._ended_job_ids:
+        if update.base_version >= model.version and update.job_id not in self._ended_job_ids:
             return None  # Its job is running, or a newer leader may have started it.
-        if accepted := self._accepted.get(link.member_index):
+        accepted = self._accepted.get(link.member_index)
+        if accepted and update.base_version < accepted.base_version:
+            accepted = self._previously_accepted.get(link.member_index, accepted)
+        if accepted:
             accepted_id = accepted.job_id, accepted.base_version
             if update.base_version < accepted.base_version:
                 return _create_receipt(update, "superseded")
@@ -248,9 +269,8 @@ class Subscriptions:
         return _create_receipt(update, "expired", f"the newest version is {model.version}")
 
     def _send_reply(self, link: MemberLink, receipt: Receipt | None) -> None:
-        link.update = None
         model = self._select_model(link)
-        assignment = None
+        assignment = confirmation = None
         if model:
             is_new_job = link.newest is None or link.newest[0] < model.job_order
             if is_new_job and model.broadcast is not None:
@@ -263,9 +283,23 @@ class Subscriptions:
             if model.position > link.newest_sent:
                 link.newest_sent, link.message_allowance = model.position, MESSAGES_PER_MODEL
             link.is_model_requested = model.broadcast is None
-            self.working_links.add(link)
+            if (model.job_id, model.version) not in link.updates:
+                self.working_links.add(link)
+            proposal, link.proposal = link.proposal, None
+            if proposal and model.has_same_content(proposal.iterate):
+                confirmation = Confirmation(proposal.helper_key, model.version, model.digest)
         if receipt or model:
-            link.send(Reply(receipt, assignment, model))
+            link.send(Reply(receipt, assignment, None if confirmation else model, confirmation))
+
+    def _send_proposal(self, link: MemberLink) -> None:
+        proposal, model, shard = self._proposal, self._model, self._get_shard()
+        if not (proposal and model and shard) or link.proposal is proposal:
+            return
+        member_index = _get_member_index(shard, link)
+        is_idle = link.newest == model.position and (link.is_model_requested or link.updates)
+        if is_idle and member_index is not None and member_index not in self._deferred_members:
+            link.proposal = proposal
+            link.send(proposal)
 
     def _select_model(self, link: MemberLink) -> RoundModel | None:
         model = self._model

@@ -17,7 +17,7 @@ from fedauc.rounds.driver import (
     PhaseTimer,
     Steps,
     SumRequest,
-    VersionContent,
+    VersionEvaluation,
     create_secret_generator,
     run_task,
     wait_for_task,
@@ -35,7 +35,7 @@ from fedauc.rounds.worker_messages import (
 )
 from fedauc.training.holdout_chunks import Part, get_chunk_part
 from fedauc.training.increments import Increments, group_increments
-from fedauc.training.interface import OpenedSum, ScreeningPlan, Snapshot, Trainer
+from fedauc.training.interface import OpenedSum, ProposedModel, ScreeningPlan, Snapshot, Trainer
 
 # About 2,000 rules. A step with all rules of a job could make a worker seem to hang.
 MAX_STEP_INCREMENT_BYTES = 32 << 10
@@ -67,6 +67,7 @@ class TrainingDriver:
         # These belong to the open round.
         self._planned: ScreeningPlan
         self._solver_task: Future[object]
+        self._step: ProposedModel  # Of `_snapshot`.
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         if isinstance(message, ReferenceResult | ShardScores) and message.round_id in self._results:
@@ -118,24 +119,26 @@ class TrainingDriver:
 
         return SumRequest(prepared.vectors, self._snapshot.gradient_norms, plan_sum)
 
-    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[VersionContent]:
+    def apply_sum(self, opened: OpenedSum, timer: PhaseTimer) -> Steps[Snapshot]:
         environment, trainer = self._environment, self._trainer
         solver = yield from wait_for_task(self._solver_task)
-        step = yield from run_task(
+        self._step = yield from run_task(
             environment, partial(trainer.apply_step, self._planned, solver, opened)
         )
         timer.record_phase("step")
-        snapshot_task = environment.start_task(partial(trainer.create_snapshot, step))
-        shard_scores, metrics = yield from self._gather_metrics(step.weights, step.increments)
-        timer.record_phase("evaluate")
-        self._snapshot = snapshot = yield from wait_for_task(snapshot_task)
-        if snapshot.weights not in (step.weights, b""):  # Validation selected other weights.
-            shard_scores, metrics = yield from self._gather_metrics(snapshot.weights)
+        task = partial(trainer.create_snapshot, self._step)
+        self._snapshot = yield from run_task(environment, task)
         timer.record_phase("snapshot")
-        promotion = None
+        return self._snapshot
+
+    def evaluate_version(self) -> Steps[VersionEvaluation]:
+        snapshot, step, promotion = self._snapshot, self._step, None
+        is_step_kept = snapshot.weights in (step.weights, b"")  # Validation may select others.
+        increments = step.increments if is_step_kept else ()
+        shard_scores, metrics = yield from self._gather_metrics(snapshot.weights, increments)
         if snapshot.is_final:
             promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
-        return VersionContent(snapshot, metrics, promotion)
+        return VersionEvaluation(metrics, promotion)
 
     def _decide_promotion(
         self, snapshot: Snapshot, shard_scores: list[bytes], auc: float
@@ -147,7 +150,7 @@ class TrainingDriver:
         return (yield from run_task(self._environment, task))
 
     def _gather_metrics(
-        self, weights: bytes, increments: Increments = ()
+        self, weights: bytes, increments: Increments
     ) -> Steps[tuple[list[bytes], Metrics]]:
         previous, self._scored_increments = self._scored_increments, increments
         if not increments:

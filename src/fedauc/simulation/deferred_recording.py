@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 from typing import Any
 
-from fedauc.protocol.member_messages import MemberMessage, Reply
+from fedauc.protocol.member_messages import MemberMessage, Reply, RoundModel
 from fedauc.simulation.recording import Recorder
 
 IDLE_SECONDS = 0.003
@@ -35,6 +35,9 @@ class DeferredRecorder(Recorder):
 
     def record_reply(self, member: str, replica_id: int, reply: Reply, is_discarded: bool) -> None:
         self.enqueue_call(self._target.record_reply, member, replica_id, reply, is_discarded)
+
+    def record_computation(self, member: str, model: RoundModel) -> None:
+        self.enqueue_call(self._target.record_computation, member, model)
 
     def flush_events(self) -> None:
         for call_time, function, arguments in self._queue:

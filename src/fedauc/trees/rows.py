@@ -3,6 +3,9 @@
 Invariant: `scores` equals the scores of the join of all applied increments.
 """
 
+import copy
+from typing import Self
+
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
@@ -28,6 +31,12 @@ class ScoredRows:
     @property
     def scores(self) -> FloatArray:
         return self.exact_scores.astype(np.float32)
+
+    def create_checkpoint(self) -> Self:
+        """Return a copy that later increments do not change."""
+        checkpoint = copy.copy(self)
+        checkpoint._rule_sums = self._rule_sums.copy()
+        return checkpoint
 
     def apply_increment(self, increment: Ensemble) -> None:
         if increment.columns:

@@ -23,6 +23,7 @@ from fedauc.simulation.checker.events import (
     ReceiptReceived,
     RecordingStarted,
     SubscribeSent,
+    UpdateComputed,
     UpdateSent,
     VersionObserved,
 )
@@ -43,6 +44,7 @@ class SentUpdate(msgspec.Struct, gc=False):
     payload: PayloadLocation | None
     mask_key: str
     helper_payload: PayloadLocation | None
+    content_crc32: int | None  # From its `UpdateComputed`.
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
@@ -61,6 +63,7 @@ class Subscription:
 @dataclass(slots=True)
 class MemberHistory:
     updates: dict[UpdateKey, SentUpdate] = field(default_factory=dict)
+    content_crc32s: dict[tuple[int, int], int] = field(default_factory=dict)  # By update ID.
     newest: Position = BEFORE_ALL_MODELS  # Of the models that it used, across restarts.
     increment_count: tuple[int, int] = (0, 0)  # A job's ID, and the count that the member holds.
     upload: HelperUploadSent | None = None  # Set until its key is sent.
@@ -95,6 +98,9 @@ class ClientHistory:
             self.informed_members.add(event.member)
         if isinstance(event, UpdateSent):
             self._add_update(event)
+        elif isinstance(event, UpdateComputed):
+            update_id = event.job_id, event.base_version
+            self.members[event.member].content_crc32s[update_id] = event.content_crc32
         elif isinstance(event, HelperUploadSent):
             self.members[event.member].upload = event
         elif isinstance(event, ReceiptReceived):
@@ -124,7 +130,12 @@ class ClientHistory:
         sent = member.updates.setdefault(
             (event.job_id, event.base_version, event.digest),
             SentUpdate(
-                event.time, event.replica, event.payload, event.mask_key, event.helper_payload
+                event.time,
+                event.replica,
+                event.payload,
+                event.mask_key,
+                event.helper_payload,
+                member.content_crc32s.get((event.job_id, event.base_version)),
             ),
         )
         # The second replica may be the helper, which holds the payload's mask.

@@ -15,7 +15,7 @@ import msgspec
 from fedauc.errors import FedaucError
 from fedauc.simulation.checker.records import DEFAULT_MODEL
 
-HISTORY_FORMAT_VERSION = 2  # Version 2 only adds events.
+HISTORY_FORMAT_VERSION = 3  # Later versions only add events.
 READ_SIZE_BYTES = 1 << 20
 
 Position = tuple[int, int, bool]  # (job_order, version, whether the job has ended)
@@ -61,6 +61,15 @@ class SubscribeSent(BaseEvent, frozen=True):
     member: str
     replica: int
     newest: Position | None
+
+
+class UpdateComputed(BaseEvent, frozen=True):
+    """The member's next new payload under this ID is computed from that model or proposal."""
+
+    member: str
+    job_id: int
+    base_version: int
+    content_crc32: int  # Of the broadcast, followed by the newest increment.
 
 
 class HelperUploadSent(BaseEvent, frozen=True):
@@ -165,6 +174,7 @@ Event = (
     | Disconnected
     | LeadershipReceived
     | SubscribeSent
+    | UpdateComputed
     | HelperUploadSent
     | UpdateSent
     | ReceiptReceived

@@ -121,7 +121,8 @@ def _is_status_true(
             return not is_logged and key[:2] in logged_ids
         case "superseded":
             # It answers a replay too, whose first copy may have been applied before the newer ID.
-            return any(base_version > key[1] for _, base_version in logged_ids)
+            # A member with an unanswered update sends only one more, so that one does not suffice.
+            return sum(base_version > key[1] for _, base_version in logged_ids) > is_logged
         case _:
             return not is_logged
 

@@ -55,6 +55,7 @@ class _Job:
     class_weights: ClassWeights
     payload_checker: PayloadChecker
     snapshot: Snapshot  # Of the newest version, or of the job's start.
+    attempt: Snapshot | None = None  # Replaces `snapshot` for the members of a repeated round.
     active_members: set[int] = field(default_factory=set)  # Those that are not revoked.
     discarded_updates: set[Update] = field(default_factory=set)  # Of the repeated rounds.
     last_base_versions: dict[int, int] = field(default_factory=dict)
@@ -199,6 +200,12 @@ class LogChecker:
             detail = f"version {record.version} is not the child of version {self._version}"
             self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
         sent_updates = self._match_updates(job, record.updates)
+        base = job.attempt or job.snapshot
+        crc32 = zlib.crc32(b"".join([base.broadcast, *base.increments[-1:]]))
+        if any(sent.content_crc32 not in (None, crc32) for sent in sent_updates):
+            detail = f"version {record.version} has an update on another model than its parent"
+            self._violations.add_violation("update-base", detail)
+        job.attempt = record.snapshot if is_repeated else None
         if not job.discarded_updates.isdisjoint(record.updates):
             detail = f"version {record.version} has an update of a repeated round"
             self._violations.add_violation("at-most-once", detail)

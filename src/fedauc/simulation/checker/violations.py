@@ -14,6 +14,7 @@ Rule = Literal[
     "at-most-once",
     "update-origin",
     "update-age",
+    "update-base",
     "receipt",
     "member-quorum",
     "replica-majority",

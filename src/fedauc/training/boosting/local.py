@@ -1,6 +1,7 @@
 """The member's side of a boosting round: sums of loss coefficients by cell, and a score sample.
 
-An update depends only on its joined broadcast. The rows' bins and scores are a cache.
+An update depends only on its joined broadcast. The rows' bins and scores are a cache. The newest
+increment may be uncommitted, so the next broadcast may lack or replace it.
 """
 
 import math
@@ -38,6 +39,7 @@ class BoostingMember:
         is_large = len(rows.positive) + len(rows.negative) >= MIN_PARALLEL_ROW_COUNT
         self._part_count = THREAD_COUNT if is_large else 1
         self._parts: dict[int, IncrementalScores] = {}  # Each has a share of both classes.
+        self._first_increment = b""  # That of `_parts`.
 
     def compute_update(
         self,
@@ -50,6 +52,8 @@ class BoostingMember:
             np.random.default_rng(generator.integers(2**63, size=2))
             for _ in range(1, self._part_count)
         ]
+        if bytes(increments[0]) != self._first_increment:
+            self._parts, self._first_increment = {}, bytes(increments[0])
         compute_part = partial(self._compute_part, request, increments)
         vectors = np.sum(
             map_in_parallel(compute_part, [*enumerate([generator, *generators])]), axis=0
@@ -81,11 +85,11 @@ class BoostingMember:
         """Update the scores of the part with the task's index. Return its terms of both means."""
         (part_index, generator), class_rows = task, self._rows[:2]
         part = self._parts.get(part_index)
-        if part is None or part.increment_count > len(increments):
+        if part is None or part.increment_count > len(increments) + 1:
             blocks = [np.array_split(rows, self._part_count)[part_index] for rows in class_rows]
-            part = IncrementalScores(self._model, blocks, increments, is_training=True)
+            part = IncrementalScores(self._model, blocks, increments[:1], is_training=True)
             self._parts[part_index] = part
-        part.add_increments(increments[part.increment_count :])
+        part.set_increments(increments)
         vectors = np.zeros((2, request.length), np.float32)
         for index, rows in enumerate(part.blocks):
             if self._rows.row_counts[index] and len(rows):

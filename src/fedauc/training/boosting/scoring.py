@@ -71,6 +71,8 @@ class IncrementalScores:
             self.network_scores.append(score_rows(rows))
             self.blocks.append(ScoredRows(rows, self.network_scores[-1], is_training))
         self.increment_count = 0
+        # The newest increment of `set_increments`, and the blocks before it.
+        self._checkpoint: tuple[bytes, list[ScoredRows]] | None = None
         self.add_increments(increments)
 
     def add_increments(self, increments: EncodedIncrements) -> None:
@@ -80,6 +82,18 @@ class IncrementalScores:
             for block in self.blocks:
                 block.apply_increment(ensemble)
             self.increment_count += len(increments)
+
+    def set_increments(self, increments: EncodedIncrements) -> None:
+        """Take all of a model's increments. The last one of the previous call may be replaced."""
+        count = self.increment_count
+        if self._checkpoint and list(increments[count - 1 : count]) != [self._checkpoint[0]]:
+            self.blocks, self.increment_count = self._checkpoint[1], count - 1
+            self._checkpoint = None
+        if len(increments) > self.increment_count:
+            self.add_increments(increments[self.increment_count : -1])
+            checkpoints = [block.create_checkpoint() for block in self.blocks]
+            self._checkpoint = bytes(increments[-1]), checkpoints
+            self.add_increments(increments[-1:])
 
     def get_scores(self) -> list[FloatArray]:
         return [block.scores for block in self.blocks]
