@@ -76,7 +76,7 @@ def test_replay_of_an_older_update_is_superseded(system, has_failover):
     system.run_until_idle()
     system.send_updates()
     assert list_statuses(member) == [*["accepted"] * 3, "superseded", "accepted"]
-    assert [record.updates[0].base_version for record in system.list_records()] == [0, 1, 2]
+    assert [record.updates[0].base_version for record in system.list_records()] == [0, 1, 2, 3]
 
 
 def test_round_is_reopened_when_a_worker_dies(system):
