@@ -85,9 +85,10 @@ def test_broadcasts_of_both_stages_give_updates_with_the_layout_of_the_recorded_
     trainer = create_local_trainer(plan, MemberRows(*classes, (50, 200)), noise_seed=0)
     updates = {update.base_version: update for update in list_messages(messages.Update)}
     model, stages = None, set()
-    for reply in list_messages(messages.Reply):
-        if reply.model and reply.model.broadcast:
-            model = reply.model.complete_increments(model)
+    for message in list_messages(messages.Reply | messages.Proposal):
+        received = message.model if isinstance(message, messages.Reply) else message.iterate
+        if received and received.broadcast:
+            model = received.complete_increments(model)
             broadcast, update = (
                 join_broadcast(model.broadcast, model.increments),
                 updates[model.version],
