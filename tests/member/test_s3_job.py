@@ -69,6 +69,7 @@ def test_job_reads_from_s3_and_writes_to_it(s3_url, tmp_path):
             assert report["sent"]["row_counts"] == [fraud_count, 600 - fraud_count]
             assert any(event.get("status") == "accepted" for event in events)
 
+        assert f"{fraud_count} fraud and" in run_command(*arguments, "--check")
         run_command("export", "--output", model_url)
         run_command("predict", model_url, table_url, "--output", scores_url)
         scores = pq.read_table(pa.BufferReader(bytes(bucket.objects.get("scores.parquet").bytes())))

@@ -9,3 +9,5 @@
 - **Fix:** That change is undone.
 - **Test:** `tests/data/test_text_codes.py`.
 - **Cost:** Such a column has no order again, unless `features.numeric` lists it.
+- **Second undone attempt:** Inferring Parquet text like CSV text takes one line less, and gives both formats one feature. But the column's knots then
+  hold values that were hidden, so `test_knots_contain_no_hidden_value` failed.
