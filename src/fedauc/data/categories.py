@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from fedauc.data.batch import POINT_GROUPED_CODE
 from fedauc.data.inference import MAX_CATEGORIES, MIN_CATEGORY_ROWS
 from fedauc.data.spec import (
+    MAX_BUCKET_COUNT,
+    MAX_COUNTED_BUCKET_COUNT,
     MAX_LOOKUP_VALUES,
     MAX_TEXT_LENGTH,
     CategoricalFeature,
@@ -36,6 +38,8 @@ LARGE_COLUMN_CATEGORIES = 16
 MIN_LISTED_ROWS, MIN_LISTED_SHARE = 50, 0.005
 ALWAYS_LISTED_SHARE = 0.1  # Applies to tables of under 500 rows.
 BUCKETS_PER_VALUE = 32  # Within the limit, about 3% of the values share a bucket.
+# Without lookup weights, a column gets this many per value of all members, and the spare ones.
+COUNTED_BUCKETS_PER_VALUE, SPARE_BUCKET_COUNT = 4, 2048
 UNUSED_VALUE_PREFIX = "unused value #"  # With an index, it fills a position without a value.
 _IMPERSONAL_KEYS = {"0", "1", *TRUE_SPELLINGS, *FALSE_SPELLINGS, *MISSING_SPELLINGS}
 
@@ -116,9 +120,15 @@ class CategoricalColumn:
     def get_inherited_bucket_count(self) -> int:
         return self._parent.bucket_count if self._parent and not self._is_public else 0
 
-    def request_bucket_count(self) -> int:
+    def request_bucket_count(self, has_lookup_weights: bool) -> int:
         """Return a power of two, so the count reveals only the magnitude of the value count."""
-        return self._hashed_count and 1 << (BUCKETS_PER_VALUE * self._hashed_count - 1).bit_length()
+        count = BUCKETS_PER_VALUE * self._hashed_count
+        if not has_lookup_weights:
+            # Chao's estimate (1984) adds the values that the held-out table lacks.
+            frequencies = Counter(self._counts.values())
+            value_count = self._hashed_count + frequencies[1] ** 2 // (2 * frequencies[2] + 2)
+            count = min(count, COUNTED_BUCKETS_PER_VALUE * value_count + SPARE_BUCKET_COUNT)
+        return count and 1 << (count - 1).bit_length()
 
     def create_feature(
         self, name: str, categories: list[Value], lookup_values: list[Value], bucket_count: int
@@ -162,7 +172,7 @@ def create_categorical_features(
     columns: Mapping[str, CategoricalColumn],
     max_width: int,
     keeps_stale_inputs: bool,
-    bucket_limit: int,
+    has_lookup_weights: bool,
 ) -> list[CategoricalFeature]:
     """`max_width` limits the indicators that this table requests. Inherited ones are added."""
     sizes = [len(column.values) for column in columns.values()]
@@ -179,7 +189,7 @@ def create_categorical_features(
     current = _truncate_lists(current, MAX_LOOKUP_VALUES)
     stale = [column.list_stale_lookup_values() for column in columns.values()]
     stale = _truncate_lists(stale, MAX_LOOKUP_VALUES - sum(map(len, current)))
-    bucket_counts = share_buckets(list(columns.values()), bucket_limit)
+    bucket_counts = share_buckets(list(columns.values()), has_lookup_weights)
 
     features = []
     for index, (name, column) in enumerate(columns.items()):
@@ -189,14 +199,15 @@ def create_categorical_features(
     return features
 
 
-def share_buckets(columns: list[CategoricalColumn], bucket_limit: int) -> list[int]:
+def share_buckets(columns: list[CategoricalColumn], has_lookup_weights: bool) -> list[int]:
     """Double the count that removes the most collisions per added bucket, while one can double.
 
     The share of colliding values is about `request / count`, so counts follow the square roots of
     the requests. A doubled table can inherit every weight exactly.
     """
     counts = [column.get_inherited_bucket_count() for column in columns]
-    requests = [column.request_bucket_count() for column in columns]
+    requests = [column.request_bucket_count(has_lookup_weights) for column in columns]
+    bucket_limit = MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
     # New columns leave a quarter of the free buckets for those of later jobs.
     limit = bucket_limit - (bucket_limit - sum(counts)) // 4
     limits = [bucket_limit * 3 // 4 if count else limit for count in counts]

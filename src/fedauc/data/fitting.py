@@ -45,7 +45,6 @@ from fedauc.data.spec import (
     FeatureSettings,
     FeatureSpec,
     NumericFeature,
-    get_bucket_limit,
     inherit_basis_counts,
     normalize_column_name,
 )
@@ -121,7 +120,7 @@ def fit_spec(
             reasons[column] = str(error)
 
     has_lookup_weights = not parent or parent.has_lookup_weights
-    arguments = fitted, quantities, inherited, get_bucket_limit(has_lookup_weights)
+    arguments = fitted, quantities, inherited, has_lookup_weights
     features = _create_features(*arguments, keeps_stale_inputs=False)
     if parent:
         extended = _create_features(*arguments, keeps_stale_inputs=True)
@@ -168,7 +167,7 @@ def remove_lookup_weights(batches: Sequence[Batch], spec: FeatureSpec) -> Featur
     refined: dict[str, Feature] = {
         feature.column: replace(feature, bucket_count=count)
         for feature, count in zip(
-            hashed, share_buckets(columns, get_bucket_limit(False)), strict=True
+            hashed, share_buckets(columns, has_lookup_weights=False), strict=True
         )
     }
     features = tuple(refined.get(feature.column, feature) for feature in spec.features)
@@ -179,7 +178,7 @@ def _create_features(
     fitted: dict[str, NumericFeature | CategoricalColumn],
     quantities: dict[str, NumericFeature],
     inherited: dict[str, Feature],
-    bucket_limit: int,
+    has_lookup_weights: bool,
     keeps_stale_inputs: bool,
 ) -> list[Feature]:
     """Share the inputs among the columns, and return the features in the order of `fitted`."""
@@ -190,7 +189,7 @@ def _create_features(
     features: dict[str, Feature] = {
         feature.column: replace(feature, quantity=quantities.get(feature.column))
         for feature in create_categorical_features(
-            columns, max_width, keeps_stale_inputs, bucket_limit
+            columns, max_width, keeps_stale_inputs, has_lookup_weights
         )
     }
     for new in _limit_indicators(

@@ -247,10 +247,6 @@ class FeatureSpec(msgspec.Struct, frozen=True):
         )
 
 
-def get_bucket_limit(has_lookup_weights: bool) -> int:
-    return MAX_BUCKET_COUNT if has_lookup_weights else MAX_COUNTED_BUCKET_COUNT
-
-
 class FeatureSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The `[features]` table of a job file. The type of an unlisted column is inferred."""
 

@@ -101,12 +101,8 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
     def get_last_bin(self) -> int:
         return int(self.get_bins().max())
 
-    def compute_bins(self, rows: FloatArray) -> NDArray[np.integer]:
-        return self.get_bins().take(compute_codes(self, rows))
-
-    def compute_fold_bins(self, rows: FloatArray, folds: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        bins = np.frombuffer(self.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
-        return np.asarray(bins[folds, compute_codes(self, rows)])
+    def get_fold_bins(self) -> NDArray[np.uint8]:
+        return np.frombuffer(self.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
 
 
 Column = NumericColumn | CategoryColumn
@@ -150,11 +146,17 @@ def compute_bins(
     bins = np.empty((len(rows), len(columns)), np.uint8)
     for start in range(0, len(rows), BLOCK_ROW_COUNT):
         block = slice(start, start + BLOCK_ROW_COUNT)
+        codes_by_inputs = {}  # A large vocabulary has several columns.
         for index, column in enumerate(columns):
-            if folds is not None and isinstance(column, CategoryColumn) and column.fold_bins:
-                bins[block, index] = column.compute_fold_bins(rows[block], folds[block])
-            else:
+            if isinstance(column, NumericColumn):
                 bins[block, index] = column.compute_bins(rows[block])
+                continue
+            if (key := msgspec.structs.astuple(column)[:4]) not in codes_by_inputs:
+                codes_by_inputs[key] = compute_codes(column, rows[block])
+            if folds is not None and column.fold_bins:
+                bins[block, index] = column.get_fold_bins()[folds[block], codes_by_inputs[key]]
+            else:
+                bins[block, index] = column.get_bins().take(codes_by_inputs[key])
     return bins
 
 
