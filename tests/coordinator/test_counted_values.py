@@ -19,9 +19,10 @@ JOB = {"model": SMALL_NETWORK, "quorum_fraction": 1.0, "rounds": 34, "boosting_r
 
 
 def create_table(seed, fraud_count, legitimate_count):
-    """Half of the fraud rows are at a tenth of the merchants, so the best AUC is 0.725."""
+    """Half of the rows are at rare merchants, but half of the fraud rows at 600 frequent ones."""
     generator, row_count = np.random.default_rng(seed), fraud_count + legitimate_count
     merchants = generator.integers(MERCHANT_COUNT, size=row_count)
+    merchants[1::4], merchants[2::4] = generator.integers(10**6, size=(2, row_count // 4))
     merchants[:fraud_count:2] %= MERCHANT_COUNT // 10
     return pa.table(
         {
