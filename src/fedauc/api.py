@@ -9,6 +9,7 @@ from fedauc.client.model_file import TrainedModel, load_model, save_model
 from fedauc.client.prediction import Predictor, predict_table
 from fedauc.data.csv.settings import CsvSettings
 from fedauc.errors import FedaucError
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.member.consent import extend_consent
 from fedauc.protocol.audit import AuditEvent
 from fedauc.protocol.job import JobSpec
@@ -32,6 +33,7 @@ __all__ = [
     "Comparison",
     "CsvSettings",
     "Evaluation",
+    "EvaluationResult",
     "FedaucError",
     "Job",
     "JobCheck",

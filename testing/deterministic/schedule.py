@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from testing.deterministic.cluster import Cluster
 from testing.deterministic.erasure import ErasureWorkload
+from testing.deterministic.evaluations import EvaluationWorkload
 from testing.deterministic.faults import FaultInjector
 from testing.deterministic.generation_faults import GenerationFaults
 from testing.deterministic.generation_jobs import GenerationJobSchedule, GenerationModelsWorkload
@@ -22,6 +23,7 @@ from testing.deterministic.system_workload import SystemWorkload
 # "generation-files" is "files" in generation 1, so that the faults also hit its record.
 # "erasure" is "generation-files" with erasable entries, and an archive for half of the seeds.
 # "models" is "system" with several named models and their queues.
+# "evaluations" is "system" with evaluations between the training jobs.
 # "generation-jobs" is "system" with the commands and faults of "generations".
 # "generation-models" is the same for "models".
 WorkloadName = Literal[
@@ -36,6 +38,7 @@ WorkloadName = Literal[
     "training",
     "boosting",
     "models",
+    "evaluations",
 ]
 
 REAL_ENGINE_PERIOD = 11  # Odd, so that the real engine meets both replica counts.
@@ -81,6 +84,8 @@ def _run_fault_schedule(
         if workload_name == "erasure"
         else NamedModelsWorkload(cluster, uses_real_engine)
         if workload_name == "models"
+        else EvaluationWorkload(cluster, uses_real_engine)
+        if workload_name == "evaluations"
         else SystemWorkload(cluster, uses_real_engine, workload_name == "boosting")
     )
     operator = Operator(cluster)

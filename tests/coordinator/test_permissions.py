@@ -14,6 +14,7 @@ from fedauc.client.connection import ClusterConnection, RequestError
 from fedauc.client.generation_connection import GenerationConnection
 from fedauc.data.spec import FeatureSpec, NumericFeature
 from fedauc.deployment.config import load_operator_config
+from fedauc.evaluation.layout import EvaluationSettings
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import generation_messages
@@ -35,6 +36,8 @@ PERMITTED_ROLES = [
     *((request, {"operator"}) for request in list_job_requests(promote=True)),
     *((request, {"operator", "analyst"}) for request in list_job_requests(promote=False)),
     (api.PutChunk(b"chunk"), {"operator", "analyst"}),
+    (api.SubmitEvaluation(EvaluationSettings(version=999), "attempt"), {"operator", "analyst"}),
+    (api.GetEvaluation(1), EVERYONE),
     (api.CancelJob(1), {"operator"}),
     (api.Enroll([]), {"operator", "analyst"}),
     (api.Enroll([Enrollment("new_bank", 1, None)]), {"operator"}),

@@ -1,4 +1,4 @@
-"""`fedauc job check | submit | status | report | list | cancel`."""
+"""`fedauc job check | submit | evaluate | status | report | list | cancel`."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedauc.cli.job_selection import JobArgument, ModelOption, RequestIdOption, select_job_id
-from fedauc.cli.options import JsonOutput, OperatorDirectory, open_cluster, print_json
+from fedauc.cli.options import JsonOutput, ModelName, OperatorDirectory, open_cluster, print_json
 from fedauc.errors import escape_text
+from fedauc.pki.identity import DEFAULT_MODEL
 
 if TYPE_CHECKING:
     from fedauc.client.cluster import Cluster
@@ -68,6 +69,31 @@ def submit_job(
             _report_job(cluster, job_id, wait, is_json_output)
 
 
+@app.command("evaluate")
+def evaluate_at_members(
+    operator: OperatorDirectory,
+    model: ModelName = DEFAULT_MODEL,
+    version: Annotated[int | None, typer.Option(help="Default: the promoted version.")] = None,
+    by: Annotated[str | None, typer.Option(help="Add a result per value of this column.")] = None,
+    values: Annotated[
+        list[str] | None,
+        typer.Option("--value", help="One of those values. Default: those that the model lists."),
+    ] = None,
+    weight_column: Annotated[
+        str | None, typer.Option(help="Weighs the fraud rows. Default: a feature `amount`.")
+    ] = None,
+    wait: Annotated[bool, typer.Option(help="Wait for the result.")] = True,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """Measure a version on the members' rows that did not train it. Exits with 3 if that fails."""
+    with open_cluster(operator) as cluster:
+        job_id = cluster.submit_evaluation(
+            version, model, by=by, values=values or (), weight_column=weight_column
+        ).job_id
+        with _report_confirmation(f"the submission of job {job_id}"):
+            _report_job(cluster, job_id, wait, is_json_output)
+
+
 @app.command("status")
 def show_job_status(
     operator: OperatorDirectory,
@@ -97,6 +123,9 @@ def show_job_report(
 
     with open_cluster(operator) as cluster:
         report = cluster.get_job_report(select_job_id(cluster, job_id, model, request_id))
+        if report.job.evaluated_version:
+            _print_status(cluster, cluster.get_job_status(report.job.job_id), is_json_output)
+            return
     if is_json_output:
         print_json(report)
     else:
@@ -174,6 +203,11 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
     )
 
     job, summary = status.job, None
+    if job.evaluation:
+        from fedauc.cli.job_evaluation import print_evaluation
+
+        (print_json if is_json_output else print_evaluation)(cluster.get_evaluation(job.job_id))
+        return
     if job.last_version > job.start_version:
         summary = cluster.get_version_summary(job.job_id, job.last_version)
     report = cluster.get_job_report(job.job_id)

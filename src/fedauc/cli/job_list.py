@@ -15,23 +15,33 @@ def print_job_list(jobs: list[Job]) -> None:
             job.name,
             f"{datetime.fromtimestamp(job.submitted_at, UTC):%Y-%m-%d %H:%M}",
             job.state,
-            *(
-                [
-                    f"{job.start_version + 1}-{job.last_version}",
-                    f"{job.holdout_auc:.4f}",
-                    f"{job.holdout_recall:.3f}",
-                ]
-                if job.last_version > job.start_version
-                else [""] * 3
-            ),
-            job.table_digests.get("holdout", "")[:6],
-            job.reason
-            or ("trial" if job.is_trial else job.promotion.outcome if job.promotion else ""),
+            *_list_figures(job),
+            "members" if job.evaluated_version else job.table_digests.get("holdout", "")[:6],
+            job.reason or _describe_outcome(job),
         ]
         for job in jobs
     ]
     names = ["job", "model", "name", "submitted (UTC)", "state", "versions", "AUC", "recall"]
     print_table([*names, "table", "outcome"], rows)
+
+
+def _list_figures(job: Job) -> list[str]:
+    if result := job.evaluation:
+        return [
+            f"{job.evaluated_version}",
+            f"{result.auc:.4f}",
+            f"{result.recall_at_0_1_percent:.3f}",
+        ]
+    if job.last_version == job.start_version:
+        return [""] * 3
+    versions = f"{job.start_version + 1}-{job.last_version}"
+    return [versions, f"{job.holdout_auc:.4f}", f"{job.holdout_recall:.3f}"]
+
+
+def _describe_outcome(job: Job) -> str:
+    if job.is_trial and not job.evaluated_version:
+        return "trial"
+    return job.promotion.outcome if job.promotion else ""
 
 
 def print_model_list(models: list[ModelSummary]) -> None:

@@ -10,7 +10,9 @@ from fedauc.pki.identity import DEFAULT_MODEL
 if TYPE_CHECKING:
     from fedauc.client.cluster import Cluster
 
-JobArgument = Annotated[int | None, typer.Argument(help="Default: the model's newest job.")]
+JobArgument = Annotated[
+    int | None, typer.Argument(help="Default: the model's newest training job.")
+]
 ModelOption = Annotated[
     str | None, typer.Option(help="The job's model. Default: `default`, if it has such a job.")
 ]
@@ -36,6 +38,7 @@ def select_job_id(
         conditions = {"ID": job_id, "model": model_name, "request ID": request_id}
         texts = [f"{name} {value!r}" for name, value in conditions.items() if value is not None]
         raise FedaucError(f"no job has been submitted{' with ' * bool(texts)}{' and '.join(texts)}")
+    jobs = [job for job in jobs if not job.evaluated_version] or jobs
     jobs = [job for job in jobs if job.model_name == DEFAULT_MODEL] or jobs
     if prefers_started:
         return max(jobs, key=lambda job: (job.has_started, job.start_index)).job_id

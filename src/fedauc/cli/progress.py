@@ -86,7 +86,8 @@ def describe_job(status: JobStatus) -> list[str]:
     model = "" if job.model_name == DEFAULT_MODEL else f" of model {job.model_name}"
     line = f"job {job.job_id} ({job.name}){model} {job.state}"
     total = "" if job.may_stop_early else f" of {job.round_count}"
-    line += f", {job.last_version - job.start_version}{total} rounds"
+    if not job.evaluated_version:
+        line += f", {job.last_version - job.start_version}{total} rounds"
     if job.last_version > job.start_version:
         line += f", newest version {job.last_version}"
     lines = [escape_text(f"{line}: {job.reason}" if job.reason else line)]

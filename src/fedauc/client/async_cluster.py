@@ -5,7 +5,7 @@ import importlib
 import logging
 import sys
 import uuid
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from datetime import UTC, datetime
 from numbers import Integral
 from pathlib import Path
@@ -20,9 +20,11 @@ from fedauc.client.connection import (
     Result,
     is_outcome_unknown,
 )
+from fedauc.client.evaluation_request import create_evaluation_settings
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.upload_window import UploadWindow
 from fedauc.deployment.config import load_operator_config
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.allowlist import Allowlist, create_revocation
 from fedauc.pki.identity import DEFAULT_MODEL, OPERATOR_ROLES, Role, validate_name
 from fedauc.protocol import operator_messages as api
@@ -138,6 +140,26 @@ class AsyncCluster:
         finally:
             enrollment.cancel()
             await asyncio.gather(enrollment, return_exceptions=True)
+
+    async def submit_evaluation(
+        self,
+        version: int,
+        model_name: str,
+        by: str | None,
+        values: Sequence[str],
+        weight_column: str | None,
+    ) -> api.Job:
+        model = await self._fetch_logged_model(version, model_name)
+        settings = create_evaluation_settings(
+            model.version, model.feature_spec, by, values, weight_column
+        )
+        await self.publish_roster()
+        return await self._call_leader(
+            api.SubmitEvaluation(settings, uuid.uuid4().hex, model_name), api.Job
+        )
+
+    async def get_evaluation(self, job_id: int) -> EvaluationResult:
+        return await self._call_leader(api.GetEvaluation(job_id), EvaluationResult)
 
     async def check_job(self, spec: JobSpec) -> "JobCheck":
         """Prepare the job locally. It only reads the promoted model and the warm start's parent."""

@@ -9,7 +9,7 @@ with Cluster("consortium/operator") as cluster:
 import asyncio
 import sys
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -18,6 +18,7 @@ from fedauc.client.async_cluster import DEFAULT_TIMEOUT_SECONDS, AsyncCluster
 from fedauc.client.event_loop import DaemonResolverLoop
 from fedauc.client.model_file import TrainedModel
 from fedauc.errors import FedaucError
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.identity import DEFAULT_MODEL, Role
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.audit import AuditEvent
@@ -115,6 +116,25 @@ class Cluster:
         spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
         return self._run_coroutine(self._cluster.submit_job(spec, request_id))
 
+    def submit_evaluation(
+        self,
+        version: int | None = None,
+        model_name: str = DEFAULT_MODEL,
+        *,
+        by: str | None = None,
+        values: Sequence[str] = (),
+        weight_column: str | None = None,
+    ) -> api.Job:
+        """Queue a job that measures a version, by default the promoted one, at the members."""
+        version = self._select_version(version, model_name)
+        return self._run_coroutine(
+            self._cluster.submit_evaluation(version, model_name, by, values, weight_column)
+        )
+
+    def get_evaluation(self, job_id: int) -> EvaluationResult:
+        """Wait for the evaluation's result, or raise `JobError`."""
+        return self._run_coroutine(self._cluster.get_evaluation(self.wait_for_job(job_id).job_id))
+
     def check_job(self, job: JobSpec | str | Path) -> "JobCheck":
         """Return the feature spec and the held-out table's findings, without sending either."""
         spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
@@ -155,7 +175,7 @@ class Cluster:
         self._run_coroutine(self._cluster.publish_roster())
 
     def get_job_status(self, job_id: int | None = None) -> api.JobStatus:
-        """`job_id=None` selects the newest job, here and in the next two methods."""
+        """`job_id=None` selects the newest training job, here and in the next two methods."""
         return self._run_coroutine(
             self._cluster.get_progress(job_id, after_version=sys.maxsize)
         ).status
@@ -180,8 +200,7 @@ class Cluster:
         self, version: int | None = None, model_name: str = DEFAULT_MODEL
     ) -> TrainedModel:
         """Return any committed version, by default the promoted one."""
-        if version is None and (version := self.get_promoted_version(model_name)) is None:
-            raise JobError("no version is promoted; name a version, or promote one")
+        version = self._select_version(version, model_name)
         return self._run_coroutine(self._cluster.get_model(version, model_name))
 
     def get_promoted_version(self, model_name: str = DEFAULT_MODEL) -> int | None:
@@ -190,6 +209,11 @@ class Cluster:
     def promote_version(self, version: int, model_name: str = DEFAULT_MODEL) -> int | None:
         """Override a job's decision, or roll back. Return the replaced version, if it is known."""
         return self._run_coroutine(self._cluster.promote_version(version, model_name))
+
+    def _select_version(self, version: int | None, model_name: str) -> int:
+        if version is None and (version := self.get_promoted_version(model_name)) is None:
+            raise JobError("no version is promoted; name a version, or promote one")
+        return version
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)

@@ -16,12 +16,13 @@ _READS = (
     | api.GetProgress
     | api.GetModel
     | api.GetJobReport
+    | api.GetEvaluation
     | api.GetPromotedVersion
     | api.GetErasure
 )
 _RULES = {
-    "analyst": "an analyst may only read jobs and models, submit a job with promote = false, and "
-    "cancel its own jobs",
+    "analyst": "an analyst may only read jobs and models, submit a job with promote = false or "
+    "an evaluation, and cancel its own jobs",
     "auditor": "an auditor may only read",
 }
 
@@ -56,6 +57,8 @@ def _is_permitted(
             | api.PrepareJob(api.SubmitJob(spec=spec))
         ):
             return not spec.promote
+        case "analyst", api.SubmitEvaluation():
+            return True
         case "analyst", api.CancelJob(job_id):
             author = get_job(job_id).author
             return author is not None and (author.role, author.name) == (sender.role, sender.name)

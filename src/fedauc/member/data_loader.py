@@ -40,6 +40,7 @@ from fedauc.member.consent import CONSENT_FILE, Consent, ConsentError, load_cons
 from fedauc.member.data_checks import CheckResult, LocalFinding, check_partitions
 from fedauc.member.data_history import DataHistory, JobRecord, load_history, save_history
 from fedauc.member.partition_cache import CacheEntry, PartitionCache, read_revisions
+from fedauc.member.trained_rows import TrainedRows, describe_trained_rows
 from fedauc.protocol.data_report import (
     MAX_FINDING_COUNT,
     MAX_FINDING_LENGTH,
@@ -70,6 +71,7 @@ class CheckedRows(NamedTuple):
     # The state before the rows were read.
     consent: Consent
     file_revisions: dict[str, Revision]
+    trained_rows: TrainedRows
 
     @property
     def faults(self) -> list[DataFinding]:
@@ -185,6 +187,7 @@ class DataLoader:
                 rows, counts, result = self._select_rows(
                     files, check_entries, spec, row_limits, seed
                 )
+                partitions = [entry.partition for entry in self._cache.entries.values()]
             finally:
                 if self._config.cache == "off":
                     self._cache.clear_entries()
@@ -206,6 +209,7 @@ class DataLoader:
         return CheckedRows(
             *(rows, counts, job, findings, columns, consent.pin_job(label, spec)),
             *(history, result.has_new_data, consent, revisions),
+            describe_trained_rows(partitions, rows, spec),
         )
 
     def is_current(self, checked: CheckedRows) -> bool:

@@ -20,6 +20,7 @@ MEMBER_FEATURES: dict[str, Callable[[MemberPlan, FeatureSpec], object]] = {
     "member_rule": lambda plan, spec: spec.member_rule,
     "column_ranges": lambda plan, spec: spec.ranges,
     "boosting": lambda plan, spec: count_boosting_rounds(plan.settings),
+    "evaluation": lambda plan, spec: plan.trained_job_id is not None,
 }
 
 

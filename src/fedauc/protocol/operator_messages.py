@@ -12,6 +12,8 @@ import msgspec
 from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
+from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.result import EvaluationSummary
 from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.audit import Author
@@ -97,6 +99,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
     revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
+    evaluated_version: int | None = None  # Set if the job is an evaluation, which is a trial.
+    evaluation: EvaluationSummary | None = None  # Set when that job finishes.
 
     @property
     def has_started(self) -> bool:
@@ -119,7 +123,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     member_count: int  # Without those that have left or are revoked.
     version: int  # The newest one, or 0.
     promoted_version: int | None
-    newest_job_id: int | None  # Of the jobs that have started.
+    newest_job_id: int | None  # Of the training jobs that have started.
     running_job_id: int | None
     queued_job_ids: list[int]  # In the order in which they will start.
     # Whether the newest result of a job that may promote is a failure or a refused promotion.
@@ -353,6 +357,20 @@ class PrepareJob(Request, frozen=True):
     request: SubmitJob  # With only the chunks of the reference rows.
 
 
+class SubmitEvaluation(ConditionalRequest, frozen=True):
+    """Returns the queued `Job`."""
+
+    settings: EvaluationSettings
+    attempt_id: Name  # Random, and the same in the retries of one call.
+    model_name: str = DEFAULT_MODEL
+
+
+class GetEvaluation(Request, frozen=True):
+    """Returns `EvaluationResult`."""
+
+    job_id: int
+
+
 class CancelJob(ConditionalRequest, frozen=True):
     """Returns `Job` once the job has ended."""
 
@@ -447,6 +465,8 @@ OperatorRequest = (
     | AnnounceJob
     | PrepareJob
     | SubmitJob
+    | SubmitEvaluation
+    | GetEvaluation
     | CancelJob
     | ListJobs
     | ListModels

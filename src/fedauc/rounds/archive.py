@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedauc.data.released_split import get_split
 from fedauc.data.spec import FeatureSpec
 from fedauc.data.split import resolve_reference_fraction
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.identity import DEFAULT_MODEL
 from fedauc.protocol.operator_messages import Job, MemberFinding, VersionSummary
 from fedauc.protocol.stored_model import StoredModel
@@ -24,6 +25,7 @@ from fedauc.rounds.records import (
     RECORD_FORMAT_VERSION,
     ChunkStored,
     DecodedRecord,
+    EvaluationCommitted,
     JobDescription,
     JobQueued,
     JobStarted,
@@ -81,6 +83,14 @@ class Archive:
                 plan = replace(record.plan, probe_rows=self.read_chunk(record.probe_index))
                 return replace(record, plan=plan)
         return record
+
+    def read_evaluation(self, job: Job) -> EvaluationResult:
+        if job.evaluation is None:
+            kind = (
+                f"an evaluation that is {job.state}" if job.evaluated_version else "no evaluation"
+            )
+            raise NotFoundError(f"job {job.job_id} is {kind}, so it has no result")
+        return self._read_typed_record(job.last_index, EvaluationCommitted).result
 
     def read_queued_job(self, job: Job) -> JobQueued:
         return self._read_typed_record(job.submit_index, JobQueued)

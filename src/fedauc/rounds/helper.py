@@ -9,9 +9,9 @@ from contextlib import suppress
 
 import numpy as np
 
-from fedauc.masking.helper import HelperAggregator, MemberKey, ShareHolder
+from fedauc.masking.helper import HelperAggregator, MemberKey, RefusedOpeningError, ShareHolder
 from fedauc.masking.plan import SumPlan
-from fedauc.masking.shares import ProductShares, SumCollector
+from fedauc.masking.shares import ProductShares, SumCollector, SumShare
 from fedauc.masking.streams import KEY_BYTES
 from fedauc.protocol.member_messages import HelperUpload
 from fedauc.rounds.environment import Environment
@@ -23,7 +23,9 @@ from fedauc.rounds.role_messages import (
     NoisyProducts,
     OpenScores,
     OpenSum,
+    OpenWithheld,
     StartRound,
+    WithheldShare,
 )
 from fedauc.rounds.worker_messages import SetHelperSecrets
 from fedauc.training.masked_payload import admit_helper_payload
@@ -41,6 +43,8 @@ class Helper:
         self._sums = SumCollector(len(self._worker_indexes))
         self._early_keys: list[AddKeys] = []  # On a new connection, they may overtake `StartRound`.
         self._early_opening: OpenSum | None = None  # The screener's may overtake `OpenScores`.
+        self._open_length: int | None = None
+        self._withheld: SumShare | None = None
         environment.send(self._worker_indexes, SetHelperSecrets((secret, noise_seed)))
 
     def handle_request(self, message: HelperRequest) -> None:
@@ -49,6 +53,7 @@ class Helper:
             case StartRound():
                 self._aggregator.start_round(message.version, message.min_sum_rows)
                 self._sums, self._early_opening = SumCollector(len(worker_indexes)), None
+                self._open_length, self._withheld = message.open_length, None
                 send(worker_indexes, message)
                 while self._early_keys:
                     self.handle_request(self._early_keys.pop(0))
@@ -81,7 +86,18 @@ class Helper:
             return None
         if total.gradients:
             total = self._aggregator.add_sum_noise(total, self._environment.draw_secret(KEY_BYTES))
+            if self._open_length is not None:
+                self._withheld = total
+                total = SumShare(total.get_gradients()[:, : self._open_length].tobytes(), b"")
         return MaskSum(message.epoch_id, message.version, total)
+
+    def open_withheld_values(self, message: OpenWithheld) -> WithheldShare:
+        total, self._withheld = self._withheld, None
+        if total is None or message.version != self._aggregator.version:
+            raise RefusedOpeningError(f"version {message.version} has no withheld values")
+        values = total.get_gradients().ravel()
+        bits = np.unpackbits(np.frombuffer(message.selection, np.uint8), count=len(values))
+        return WithheldShare(message.epoch_id, message.version, values[bits > 0].tobytes())
 
 
 class HelperShard:

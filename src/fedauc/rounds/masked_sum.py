@@ -33,7 +33,12 @@ class MaskedSum:
     """Call `add_arrivals` and `request_screening`, then `open_sum` once `is_openable`."""
 
     def __init__(
-        self, epochs: Epochs, aggregator: LeaderAggregator, member_count: int, min_sum_rows: int
+        self,
+        epochs: Epochs,
+        aggregator: LeaderAggregator,
+        member_count: int,
+        min_sum_rows: int,
+        open_length: int | None = None,
     ) -> None:
         self._epochs, self.aggregator, self._min_sum_rows = epochs, aggregator, min_sum_rows
         # By slot, for its first update:
@@ -43,7 +48,9 @@ class MaskedSum:
         self._plan = SumPlan(b"")
         self._screener_id = 0
         self._helper_sums: dict[bool, SumShare] = {}  # By whether it holds the gradients.
-        message = StartRound(epochs.epoch_id, aggregator.version, aggregator.vectors, min_sum_rows)
+        message = StartRound(
+            epochs.epoch_id, aggregator.version, aggregator.vectors, min_sum_rows, open_length
+        )
         epochs.send_request(epochs.helper_id, message)
 
     def add_arrivals(self, batches: Sequence[tuple[int, Arrivals]]) -> None:
@@ -119,15 +126,21 @@ class MaskedSum:
     def open_sum(
         self, partial_sums: Sequence[SumShare], generator: np.random.Generator
     ) -> tuple[OpenedSum, Masking]:
+        screening = self.screening
+        assert screening is not None
+        aggregate, summaries, has_wrapped = self.aggregator.open_sum(
+            partial_sums, self.get_helper_sum(), self._plan, screening, generator
+        )
+        return OpenedSum(aggregate, summaries, screening.reply), self.describe_masking(has_wrapped)
+
+    def get_helper_sum(self) -> SumShare:
+        return add_partial_sums(list(self._helper_sums.values()))
+
+    def describe_masking(self, has_wrapped: bool) -> Masking:
         screening, helper_id = self.screening, self._epochs.helper_id
         assert screening is not None and helper_id is not None
-        helper_sum = add_partial_sums(list(self._helper_sums.values()))
-        aggregate, summaries, has_wrapped = self.aggregator.open_sum(
-            partial_sums, helper_sum, self._plan, screening, generator
-        )
         levels = self._plan.get_term_levels(np.frombuffer(screening.levels, np.uint8))
-        masking = Masking(helper_id, self._screener_id, levels.tobytes(), has_wrapped)
-        return OpenedSum(aggregate, summaries, screening.reply), masking
+        return Masking(helper_id, self._screener_id, levels.tobytes(), has_wrapped)
 
 
 def _join_lists(lists: Sequence[list[bytes]]) -> NDArray[np.object_]:

@@ -13,10 +13,12 @@ from fedauc.protocol.stored_model import create_member_spec
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.archive import MAX_READ_BYTES, Archive
 from fedauc.rounds.environment import Environment
+from fedauc.rounds.evaluation_leader import EvaluationLeader
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import (
     DecodedRecord,
+    EvaluationCommitted,
     JobAborted,
     JobStarted,
     UpdateRecord,
@@ -80,7 +82,9 @@ class ModelFeed:
     def observe_record(self, record: DecodedRecord, is_serving: bool) -> None:
         if isinstance(record, JobStarted | VersionCommitted):
             self.election_count = 0
-        if is_serving and isinstance(record, JobStarted | JobAborted | VersionCommitted):
+        if is_serving and isinstance(
+            record, JobStarted | JobAborted | VersionCommitted | EvaluationCommitted
+        ):
             self._unpublished = self._unpublished or []
             if isinstance(record, VersionCommitted):
                 self._unpublished += record.updates
@@ -112,7 +116,7 @@ class ModelFeed:
         self._staged = updates
         self._environment.broadcast_message(StageUpdates(updates))
 
-    def publish_state(self, leader: JobLeader | None) -> None:
+    def publish_state(self, leader: JobLeader | EvaluationLeader | None) -> None:
         """Send what only the leader's workers hold, to those that lack it."""
         environment, workers = self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if not worker.has_publication]:
@@ -204,7 +208,10 @@ class ModelFeed:
             )
 
     def _create_publication(
-        self, accepted: list[UpdateRecord] | None, leader: JobLeader | None, has_parent: bool
+        self,
+        accepted: list[UpdateRecord] | None,
+        leader: JobLeader | EvaluationLeader | None,
+        has_parent: bool,
     ) -> Publish:
         state = self._state
         return Publish(
@@ -212,4 +219,5 @@ class ModelFeed:
             accepted,
             leader.participation.list_deferred_members() if leader else set(),
             state.list_newly_ended_jobs(),
+            tuple(state.evaluated.values()) if not has_parent or state.jobs[-1].evaluation else (),
         )

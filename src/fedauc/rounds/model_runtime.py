@@ -21,6 +21,7 @@ from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.epochs import Epochs
+from fedauc.rounds.evaluation_leader import EvaluationLeader
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.model_feed import ModelFeed
 from fedauc.rounds.model_state import ModelState
@@ -28,6 +29,7 @@ from fedauc.rounds.promotion import prepare_review
 from fedauc.rounds.quorum import describe_missed_deadline
 from fedauc.rounds.records import (
     DecodedRecord,
+    EvaluationCommitted,
     JobAborted,
     Record,
     RoundRepeated,
@@ -84,7 +86,7 @@ class ModelRuntime:
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
         self._barrier_index = 0  # Rounds wait until this index is applied.
-        self._leader: JobLeader | None = None
+        self._leader: JobLeader | EvaluationLeader | None = None
         self._start: QueuedStart | None = None
         self._epochs = Epochs(environment, 0)
         self._is_epoch_unused = False  # Started for an announced job, and has had no `JobLeader`.
@@ -178,6 +180,8 @@ class ModelRuntime:
         if isinstance(record, RoundRepeated) and self._leader:
             self.stop_rounds()
             self._repetition = record, self._environment.get_monotonic_time()
+        if isinstance(record, EvaluationCommitted):
+            self._close_leader()
         if isinstance(record, VersionCommitted):
             self.archive.cache_snapshot(log_index, record.snapshot)
             self.committed_version = record
@@ -228,19 +232,17 @@ class ModelRuntime:
         self._epochs.start_epoch((self._proposer.serving_term, next(self._proposer.round_ids)))
         self._is_epoch_unused = True
 
-    def _create_leader(self, job: Job) -> JobLeader:
+    def _create_leader(self, job: Job) -> JobLeader | EvaluationLeader:
         if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
             self._start_epoch(job.job_id)
         self._is_epoch_unused = False
-        leader = JobLeader(
-            self._environment,
-            self.state,
-            self.archive,
-            self._epochs,
-            self._proposer.round_ids,
-            self._propose_record,
-            self.feed.stage_updates,
-            self._prepare_review,
+        inputs = self._environment, self.state, self.archive, self._epochs, self._proposer.round_ids
+        leader = (
+            EvaluationLeader(*inputs, self._propose_record)
+            if job.evaluated_version
+            else JobLeader(
+                *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review
+            )
         )
         times = self.feed.get_disconnect_time, self._epochs.quorum_seconds
         leader.participation.restore_times(*times)
@@ -305,13 +307,13 @@ class ModelRuntime:
         self._get_reports().add_message(name, message, self._environment.get_monotonic_time())
 
     def _propose_record(self, record: Record) -> int:
-        if isinstance(record, VersionCommitted | JobAborted):
+        if isinstance(record, VersionCommitted | EvaluationCommitted | JobAborted):
             self._release_reports(record)
         elif isinstance(record, RoundRepeated):
             self._propose_reports()
         return self._proposer.propose_record(record)
 
-    def _release_reports(self, record: VersionCommitted | JobAborted) -> None:
+    def _release_reports(self, record: VersionCommitted | EvaluationCommitted | JobAborted) -> None:
         self._get_reports().release_messages(record, self.state.roster)
         self._propose_reports()
 

@@ -10,6 +10,7 @@ from itertools import takewhile
 import msgspec
 from msgspec.structs import replace
 
+from fedauc.evaluation.figures import summarize_result
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.operator_messages import Job, ManualPromotion, ModelSummary, Promotion
 from fedauc.rounds.member_evidence import (
@@ -23,6 +24,7 @@ from fedauc.rounds.records import (
     ArchivedVersion,
     ChunkStored,
     DecodedRecord,
+    EvaluationCommitted,
     JobAborted,
     JobDescription,
     JobQueued,
@@ -80,6 +82,7 @@ class ModelState(msgspec.Struct):
     parent_digest: bytes = GENESIS_DIGEST
     accepted: dict[int, UpdateRecord] = {}  # Each member's newest accepted update.
     previously_accepted: dict[int, UpdateRecord] = {}  # The one before. It too may lack a receipt.
+    evaluated: dict[int, UpdateRecord] = {}  # Each member's newest in an evaluation.
 
     promoted_version: int = 0  # 0 until a version is promoted.
     promotion_index: int = 0  # The log index of the newest promotion.
@@ -109,6 +112,9 @@ class ModelState(msgspec.Struct):
     def list_jobs(self) -> list[Job]:
         return [*self.jobs, *self.queue.values(), *self.unstarted_jobs.values()]
 
+    def list_finished_evaluations(self) -> list[Job]:
+        return [job for job in self.jobs if job.evaluation]
+
     def list_newly_ended_jobs(self) -> list[int]:
         """Return the IDs of the jobs that ended at the newest version."""
         jobs = takewhile(lambda job: job.last_version == self.version, reversed(self.jobs))
@@ -130,7 +136,7 @@ class ModelState(msgspec.Struct):
             len(ceilings),
             self.version,
             self.promoted_version or None,
-            self.jobs[-1].job_id if self.jobs else None,
+            next((job.job_id for job in reversed(self.jobs) if not job.evaluated_version), None),
             running_job.job_id if running_job else None,
             [job.job_id for job in self.list_queued_jobs()],
             bool(
@@ -182,9 +188,10 @@ class ModelState(msgspec.Struct):
             return False
         else:
             self._start_job(self._create_job(record))
-        self.chunk_indexes = (
-            dict(record.chunk_indexes) if isinstance(record, JobStarted | JobQueued) else {}
-        )
+        if not record.evaluation:  # The next job can still reuse the newest table.
+            self.chunk_indexes = (
+                dict(record.chunk_indexes) if isinstance(record, JobStarted | JobQueued) else {}
+            )
         return True
 
     def apply_record(self, record: DecodedRecord, entry: bytes) -> None:
@@ -209,6 +216,10 @@ class ModelState(msgspec.Struct):
                 self._add_manual_promotion(record)
             case VersionCommitted() | ArchivedVersion():
                 self._add_version(record, compute_digest(entry))
+            case EvaluationCommitted():
+                self._require_running_job(record.job_id)
+                self.evaluated.update({update.member_index: update for update in record.updates})
+                self._end_job(state="finished", evaluation=summarize_result(record.result))
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index
@@ -257,6 +268,7 @@ class ModelState(msgspec.Struct):
             advanced_at=record.submitted_at,
             round_deadline_seconds=record.settings.get("round_deadline_seconds", 0.0),
             is_trial=not record.settings.get("promote", True),
+            evaluated_version=record.evaluation.version if record.evaluation else None,
             ignored_columns=record.feature_spec.ignored_columns,
         )
 

@@ -79,8 +79,9 @@ class Quorum:
         count = int(np.count_nonzero(has_reported & self.is_member))
         if count < self.required_count:
             return f"{count} of {self.member_count} members; {self.required_count} are required"
+        if not (required := self._spec.quorum_weight_fraction):
+            return None
         weights, depleted_weights = self._get_weights(), self._get_depleted_weights()
-        required = self._spec.quorum_weight_fraction
         shares = _compute_reported_shares(weights, depleted_weights, has_reported)
         if shares.all() and shares.min() >= required - ROUNDING_TOLERANCE:
             self._known_quorum = has_reported.copy()

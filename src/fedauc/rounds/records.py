@@ -16,6 +16,8 @@ from fedauc.algorithms.metrics import Metrics
 from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
+from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
 from fedauc.protocol.audit import Author
@@ -106,6 +108,7 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     request_digest: str = ""
     table_digests: dict[str, str] = {}
     table_findings: list[DataFinding] = []
+    evaluation: EvaluationSettings | None = None  # Set if the job evaluates, and does not train.
     probe_index: int = 0  # Of the `ChunkStored` with its probe rows, or 0 if the record has them.
 
     @property
@@ -134,7 +137,9 @@ class JobStarted(JobDescription, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def spec(self) -> JobSpec:
-        return msgspec.convert(self.settings, JobSpec)
+        spec = msgspec.convert(self.settings, JobSpec)
+        # Any share of a member's rows may be untrained, so an evaluation's quorum counts no rows.
+        return msgspec.structs.replace(spec, quorum_weight_fraction=0) if self.evaluation else spec
 
 
 class MembersReported(BaseRecord, frozen=True):
@@ -185,6 +190,16 @@ class RoundRepeated(BaseRecord, frozen=True):
     attempt: VersionCommitted
 
 
+class EvaluationCommitted(BaseRecord, frozen=True):
+    """Finishes an evaluation, and accepts its updates. It is no version."""
+
+    job_id: int
+    leader: int
+    updates: list[UpdateRecord]
+    masking: Masking
+    result: EvaluationResult
+
+
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):
     """A `VersionCommitted` of an earlier format, without its training state."""
 
@@ -214,6 +229,7 @@ Record = (
     | JobStarted
     | UpdatesAccepted
     | VersionCommitted
+    | EvaluationCommitted
     | RoundRepeated
     | JobAborted
     | MembersReported

@@ -16,7 +16,7 @@ import msgspec
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline
-from fedauc.rounds.records import JobAborted, MembersReported, VersionCommitted
+from fedauc.rounds.records import EvaluationCommitted, JobAborted, MembersReported, VersionCommitted
 
 MAX_DELAY_SECONDS = 5.0  # Until a change is proposed in a round that stays open.
 MAX_RECORDED_MESSAGES = 8  # Per member, message type and leader. Bounds a member's use of the log.
@@ -48,12 +48,14 @@ class ReportCollector:
             self._deferred_keys.add(key)
 
     def release_messages(
-        self, record: VersionCommitted | JobAborted, roster: Sequence[Enrollment]
+        self,
+        record: VersionCommitted | EvaluationCommitted | JobAborted,
+        roster: Sequence[Enrollment],
     ) -> None:
         """Pass the deferred messages that must precede `record` in the log to `create_record`."""
         if not self._deferred_keys:
             return
-        is_final = isinstance(record, JobAborted) or record.snapshot.is_final
+        is_final = not isinstance(record, VersionCommitted) or record.snapshot.is_final
         updates = [] if isinstance(record, JobAborted) else record.updates
         updated_names = {roster[update.member_index].name for update in updates}
         for key in sorted(self._deferred_keys, key=lambda key: (key[0], key[1].__name__)):

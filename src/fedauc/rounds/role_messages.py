@@ -53,6 +53,7 @@ class StartRound(Message, frozen=True):
     version: int  # The base version of the round's updates.
     vectors: Vectors
     min_sum_rows: int
+    open_length: int | None = None  # The rest of each class's sum needs an `OpenWithheld`.
 
 
 class AddKeys(Message, frozen=True):
@@ -104,6 +105,20 @@ class MaskSum(Message, frozen=True):
     partial_sum: SumShare
 
 
+class OpenWithheld(Message, frozen=True):
+    """Leader to helper, once per round, after the `MaskSum` of the first `open_length` values."""
+
+    version: int
+    selection: bytes  # One bit for each value of the sum.
+
+
+class WithheldShare(Message, frozen=True):
+    """Helper to leader."""
+
+    version: int
+    values: bytes  # uint32: the selected ones.
+
+
 class RoleFailure(Message, frozen=True):
     """Helper or screener to leader, which fails the job."""
 
@@ -114,8 +129,8 @@ class RoleFailure(Message, frozen=True):
 HelperRequest = StartRound | AddKeys | OpenScores | OpenSum
 HelperResult = NoisyProducts | MaskSum
 
-RoleRequest = Ping | NoiseSeed | HelperRequest | ScreenGroups
-RoleResult = HelperResult | GroupsScreened
+RoleRequest = Ping | NoiseSeed | HelperRequest | ScreenGroups | OpenWithheld
+RoleResult = HelperResult | GroupsScreened | WithheldShare
 RoleReply = Pong | RoleResult | RoleFailure
 RoleMessage = RoleRequest | RoleReply
 

@@ -6,6 +6,7 @@ Its secrets exist only in memory, and end with the epoch. A single replica is it
 import logging
 
 from fedauc.errors import FedaucError, describe_error
+from fedauc.evaluation.validity import REQUEST_PREFIX, screen_counts
 from fedauc.masking.helper import compute_plan_digest
 from fedauc.masking.screener import Screener
 from fedauc.masking.streams import KEY_BYTES, KeyPair
@@ -17,6 +18,7 @@ from fedauc.rounds.role_messages import (
     HelperResult,
     NoiseSeed,
     OpenSum,
+    OpenWithheld,
     Ping,
     Pong,
     RoleFailure,
@@ -88,10 +90,12 @@ class _Epoch:
                     self._send_pong()
             elif isinstance(message, ScreenGroups):
                 self._screen_groups(message)
-            elif self._helper:
-                self._helper.handle_request(message)
-            else:
+            elif self._helper is None:
                 self._is_intact = False
+            elif isinstance(message, OpenWithheld):
+                self._send_reply(self._helper.open_withheld_values(message))
+            else:
+                self._helper.handle_request(message)
         except Exception as error:
             # Every replica would meet the same error, so it ends the job and not the replica.
             if not isinstance(error, FedaucError):
@@ -136,7 +140,11 @@ class _Epoch:
             self._is_intact = False
             return
         request, engine = message.request, self._environment.engine
-        result = Screener(self._noise_seed, engine.screen_products).screen_groups(request)
+        has_counts = request.context.startswith(REQUEST_PREFIX)
+        screener = Screener(
+            self._noise_seed, screen_counts if has_counts else engine.screen_products
+        )
+        result = screener.screen_groups(request)
         plan_digest = compute_plan_digest(request.plan)
         opening = OpenSum(self.epoch_id, request.version, plan_digest, result.levels)
         if self._helper:

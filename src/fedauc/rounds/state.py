@@ -20,6 +20,7 @@ from fedauc.rounds.records import (
     CertificatesRevoked,
     ChunkStored,
     DecodedRecord,
+    EvaluationCommitted,
     JobAborted,
     JobDescription,
     JobQueued,
@@ -46,7 +47,8 @@ def is_change_record(record: DecodedRecord | None) -> bool:
         return record.snapshot.is_final
     return isinstance(
         record,
-        MembersEnrolled
+        EvaluationCommitted
+        | MembersEnrolled
         | AllowlistRecord
         | VersionPromoted
         | JobDescription
@@ -99,12 +101,14 @@ class ClusterState(msgspec.Struct):
         return self.models[name]
 
     def get_job(self, job_id: int | None) -> Job:
-        """Return the job, or the newest one if `job_id` is None."""
+        """Return the job, or the newest training job if `job_id` is None."""
         if not (count := len(self.job_model_names)):
             raise NotFoundError("no job has been submitted")
         if job_id is not None and not 1 <= job_id <= count:
             raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {count}")
-        job_id = job_id or count
+        if job_id is None:
+            jobs = map(self.get_job, range(count, 0, -1))
+            return next(job for job in jobs if not job.evaluated_version)
         return self.models[self.job_model_names[job_id - 1]].get_job(job_id)
 
     def list_jobs(self, model_name: str | None = None) -> list[Job]:
@@ -150,7 +154,13 @@ class ClusterState(msgspec.Struct):
                 name = record.model_name
             case RoundRepeated():
                 return self.find_record_model(record.attempt)
-            case VersionCommitted() | ArchivedVersion() | JobAborted() | MembersReported():
+            case (
+                VersionCommitted()
+                | ArchivedVersion()
+                | EvaluationCommitted()
+                | JobAborted()
+                | MembersReported()
+            ):
                 if not 1 <= record.job_id < self.next_job_id:
                     raise RecordError(
                         f"entry {self.applied_index}: job {record.job_id} is not running"

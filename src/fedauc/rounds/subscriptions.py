@@ -72,6 +72,7 @@ class Subscriptions:
         self._accepted: dict[int, UpdateRecord] = {}  # This and the next are as in `ModelState`.
         self._previously_accepted: dict[int, UpdateRecord] = {}
         self._staged: list[UpdateRecord] = []  # No answer may depend on these.
+        self._evaluated: dict[int, UpdateRecord] = {}  # As in `ModelState`.
         self._ended_job_ids: list[int] = []  # See `Publish`.
         self._helper_key: HelperKey | None = None
         self._deferred_members: set[int] = set()
@@ -151,6 +152,7 @@ class Subscriptions:
             if shard := self._get_shard():
                 shard.end_round()
         self._model, self._ended_job_ids = model, message.ended_job_ids
+        self._evaluated.update({update.member_index: update for update in message.evaluated})
         accepted = self._staged if message.accepted is None else message.accepted
         add_accepted_updates(self._accepted, self._previously_accepted, accepted)
         self._deferred_members = message.deferred_members
@@ -256,6 +258,9 @@ class Subscriptions:
         accepted = self._accepted.get(link.member_index)
         if accepted and update.base_version < accepted.base_version:
             accepted = self._previously_accepted.get(link.member_index, accepted)
+        evaluated = self._evaluated.get(link.member_index)
+        if evaluated and evaluated.job_id == update.job_id:
+            accepted = evaluated
         if accepted:
             accepted_id = accepted.job_id, accepted.base_version
             if update.base_version < accepted.base_version:
@@ -324,6 +329,8 @@ class Subscriptions:
 
     def _create_assignment(self, job: AnnounceJob, name: str) -> Assignment:
         plan = self._engine.create_member_plan(job.plan, job.members[name])
+        if job_ids := job.plan.trained_job_ids:
+            plan = msgspec.structs.replace(plan, trained_job_id=job_ids[plan.member_index])
         if self._compressed_spec is None or self._compressed_spec[0] is not job.feature_spec:
             self._compressed_spec = job.feature_spec, compress_spec(job.feature_spec)
         return Assignment(

@@ -52,6 +52,7 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     previous_row_counts: dict[int, tuple[int, int]] = {}
     optional_inputs: tuple[OptionalInputs, ...] = ()
     feature_inputs: tuple[FeatureInputs, ...] = ()  # Without them, rules read each input alone.
+    trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
 
 
 class MemberPlan(msgspec.Struct, frozen=True):
@@ -65,6 +66,8 @@ class MemberPlan(msgspec.Struct, frozen=True):
     continuous_inputs: tuple[int, ...] = ()
     lookup_inputs: tuple[tuple[int, int], ...] = ()  # See `FeatureSpec.list_lookup_inputs`.
     row_ceilings: tuple[int, int] | None = None
+    # Set in an evaluation: the last job in which the member may have trained the version, or 0.
+    trained_job_id: int | None = None
 
 
 class Validation(msgspec.Struct, frozen=True, kw_only=True):

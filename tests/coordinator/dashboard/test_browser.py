@@ -7,6 +7,7 @@ from playwright.async_api import async_playwright, expect
 
 from fedauc.algorithms.comparison import Estimate
 from fedauc.coordinator.dashboard.report import write_report_page
+from fedauc.evaluation.result import EvaluationSummary
 from fedauc.protocol.job_report import BoostingOutcome
 from fedauc.protocol.operator_messages import JobStatus, ManualPromotion, Promotion
 from tests.coordinator.dashboard.support import (
@@ -289,3 +290,27 @@ async def test_each_model_has_its_own_versions_and_promotion(tmp_path):
         await page.locator("#models").get_by_role("link", name="job 1").click()
         await expect(page.locator("#tiles")).to_contain_text("version 3 is promoted")
         await expect(page.locator("#tiles")).to_contain_text(f"{create_summary(3).metrics.auc:.4f}")
+
+
+@run_in_loop
+async def test_evaluations_are_plotted_by_day(tmp_path):
+    dashboards = Dashboards(tmp_path)
+    dashboards.jobs[:] = [create_job(10, state="finished")]
+    for hours, auc, drift in [(0, 0.91, None), (24, 0.5, 0.3), (25, 0.8765, 0.125)]:
+        summary = EvaluationSummary(
+            created_at=1e9 + 3600 * hours,
+            auc=auc,
+            recall_at_0_1_percent=0.3,
+            threshold_recall=None,
+            threshold_alert_rate=None,
+            population_stability_index=drift,
+        )
+        fields = {"state": "finished", "evaluated_version": 10, "evaluation": summary}
+        dashboards.jobs.append(create_job(10, len(dashboards.jobs) + 1, 10, **fields))
+    async with open_page(dashboards.url) as page:
+        await expect(page.locator("#title")).to_contain_text("Job 1")
+        legend = page.locator("#evaluated-auc .legend")
+        await expect(legend).to_have_text("AUC 0.8765on 2001-09-10, version 10")
+        await expect(page.locator("#evaluated-drift .legend")).to_contain_text("0.1250")
+        await expect(page.locator("#evaluated-alerts")).to_contain_text("No evaluation has")
+        await expect(page.locator("#jobs")).to_contain_text("0.9100version 10 at the members")

@@ -20,6 +20,7 @@ from fedauc.coordinator.dashboard.view import (
     ReplicaHealth,
     View,
     create_point,
+    list_evaluation_points,
     list_promoted_versions,
     select_versions,
 )
@@ -159,7 +160,8 @@ class Collector:
             for replica_id, status in zip(replica_ids, statuses, strict=True)
         ]
         jobs = list(self._source.list_jobs())
-        job = next((job for job in jobs[::-1] if requested_job in (None, str(job.job_id))), None)
+        candidates = [job for job in jobs[::-1] if requested_job or not job.evaluated_version]
+        job = next((job for job in candidates if requested_job in (None, str(job.job_id))), None)
         models = {
             model.name: self._create_model_view(model, jobs, statuses)
             for model in self._source.list_models()
@@ -179,6 +181,9 @@ class Collector:
         return msgspec.structs.replace(
             view,
             status=_merge_leader_status(job, statuses),
+            evaluations=list_evaluation_points(
+                [item for item in jobs if item.model_name == job.model_name]
+            ),
             newest=versions[-1] if versions else None,
             points=[create_point(summary) for summary in versions],
             report=await self.read_report(job.job_id),

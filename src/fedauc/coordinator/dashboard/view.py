@@ -5,6 +5,7 @@ from itertools import groupby
 
 import msgspec
 
+from fedauc.evaluation.result import EvaluationSummary
 from fedauc.protocol.job_report import JobReport
 from fedauc.protocol.operator_messages import (
     Job,
@@ -18,6 +19,7 @@ from fedauc.protocol.operator_messages import (
 
 MAX_POINT_COUNT = 512
 MAX_JOB_COUNT = 50
+SECONDS_PER_DAY = 86_400
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True):
@@ -42,6 +44,12 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     stage: Stage
 
 
+class EvaluationPoint(msgspec.Struct, frozen=True):
+    day: int  # Since 1970, in UTC.
+    version: int
+    figures: EvaluationSummary
+
+
 class ModelView(msgspec.Struct, frozen=True):
     summary: ModelSummary
     promoted_versions: list[int]  # In the order of their promotions.
@@ -55,6 +63,7 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     promoted_version: int | None  # This and the next belong to the selected job's model.
     promoted_versions: list[int]  # In the order of their promotions.
     models: list[ModelView] = []  # Empty in the report of one job.
+    evaluations: list[EvaluationPoint] = []  # Of the selected job's model.
     unknown_job: str | None = None  # The requested job, if there is no such job.
     # The other fields describe the selected job.
     status: JobStatus | None = None
@@ -84,6 +93,16 @@ def list_promoted_versions(
     ]
     versions = [*(version for _, version in sorted(events)), promoted_version]
     return [version for version, _ in groupby(versions) if version]
+
+
+def list_evaluation_points(jobs: Sequence[Job]) -> list[EvaluationPoint]:
+    """Return each day's last evaluation, in the order of the days."""
+    points = {}
+    for job in jobs:
+        if job.evaluation and job.evaluated_version:
+            day = int(job.evaluation.created_at // SECONDS_PER_DAY)
+            points[day] = EvaluationPoint(day, job.evaluated_version, job.evaluation)
+    return [points[day] for day in sorted(points)[-MAX_POINT_COUNT:]]
 
 
 def count_excluded_members(summary: VersionSummary) -> int:

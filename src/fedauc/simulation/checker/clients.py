@@ -48,7 +48,8 @@ class SentUpdate(msgspec.Struct, gc=False):
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
-    is_logged: bool = False  # Whether a committed version lists it.
+    is_logged: bool = False  # Whether a committed version or evaluation lists it.
+    is_evaluated: bool = False
 
 
 @dataclass(slots=True)

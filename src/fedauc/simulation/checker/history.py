@@ -102,8 +102,11 @@ def _check_reported_versions(
 def _check_receipts(clients: ClientHistory, violations: Violations) -> None:
     for name, member in clients.members.items():
         logged_ids = {key[:2] for key, update in member.updates.items() if update.is_logged}
+        # A replay of an evaluation's update is recognized until the member's next evaluation.
+        evaluated_ids = sorted(key[0] for key, item in member.updates.items() if item.is_evaluated)
         for key, update in member.updates.items():
-            for status in update.statuses:
+            is_forgotten = update.is_evaluated and key[0] in evaluated_ids[:-1]
+            for status in update.statuses[: 1 if is_forgotten else None]:
                 if not _is_status_true(status, key, update.is_logged, logged_ids):
                     outcome = "lists" if update.is_logged else "does not list"
                     violations.add_violation(

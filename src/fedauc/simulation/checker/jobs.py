@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from fedauc.simulation.checker.records import (
     DEFAULT_MODEL,
+    EvaluationCommitted,
     JobAborted,
     JobQueued,
     JobStarted,
@@ -31,9 +32,9 @@ class JobTable:
                 return self._add_job(index, record)
             case RoundRepeated():
                 return self._model_names.get(record.attempt.job_id, DEFAULT_MODEL)
-            case VersionCommitted() | JobAborted():
+            case VersionCommitted() | EvaluationCommitted() | JobAborted():
                 name = self._model_names.get(record.job_id, DEFAULT_MODEL)
-                has_ended = isinstance(record, JobAborted) or record.snapshot.is_final
+                has_ended = not isinstance(record, VersionCommitted) or record.snapshot.is_final
                 if isinstance(record, JobAborted) and record.job_id in self._queues[name]:
                     del self._queues[name][record.job_id]
                     return None

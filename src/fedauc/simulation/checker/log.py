@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from fedauc.simulation.checker.clients import ClientHistory, ModelKey, SentUpdate
+from fedauc.simulation.checker.evaluations import list_evaluation_faults
 from fedauc.simulation.checker.events import HistoryError, PayloadLocation
 from fedauc.simulation.checker.increments import IncrementChecker
 from fedauc.simulation.checker.payloads import PayloadChecker
@@ -19,6 +20,7 @@ from fedauc.simulation.checker.records import (
     GENESIS_DIGEST,
     CertificatesRevoked,
     Enrollment,
+    EvaluationCommitted,
     JobAborted,
     JobSpec,
     JobStarted,
@@ -56,6 +58,7 @@ class _Job:
     payload_checker: PayloadChecker
     snapshot: Snapshot  # Of the newest version, or of the job's start.
     attempt: Snapshot | None = None  # Replaces `snapshot` for the members of a repeated round.
+    evaluated_version: int | None = None
     active_members: set[int] = field(default_factory=set)  # Those that are not revoked.
     discarded_updates: set[Update] = field(default_factory=set)  # Of the repeated rounds.
     last_base_versions: dict[int, int] = field(default_factory=dict)
@@ -104,7 +107,11 @@ class LogChecker:
                 self._update_membership()
             case JobStarted():
                 self._start_job(record, submit_indexes[record.job_id])
-            case VersionCommitted() if job and record.job_id == self._job_id:
+            case EvaluationCommitted() if job and record.job_id == self._job_id:
+                self._check_evaluation(job, record)
+            case VersionCommitted() if (
+                job and record.job_id == self._job_id and not job.evaluated_version
+            ):
                 self._check_version(job, record, hashlib.sha256(entry).digest())
                 crc32 = self.increments.check_version(record)
                 self.promotions.add_version(self._index, record, crc32, job.spec, job.submit_index)
@@ -114,7 +121,7 @@ class LogChecker:
                 self.promotions.add_manual_promotion(self._index, record.promotion)
             case JobAborted() if job and record.job_id == self._job_id:
                 self._publish_model(None)
-            case VersionCommitted() | RoundRepeated() | JobAborted():
+            case VersionCommitted() | EvaluationCommitted() | RoundRepeated() | JobAborted():
                 detail = f"{type(record).__name__} does not belong to a running job"
                 self._violations.add_violation("version-chain", f"entry {self._index}: {detail}")
 
@@ -150,6 +157,7 @@ class LogChecker:
             ClassWeights(row_ceilings),
             PayloadChecker(record.spec, record.snapshot, self._violations),
             record.snapshot,
+            evaluated_version=record.evaluation.version if record.evaluation else None,
         )
         self._update_membership()
         self._publish_model(record.snapshot)
@@ -250,6 +258,19 @@ class LogChecker:
         )
         self._publish_model(None if record.snapshot.is_final else record.snapshot)
 
+    def _check_evaluation(self, job: _Job, record: EvaluationCommitted) -> None:
+        sent_updates = self._match_updates(job, record.updates)
+        self._check_roles(record, sent_updates)
+        for sent in sent_updates:
+            sent.is_logged = sent.is_evaluated = True
+        members = {index: self._roster[name] for index, name in job.member_names.items()}
+        faults = list(list_evaluation_faults(record, job.spec, members, job.active_members))
+        if record.result.version != job.evaluated_version or record.result.version > self._version:
+            faults.append(f"has a result of version {record.result.version}")
+        for fault in faults:
+            self._violations.add_violation("evaluation", f"job {record.job_id} {fault}")
+        self._publish_model(None)
+
     def _check_update_ids(self, job: _Job, record: VersionCommitted) -> None:
         # Each member's applied base versions ascend strictly, so no ID can be applied twice.
         for update in record.updates:
@@ -268,12 +289,14 @@ class LogChecker:
             detail = f"version {record.version} has {shortfall}"
             self._violations.add_violation("member-quorum", detail)
 
-    def _check_roles(self, record: VersionCommitted, sent_updates: list[SentUpdate]) -> None:
+    def _check_roles(
+        self, record: VersionCommitted | EvaluationCommitted, sent_updates: list[SentUpdate]
+    ) -> None:
         receiver_ids = {record.leader, *(sent.replica for sent in sent_updates)}
         shared_ids = receiver_ids & {record.masking.helper, record.masking.screener}
         if shared_ids and len(self._clients.replica_ids) > 1:
             detail = f"its helper or screener {min(shared_ids)} also received payloads"
-            self._violations.add_violation("role-separation", f"version {record.version}: {detail}")
+            self._violations.add_violation("role-separation", f"entry {self._index}: {detail}")
 
     def _check_numbers(self, record: VersionCommitted) -> None:
         if not all(0 <= value <= 1 + 1e-9 for value in msgspec.structs.astuple(record.metrics)):

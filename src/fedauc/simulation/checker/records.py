@@ -136,11 +136,41 @@ class JobQueued(BaseRecord):
     spec: JobSpec
 
 
+class EvaluationSettings(msgspec.Struct):
+    version: int
+
+
 class JobStarted(BaseRecord):
     job_id: int
     spec: JobSpec
     members: dict[str, int]
     snapshot: Snapshot
+    evaluation: EvaluationSettings | None = None
+
+
+class MemberCounts(msgspec.Struct):
+    name: str
+    row_counts: tuple[int, int]
+
+
+class Figures(msgspec.Struct):
+    fraud_row_count: int | None
+    legitimate_row_count: int | None
+    auc: float | None
+
+
+class EvaluationResult(Figures):
+    version: int
+    members: list[MemberCounts]
+    segments: dict[str, Figures]
+
+
+class EvaluationCommitted(BaseRecord):
+    job_id: int
+    leader: int
+    updates: list[Update]
+    masking: Masking
+    result: EvaluationResult
 
 
 class VersionCommitted(BaseRecord):
@@ -172,6 +202,7 @@ Record = (
     | JobQueued
     | JobStarted
     | VersionCommitted
+    | EvaluationCommitted
     | RoundRepeated
     | JobAborted
     | MembersReported

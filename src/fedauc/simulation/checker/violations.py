@@ -16,6 +16,7 @@ Rule = Literal[
     "update-age",
     "update-base",
     "receipt",
+    "evaluation",
     "member-quorum",
     "replica-majority",
     "metrics",

@@ -23,7 +23,7 @@ function createScale(low, high, start, end) {
 // `series` is [{label, color, values}] over `xValues`, and `markers` is [{x, label}]. Values below
 // `minY` are cut off. The legend shows the values at `initialIndex`, or under the pointer.
 function renderChart(id, {
-  xValues, series, formatX, formatY, formatTick = String, markers = [], minStep = 0.001,
+  xValues, series, formatX, formatY, formatTick = String, formatXTick = String, markers = [], minStep = 0.001,
   minY = 0, isFilled = false, initialIndex = xValues.length - 1,
 }) {
   const { width, height, left, right, top, bottom } = CHART;
@@ -48,7 +48,7 @@ function renderChart(id, {
     addText(left - 6, y + 4, "end", formatTick(tick));
   }
   for (const tick of computeTicks(firstX, lastX, 1)) {
-    if (tick >= firstX && tick <= lastX) addText(scaleX(tick), height - 4, "middle", String(tick));
+    if (tick >= firstX && tick <= lastX) addText(scaleX(tick), height - 4, "middle", formatXTick(tick));
   }
   for (const marker of markers) {
     addVerticalLine(scaleX(marker.x), "marker");

@@ -101,6 +101,35 @@ function renderCharts({ status, newest, points }) {
   renderScoreChart(newest.metrics);
 }
 
+function renderEvaluations({ evaluations }) {
+  document.getElementById("evaluations").hidden = !evaluations.length;
+  if (!evaluations.length) return;
+  const formatDay = (day) => new Date(day * 86400e3).toISOString().slice(0, 10);
+  const versions = new Map(evaluations.map((point) => [point.day, point.version]));
+  // A chart has the days on which its first field is known.
+  function setChart(id, fields, options) {
+    const points = evaluations.filter((point) => point.figures[fields[0][2]] !== null);
+    if (!points.length) return setContent(id, createNote("No evaluation has this figure yet."));
+    const series = fields
+      .map(([label, color, field]) => ({ label, color, values: points.map((point) => point.figures[field]) }))
+      .filter((item) => !item.values.includes(null));
+    renderChart(id, {
+      xValues: points.map((point) => point.day), series,
+      formatX: (day) => `on ${formatDay(day)}, version ${versions.get(day)}`,
+      formatXTick: (day) => formatDay(day).slice(5), ...options,
+    });
+  }
+  const formatValue = (value) => value.toFixed(4);
+  setChart("evaluated-auc", [["AUC", "blue", "auc"]], {
+    formatY: formatValue, minY: findMin(evaluations.map((point) => point.figures.auc)),
+  });
+  setChart("evaluated-recall", [["at 0.1%:", "blue", "recall_at_0_1_percent"], ["at its threshold:", "green", "threshold_recall"]], {
+    formatY: formatPercent, formatTick: formatRate,
+  });
+  setChart("evaluated-alerts", [["alerts", "orange", "threshold_alert_rate"]], { formatY: formatRate, formatTick: formatRate, minStep: 0.0001 });
+  setChart("evaluated-drift", [["population stability index", "blue", "population_stability_index"]], { formatY: formatValue });
+}
+
 function renderView(view) {
   currentView = view;
   const job = view.status?.job;
@@ -109,10 +138,10 @@ function renderView(view) {
   setContent("title", title);
   setContent("state", job ? createStateBadge(job.state) : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
-  document.getElementById("newest-link").hidden = !view.jobs.length || view.jobs[0].job_id === job?.job_id;
+  document.getElementById("newest-link").hidden = view.jobs.find((item) => !item.evaluated_version)?.job_id === job?.job_id;
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
   for (const render of [
-    renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts,
+    renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts, renderEvaluations,
     renderMembers, renderModels, renderJobs, renderReplicas, renderRoles, renderThresholds, renderLineage,
   ]) render(view);
 }

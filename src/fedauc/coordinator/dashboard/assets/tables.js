@@ -95,6 +95,7 @@ function renderJobs({ jobs, status, models, promoted_versions: promotedVersions 
   const modelColumn = (value) => models.length > 1 ? [value] : [];
   const selected = status?.job ?? jobs[0];
   function createAuc(job) {
+    if (job.evaluation) return createLines([job.evaluation.auc.toFixed(4), createNote(`version ${job.evaluated_version} at the members`)]);
     if (job.holdout_auc === null) return "";
     const digest = job.table_digests.holdout;
     const isSameTable = digest === selected.table_digests.holdout;

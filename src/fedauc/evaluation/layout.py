@@ -1,0 +1,104 @@
+"""What an evaluation counts, and the index of each count in a class's vector.
+
+    | score histogram | segments' row counts | amount sums | segments' score histograms |
+    |<-------------- always opened -------->|<------- opened as `disclosure` allows --->|
+
+Each exported threshold is a bin edge, so the counts of its alerts are exact.
+"""
+
+from functools import cached_property
+from typing import Annotated, Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.algorithms.metrics import Metrics
+from fedauc.algorithms.thresholds import Threshold
+
+SPACED_EDGE_COUNT = 2048
+RANGE_MARGIN = 0.5  # Of the held-out scores' range, on each side.
+MAX_SEGMENT_COUNT = 32
+# An amount sum is a fixed-point number in several limbs, so that no coordinate's sum wraps around.
+AMOUNT_LIMB_COUNT, AMOUNT_LIMB_BITS, AMOUNT_UNIT = 5, 16, 1e-6
+
+Text = Annotated[str, msgspec.Meta(max_length=256)]
+
+
+class EvaluationSettings(msgspec.Struct, frozen=True, kw_only=True):
+    version: int
+    segment_column: Text | None = None
+    segment_values: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_SEGMENT_COUNT)] = ()
+    weight_column: Text | None = None  # The amount of a fraud row.
+
+    def list_columns(self) -> list[str]:
+        return list(filter(None, [self.segment_column, self.weight_column]))
+
+
+class Layout(msgspec.Struct, frozen=True, dict=True):
+    """Bin i has the scores above edge i - 1, up to edge i."""
+
+    settings: EvaluationSettings
+    edges: bytes  # Ascending float32 values.
+    thresholds: list[Threshold]
+
+    @property
+    def bin_count(self) -> int:
+        return len(self.edges) // 4 + 1
+
+    @property
+    def segment_count(self) -> int:
+        return len(self.settings.segment_values)
+
+    @cached_property
+    def first_alert_bins(self) -> NDArray[np.intp]:
+        """By threshold."""
+        return self.find_bins(np.array([item.score for item in self.thresholds], np.float32)) + 1
+
+    @property
+    def open_length(self) -> int:
+        return self.bin_count + self.segment_count
+
+    @property
+    def amount_count(self) -> int:
+        """The amount of each threshold's alerts, and then that of all rows."""
+        return len(self.thresholds) + 1
+
+    @property
+    def length(self) -> int:
+        amount_length = self.amount_count * AMOUNT_LIMB_COUNT
+        return self.open_length + amount_length + self.segment_count * self.bin_count
+
+    def find_bins(self, scores: NDArray[np.float32]) -> NDArray[np.intp]:
+        return np.frombuffer(self.edges, np.float32).searchsorted(scores)
+
+
+class CountVectors:
+    """Views into `values`, which is [vector_count, layout.length]."""
+
+    def __init__(self, layout: Layout, values: NDArray[Any]) -> None:
+        segments_start = layout.length - layout.segment_count * layout.bin_count
+        parts = np.split(values, [layout.bin_count, layout.open_length, segments_start], axis=1)
+        self.values = values
+        self.histograms, self.segment_totals = parts[:2]
+        self.amounts = parts[2].reshape(len(values), layout.amount_count, AMOUNT_LIMB_COUNT)
+        self.segments = parts[3].reshape(len(values), layout.segment_count, layout.bin_count)
+
+
+def create_layout(settings: EvaluationSettings, metrics: Metrics) -> Layout:
+    """The bins widen away from the usual scores, so an outlier costs little resolution."""
+    (low, high), scores = metrics.score_range, [item.score for item in metrics.thresholds]
+    center = min(scores, default=(low + high) / 2)  # The median legitimate score.
+    scale = (max(scores[-3:], default=high) - center) or (high - low) or 1
+    limits = np.array([low, high]) + RANGE_MARGIN * (high - low) * np.array([-1, 1])
+    first, last = np.arcsinh((limits - center) / scale)
+    steps = np.linspace(first, last, SPACED_EDGE_COUNT)
+    edges = [*(center + scale * np.sinh(steps)), *scores]
+    return Layout(settings, np.unique(np.array(edges, np.float32)).tobytes(), metrics.thresholds)
+
+
+class EvaluationTask(msgspec.Struct, frozen=True):
+    """The broadcast of an evaluation's only round."""
+
+    layout: Layout
+    model: bytes  # An encoded `StoredModel`.

@@ -1,0 +1,75 @@
+"""What an evaluation commits. It has figures, and no histogram. docs/evaluation.md defines them."""
+
+from typing import Literal
+
+import msgspec
+
+from fedauc.evaluation.layout import EvaluationSettings
+
+MemberStatus = Literal["counted", "empty", "declined", "missing", "excluded"]
+
+
+class AlertFigures(msgspec.Struct, frozen=True, kw_only=True):
+    """What one exported threshold gives. A figure is None if its rows were not opened."""
+
+    stated_false_positive_rate: float
+    score: float
+    recall: float | None
+    false_positive_rate: float | None
+    alert_rate: float | None  # Of all rows.
+    weighted_recall: float | None = None  # The alerts' share of the fraud rows' `weight_column`.
+
+
+class Figures(msgspec.Struct, frozen=True, kw_only=True):
+    """A figure is None if it needs a class that was not opened."""
+
+    fraud_row_count: int | None
+    legitimate_row_count: int | None
+    auc: float | None
+    recall_at_0_1_percent: float | None
+    recall_at_1_percent: float | None
+    thresholds: list[AlertFigures]
+
+
+class Drift(msgspec.Struct, frozen=True):
+    """The change of the scores since the model's previous evaluation."""
+
+    job_id: int  # This and the next are that evaluation's.
+    version: int
+    population_stability_index: float
+
+
+class MemberCounts(msgspec.Struct, frozen=True):
+    name: str
+    status: MemberStatus
+    row_counts: tuple[int, int] = (0, 0)  # Its fraud rows and legitimate rows in the result.
+    detail: str = ""
+
+
+class EvaluationSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The figures that the dashboard plots. Those of the threshold for 0.1% need that threshold."""
+
+    created_at: float
+    auc: float
+    recall_at_0_1_percent: float
+    threshold_recall: float | None
+    threshold_alert_rate: float | None
+    population_stability_index: float | None
+
+
+class EvaluationResult(Figures, frozen=True, kw_only=True):
+    job_id: int
+    model_name: str
+    version: int
+    created_at: float
+    settings: EvaluationSettings
+    fraud_row_count: int
+    legitimate_row_count: int
+    auc: float
+    recall_at_0_1_percent: float
+    recall_at_1_percent: float
+    member_count: int  # Of those whose rows are in the result.
+    segments: dict[str, Figures]  # By value of `settings.segment_column`.
+    drift: Drift | None
+    members: list[MemberCounts]
+    margin: str  # A sentence on what hostile members can change.

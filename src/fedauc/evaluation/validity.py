@@ -1,0 +1,99 @@
+"""Only counts that can be a histogram of a member's declared rows enter the sum.
+
+The screening vectors are secret sets of bins. A histogram of n rows has exactly n in the set of all
+bins, and from 0 to n in every other. So the screener never refuses an honest group, and a member
+gains little from negative counts. The leader refuses a declaration above the member's ceilings.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedauc.evaluation.counts import compute_sample_steps
+from fedauc.evaluation.layout import CountVectors, Layout
+from fedauc.masking.plan import FULL_LEVEL, Integers, SumPlan, create_plan, decode_plan, encode_plan
+from fedauc.masking.quantization import FULL_SCALE_ROWS, TYPICAL_NORM, Vectors
+from fedauc.masking.summaries import Summaries
+from fedauc.screening.admission import UNENROLLED_SHARE, convert_row_ceilings
+
+RANGE_VECTOR_COUNT, SCORE_SET_COUNT, SEGMENT_SET_COUNT = 12, 40, 12
+UNIT_NORMS = TYPICAL_NORM, TYPICAL_NORM  # Under these, the screener's products are counts.
+REQUEST_PREFIX = b"counts:"  # No request of a training round starts with it.
+TOLERANCE = 1e-12  # Relative. The screener's products are exact integers over a weight.
+
+RowCeilings = list[tuple[int, int] | None]
+
+
+class CountPlan(NamedTuple):
+    plan: SumPlan
+    screening_request: bytes
+    row_counts: (
+        Integers  # [update_count, 2]: each term's rows in the sum, unless it is screened out.
+    )
+
+
+def complete_ceilings(row_ceilings: RowCeilings) -> RowCeilings:
+    """Limit each member without ceilings as training does, unless no member has any."""
+    totals = np.nansum(convert_row_ceilings(row_ceilings), axis=0)
+    positive, negative = np.ceil(UNENROLLED_SHARE * totals).astype(np.int64).tolist()
+    default = (positive, negative) if totals.any() else None
+    return [ceilings or default for ceilings in row_ceilings]
+
+
+def create_vectors(layout: Layout, generator: np.random.Generator) -> Vectors:
+    vector_count = RANGE_VECTOR_COUNT + SCORE_SET_COUNT + SEGMENT_SET_COUNT
+    matrix = np.zeros((vector_count, layout.length), np.int8)
+    ranges, scores, segments = np.split(matrix, [RANGE_VECTOR_COUNT, -SEGMENT_SET_COUNT])
+    ranges[:] = generator.integers(-2, 2, ranges.shape) * generator.choice([-1, 1], ranges.shape)
+    histograms = CountVectors(layout, scores).histograms
+    histograms[:] = _draw_sets(histograms.shape, generator)
+    histograms[0] = 1
+    cells = CountVectors(layout, segments).segments
+    cells[:] = _draw_sets(cells.shape, generator)
+    return Vectors(matrix.tobytes(), [1.0] * vector_count, RANGE_VECTOR_COUNT)
+
+
+def plan_counts(
+    row_ceilings: RowCeilings,
+    min_sum_rows: int,
+    summaries: Summaries,
+    key_indexes: Integers,
+    has_screener: bool,
+    generator: np.random.Generator,
+) -> CountPlan:
+    """Group the terms as training does, and give every row the weight 1."""
+    indexes, declared_counts = summaries.member_indexes, summaries.row_counts
+    is_excessive = declared_counts > convert_row_ceilings(row_ceilings)[indexes]
+    sizes = declared_counts.clip(max=np.iinfo(np.int16).max) * ~is_excessive.any(
+        axis=1, keepdims=True
+    )
+    distrust_levels = np.zeros(len(indexes), np.int64)
+    arguments = sizes, sizes.astype(np.float64), distrust_levels, has_screener, generator
+    terms = decode_plan(create_plan(indexes, key_indexes, *arguments, min_sum_rows).data)
+    steps = compute_sample_steps(declared_counts)
+    weights = steps * (terms["group_index"] >= 0)
+    terms["base_weight"], terms["score_group_index"] = weights, -1
+    # The helper's rules then see the same weight per row in every term.
+    terms["batch_size"] = terms["class_weight"] = FULL_SCALE_ROWS * weights
+    plan, row_counts = SumPlan(encode_plan(terms)), declared_counts // steps * weights
+    means = plan.compute_group_totals(row_counts) / plan.compute_group_totals(weights).clip(1)
+    return CountPlan(plan, REQUEST_PREFIX + means.tobytes(), row_counts)
+
+
+def screen_counts(
+    request: bytes, products: NDArray[np.float64], compute_level_ratios: object = None
+) -> tuple[NDArray[np.float64], bytes]:
+    """A `ScreenProducts`. A valid update gets level 1, at which the helper adds no noise."""
+    totals = np.frombuffer(request.removeprefix(REQUEST_PREFIX)).reshape(-1, 2, 1)
+    counts = products[..., RANGE_VECTOR_COUNT:]
+    is_valid = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
+    is_valid &= counts[..., :1] >= totals * (1 - TOLERANCE)
+    return np.asarray(is_valid.all(axis=(1, 2)) / FULL_LEVEL), b""
+
+
+def _draw_sets(shape: tuple[int, ...], generator: np.random.Generator) -> NDArray[np.int64]:
+    """Return unions of intervals along the last axis, from a few long ones to single bins."""
+    probabilities = np.geomspace(3 / shape[-1], 1 / 2, shape[0])
+    is_boundary = probabilities > generator.random(shape).T
+    return np.asarray((is_boundary.T.cumsum(-1) + generator.integers(2, size=(*shape[:-1], 1))) % 2)

@@ -1,0 +1,99 @@
+"""Evaluations wait between training jobs, and each result is exactly its updates' sum."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from fedauc.evaluation.counts import count_rows
+from fedauc.evaluation.figures import compute_figures
+from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask, Layout
+from fedauc.protocol.member_messages import Assignment, RoundModel
+from fedauc.protocol.operator_messages import SubmitEvaluation
+from fedauc.replication.interface import EntryUnavailableError
+from fedauc.rounds.evaluation_submission import create_evaluation_record
+from fedauc.rounds.records import EvaluationCommitted, JobStarted, decode_record
+from fedauc.training.payload import LocalUpdate
+from testing.count_sums import create_rows, get_counts
+from testing.deterministic.cluster import Cluster
+from testing.deterministic.coordinator_host import CoordinatorHost
+from testing.deterministic.scheduler import ViolationError
+from testing.deterministic.system_workload import SystemWorkload
+
+ComputeUpdate = Callable[[Assignment, RoundModel], LocalUpdate]
+
+
+def count_member_rows(
+    layout: Layout, member_index: int, row_counts: tuple[int, int]
+) -> LocalUpdate:
+    labels = np.arange(sum(row_counts)) < row_counts[0]
+    rows = create_rows(labels, np.random.default_rng(member_index).normal(1 + labels))
+    return count_rows(layout, rows._replace(segment_indexes=np.arange(len(labels)) % 2), None)
+
+
+class EvaluationWorkload(SystemWorkload):
+    def __init__(self, cluster: Cluster, uses_real_engine: bool) -> None:
+        super().__init__(cluster, uses_real_engine)
+        for member in self._members:
+            member._compute_update = partial(self._compute_update, member._compute_update)
+
+    def check_results(self) -> None:
+        super().check_results()
+        layouts = {}
+        for entry in self._cluster.checker.committed:
+            record = decode_record(entry.data)
+            if isinstance(record, JobStarted) and record.evaluation:
+                layouts[record.job_id] = _decode_layout(record.snapshot.broadcast)
+            elif isinstance(record, EvaluationCommitted):
+                self._cluster.counts["evaluation"] += 1
+                self._cluster.counts["excluded from an evaluation"] += self._check_result(
+                    record, layouts[record.job_id]
+                )
+
+    def _check_result(self, record: EvaluationCommitted, layout: Layout) -> bool:
+        """Return whether a member was excluded, as after a second payload with other counts."""
+        histograms, result = np.zeros((2, layout.bin_count), np.int64), record.result
+        for update in record.updates:
+            counted = result.members[update.member_index].row_counts
+            counts = count_member_rows(layout, update.member_index, update.row_counts)
+            histograms += get_counts(layout, counts).histograms * np.sign(counted)[:, None]  # type: ignore[arg-type]
+        expected = compute_figures(layout, histograms)
+        if (result.auc, result.fraud_row_count) != (expected.auc, expected.fraud_row_count):
+            raise ViolationError(f"job {record.job_id} did not sum exactly its listed updates")
+        return any(member.status == "excluded" for member in result.members)
+
+    def _compute_update(
+        self, compute_gradients: ComputeUpdate, assignment: Assignment, model: RoundModel
+    ) -> LocalUpdate:
+        if "evaluation" not in assignment.required_features:
+            return compute_gradients(assignment, model)
+        index = assignment.plan.member_index
+        row_counts = self._consortium.enrollments[index].row_ceilings
+        assert model.broadcast and row_counts
+        return count_member_rows(_decode_layout(model.broadcast), index, row_counts)
+
+    def _run_operator_step(self, host: CoordinatorHost) -> None:
+        coordinator, model = host.coordinator, host.coordinator.get_model()
+        if not coordinator.is_serving() or coordinator.has_pending_change() or model.state.queue:
+            return
+        job = model.state.get_running_job()
+        is_due = not job.evaluated_version if job else self._scheduler.draw_boolean(0.4)
+        if self._last_job_id or not (model.state.version and is_due):
+            super()._run_operator_step(host)
+            return
+        version = self._random.randint(1, model.state.version)
+        settings = EvaluationSettings(
+            version=version, segment_column="x", segment_values=("a", "b")
+        )
+        job_id, now = coordinator.state.next_job_id, self._scheduler.now
+        request = SubmitEvaluation(settings, f"evaluation {job_id}")
+        with suppress(EntryUnavailableError):  # The operator's API answers it with a retry.
+            record = create_evaluation_record(request, job_id, model.state, model.archive, now)
+            coordinator.propose_record(record)
+        host.handle_change()
+
+
+def _decode_layout(broadcast: bytes) -> Layout:
+    return msgspec.msgpack.decode(broadcast, type=EvaluationTask).layout
