@@ -36,6 +36,8 @@ def count_member_rows(
 class EvaluationWorkload(SystemWorkload):
     def __init__(self, cluster: Cluster, uses_real_engine: bool) -> None:
         super().__init__(cluster, uses_real_engine)
+        # By job ID and member index. A member masks the same object again in each epoch.
+        self._updates: dict[tuple[int, int], LocalUpdate] = {}
         for member in self._members:
             member._compute_update = partial(self._compute_update, member._compute_update)
 
@@ -72,7 +74,8 @@ class EvaluationWorkload(SystemWorkload):
         index = assignment.plan.member_index
         row_counts = self._consortium.enrollments[index].row_ceilings
         assert model.broadcast and row_counts
-        return count_member_rows(_decode_layout(model.broadcast), index, row_counts)
+        update = count_member_rows(_decode_layout(model.broadcast), index, row_counts)
+        return self._updates.setdefault((model.job_id, index), update)
 
     def _run_operator_step(self, host: CoordinatorHost) -> None:
         coordinator, model = host.coordinator, host.coordinator.get_model()

@@ -37,7 +37,7 @@ class CountUpdate(LocalUpdate):
     """Its `gradients` are int32 counts. It is also the `LocalTrainer` of its job."""
 
     def encode_gradients(self, codec: UpdateCodec, rounding_seed: int) -> NDArray[np.int32]:
-        return self.gradients.view(np.int32)
+        return self.gradients.view(np.int32).copy()  # The caller masks it in place.
 
     def compute_update(self, broadcast: bytes, base_version: int) -> LocalUpdate:
         return self
