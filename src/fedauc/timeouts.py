@@ -29,6 +29,9 @@ class Timeouts:
     hedge_seconds: float = 0.6
     status_seconds: float = 2.0
 
+    # The leader keeps a staged job for this long, and a member the rows of an announced job.
+    staging_seconds: float = 6 * 3600.0
+
     dashboard_connection_seconds: float = 15.0
     peer_status_seconds: float = 1.5
     read_budget_seconds: float = 1.0  # A dashboard view has one for versions, one for the report.

@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from fedauc.api import extend_consent
 from fedauc.deployment.config import ReplicaAddress, load_member_config
@@ -23,6 +24,7 @@ from fedauc.member import check, consent
 from fedauc.member import member as member_module
 from fedauc.member.consent import Consent, load_consent, save_consent
 from fedauc.member.data_history import load_history
+from fedauc.member.data_loader import DataLoader
 from fedauc.member.sent_record import SentRecord
 from fedauc.protocol.compressed_spec import compress_spec
 from fedauc.protocol.data_report import DataReport
@@ -211,7 +213,7 @@ async def test_change_between_announcement_and_start_takes_effect(member, change
     member.bank.fit_spec(optional=("risk",))
     async with member.run_in_background():
         member.handle_message(0, member.create_assignment())
-        await member._prefetch[1]
+        await member.prefetch.future
         if change == "consent":
             columns = [name for name in member.bank.spec.column_names if name != "risk"]
             save_consent(member.config.directory, Consent(columns=columns))
@@ -222,6 +224,22 @@ async def test_change_between_announcement_and_start_takes_effect(member, change
     (report,) = member.reports
     expected = (["consent"], 2 * ROW_COUNT) if change == "consent" else ([], ROW_COUNT)
     assert ([finding.kind for finding in report.findings], sum(report.row_counts)) == expected
+
+
+@run_in_loop
+async def test_announced_rows_follow_the_files_and_serve_a_job_with_a_later_id(member, monkeypatch):
+    async with member.run_in_background():
+        member.handle_message(0, replace(member.create_assignment(7), job_id=5))
+        await member.prefetch.future
+        member.bank.delete_oldest_day()
+        await member.prefetch.refresh_rows()
+        await member.prefetch.future
+        monkeypatch.delattr(DataLoader, "load_rows")
+        member.start_job(7)
+        await wait_until_async(lambda: member.reports)
+    assert [(item.job_id, sum(item.row_counts)) for item in member.reports] == [(7, ROW_COUNT)]
+    (job,) = load_history(member.config.directory).jobs
+    assert (job.job_id, job.new_data_job_id) == (7, 7)
 
 
 def apply_changes_after_calls(target, method_name, changes):

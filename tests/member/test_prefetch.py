@@ -40,10 +40,10 @@ async def test_job_uses_only_rows_that_were_read_for_its_own_submission(
     def register_rows(read_number):
         raise DataError(f"used read {read_number}")
 
-    member._read_files = read_files
+    member._read_files = member.prefetch._read_files = read_files
     member._loader = SimpleNamespace(register_rows=register_rows, is_current=lambda checked: True)
     member.handle_message(0, Leadership(1))
     member.handle_message(0, announced)
     with pytest.raises(DataError, match=f"used read {expected_read_number}"):
-        await member._prefetch[1]
+        await member.prefetch.future
         await member._load_job(ASSIGNMENT)
