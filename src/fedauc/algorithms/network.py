@@ -24,6 +24,7 @@ from fedauc.algorithms.model import (
     Model,
     ModelError,
     ModelSettings,
+    ScoreFunction,
     split_blocks,
     split_matrices,
 )
@@ -138,12 +139,19 @@ class BasisNetwork(Model):
         return [indexes.get((source_inputs[index], order), -1) for index, order in keys]
 
     def compute_scores(self, weights: FloatArray, rows: FloatArray) -> FloatArray:
+        return self.bind_weights(weights)(rows)
+
+    def bind_weights(self, weights: FloatArray) -> ScoreFunction:
         network, weights = self._omit_unused_terms(weights)
         matrices = split_matrices(weights, network.matrix_shapes)
-        scores = np.empty(len(rows), np.float32)
-        for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
-            output[:] = network._sum_heads(network._run_layers(matrices, block, None)[2])[0]
-        return scores
+
+        def compute_scores(rows: FloatArray) -> FloatArray:
+            scores = np.empty(len(rows), np.float32)
+            for output, block in zip(split_blocks(scores), split_blocks(rows), strict=True):
+                output[:] = network._sum_heads(network._run_layers(matrices, block, None)[2])[0]
+            return scores
+
+        return compute_scores
 
     def compute_jacobian(
         self, weights: FloatArray, rows: FloatArray, get_dropout: Dropout | None = None

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from fedauc.algorithms.model import FloatArray
 from fedauc.arguments import list_names
 from fedauc.client.explanation import Explainer
+from fedauc.client.few_rows import FewRowsEncoder, select_plain_columns
 from fedauc.client.kept_types import cast_values
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
@@ -68,6 +69,7 @@ class Predictor:
             raise DataError(f"reason_count={reason_count} must not be negative")
         self._model, self._csv = model, csv
         self._scorer = Scorer(model, allowed_modules, may_fork)
+        self._few_rows_encoder = FewRowsEncoder(model.feature_spec, self._scorer.encoder)
         self._fraud_rate = fraud_rate
         self._threshold = (
             None if false_positive_rate is None else model.get_threshold(false_positive_rate)
@@ -80,6 +82,8 @@ class Predictor:
     def score_table(
         self, table: str | Path | pa.Table, kept_columns: Sequence[str] = ()
     ) -> pa.Table:
+        if isinstance(table, pa.Table) and (part := self._score_few_rows(table, kept_columns)):
+            return part
         return pa.concat_tables(self._score_batches(table, kept_columns))
 
     def write_scores(
@@ -108,13 +112,23 @@ class Predictor:
                 row_count += len(part)
         return row_count
 
+    def _score_few_rows(self, table: pa.Table, kept_columns: Sequence[str]) -> pa.Table | None:
+        kept_columns = self._check_kept_columns(kept_columns)
+        inputs = self._few_rows_encoder.encode_table(table)
+        if inputs is None or (columns := select_plain_columns(table, kept_columns)) is None:
+            return None
+        return pa.table(columns | self._compute_columns(inputs))
+
+    def _check_kept_columns(self, kept_columns: Sequence[str]) -> list[str]:
+        for name in self._empty_columns.keys() & (names := list_names(kept_columns)):
+            raise DataError(f"the kept column {name!r} has the name of an output column")
+        return names
+
     def _score_batches(
         self, table: str | Path | pa.Table, kept_columns: Sequence[str]
     ) -> Iterator[pa.Table]:
         """Yield at least one table."""
-        kept_columns = list_names(kept_columns)
-        for name in self._empty_columns.keys() & kept_columns:
-            raise DataError(f"the kept column {name!r} has the name of an output column")
+        kept_columns = self._check_kept_columns(kept_columns)
         source, is_empty = (
             PredictionInput(table, self._scorer.spec, kept_columns, csv=self._csv),
             True,

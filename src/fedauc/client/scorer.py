@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from fedauc.algorithms.column_effects import ColumnEffects
-from fedauc.algorithms.model import FloatArray, compute_precise_scores
+from fedauc.algorithms.model import FloatArray
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.client.prediction_input import PredictionInput
@@ -43,11 +43,12 @@ class Scorer:
         self._network = model.create_network(allowed_modules)
         self._is_built_in = model.model_settings.module is None
         self._weights: Any = model.get_weights().astype(np.float64)
+        self._compute_network_scores = self._network.bind_weights(self._weights)
         self._ensemble = model.decode_rules()
 
     def compute_scores(self, inputs: FloatArray) -> FloatArray:
         inputs = inputs if self._is_built_in else np.ascontiguousarray(inputs)
-        scores = compute_precise_scores(self._network, self._weights, inputs)
+        scores = self._compute_network_scores(inputs)
         return self._ensemble.compute_scores(inputs, scores) if self._ensemble else scores
 
     def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:

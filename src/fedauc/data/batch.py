@@ -130,7 +130,7 @@ class Batch:
 
     def _parse_column(self, column: str) -> ParsedNumbers:
         values = convert_to_plain_type(self.get_column(column))
-        if isinstance(values, pa.BooleanArray) and values.null_count:
+        if isinstance(values, pa.BooleanArray | pa.NullArray) and values.null_count:
             values = values.cast(pa.float32())
         if isinstance(values, pa.FloatingPointArray | pa.IntegerArray | pa.BooleanArray):
             array = values.to_numpy(zero_copy_only=False)

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from fedauc.data.batch import Batch
 from fedauc.data.spec import LOOKUP_INPUT_UNIT, CategoricalFeature, FeatureSpec, NumericFeature
-from fedauc.data.value_matching import ValueMatcher
 
 _BLOCK_CELL_COUNT = 1 << 16  # Smaller blocks make threads wait for the GIL.
 
@@ -20,36 +19,71 @@ class Encoder:
         self._input_width = spec.input_width
         offsets = accumulate((feature.width for feature in spec.features), initial=0)
         pairs = list(zip(spec.features, offsets, strict=False))
-        self._numeric = [(f, offset) for f, offset in pairs if isinstance(f, NumericFeature)]
+        numeric = [(f, offset) for f, offset in pairs if isinstance(f, NumericFeature)]
+        self._numeric_columns = [feature.column for feature, _ in numeric]
+        self._numeric_offsets = np.array([offset for _, offset in numeric], np.intp)
+        self._interpolator = _Interpolator([feature for feature, _ in numeric])
+        self._indicators = _Indicators(numeric)
         self._categorical = [
-            (f, f.get_matcher(), offset) for f, offset in pairs if isinstance(f, CategoricalFeature)
+            _CategoryEncoder(f, offset) for f, offset in pairs if isinstance(f, CategoricalFeature)
         ]
-        self._interpolator = _Interpolator([feature for feature, _ in self._numeric])
 
     def encode_batch(self, batch: Batch) -> NDArray[np.float32]:
         """Return [len(batch), input_width] in column-major order, as the columns are written."""
         inputs = np.zeros((self._input_width, len(batch)), np.float32)
         # In a small batch, NumPy's cost per call would dominate, so one call takes many columns.
         step = max(_BLOCK_CELL_COUNT // max(len(batch), 1), 1)
-        for start in range(0, len(self._numeric), step):
-            self._encode_numbers(batch, slice(start, start + step), inputs)
-        for feature, matcher, offset in self._categorical:
-            _encode_categories(batch, feature, matcher, inputs[offset : offset + feature.width])
+        for start in range(0, len(self._numeric_columns), step):
+            columns = self._numeric_columns[start : start + step]
+            self._encode_numbers(np.stack(list(map(batch.read_numbers, columns))), start, inputs)
+        for encoder in self._categorical:
+            encoder.encode_column(batch, inputs)
         return inputs.T
 
-    def _encode_numbers(self, batch: Batch, block: slice, inputs: NDArray[np.float32]) -> None:
-        pairs = self._numeric[block]
-        numbers = np.stack([batch.read_numbers(feature.column) for feature, _ in pairs])
-        is_missing = np.isnan(numbers)
+    def encode_values(
+        self, numbers: NDArray[np.float32], text_rows: list[list[str]]
+    ) -> NDArray[np.float32]:
+        """Encode a few rows. `numbers` is [numeric feature, row], and each row has the texts."""
+        inputs = np.zeros((self._input_width, len(text_rows)), np.float32)
+        if len(numbers):
+            self._encode_numbers(numbers, 0, inputs)
+        for row, texts in zip(inputs.T, text_rows, strict=True):
+            for encoder, text in zip(self._categorical, texts, strict=True):
+                encoder.encode_text(text, row)
+        return inputs.T
+
+    def _encode_numbers(
+        self, numbers: NDArray[np.float32], start: int, inputs: NDArray[np.float32]
+    ) -> None:
+        """`numbers` has one row for each numeric feature from the index `start`."""
+        block = slice(start, start + len(numbers))
         values = self._interpolator.interpolate_numbers(numbers, block)
-        values[is_missing] = 0
-        for index, (feature, offset) in enumerate(pairs):
-            inputs[offset] = values[index]
-            if feature.levels:
-                levels = np.array(feature.levels, np.float32)[:, None]
-                inputs[offset + 1 : offset + 1 + len(levels)] = numbers[index] == levels
-            if feature.has_missing_indicator:
-                inputs[offset + feature.width - 1] = is_missing[index]
+        values[np.isnan(numbers)] = 0
+        inputs[self._numeric_offsets[block]] = values
+        self._indicators.encode_numbers(numbers, block, inputs)
+
+
+class _Indicators:
+    """The numeric features' levels, and their missing indicators, whose level is NaN."""
+
+    def __init__(self, features: Sequence[tuple[NumericFeature, int]]) -> None:
+        indicators = [
+            (index, input_index, level)
+            for index, (feature, offset) in enumerate(features)
+            for input_index, level in enumerate(
+                feature.levels + (np.nan,) * feature.has_missing_indicator, offset + 1
+            )
+        ]
+        table = np.array(indicators).reshape(-1, 3)
+        self._features, self._inputs = table[:, :2].T.astype(np.intp)
+        self._levels = table[:, 2:].astype(np.float32)
+
+    def encode_numbers(
+        self, numbers: NDArray[np.float32], block: slice, inputs: NDArray[np.float32]
+    ) -> None:
+        own = slice(*self._features.searchsorted([block.start, block.stop]))
+        cells, levels = numbers[self._features[own] - block.start], self._levels[own]
+        inputs[self._inputs[own]] = (cells == levels) | (np.isnan(cells) & np.isnan(levels))
 
 
 class _Interpolator:
@@ -83,20 +117,39 @@ class _Interpolator:
         return values
 
 
-def _encode_categories(
-    batch: Batch, feature: CategoricalFeature, matcher: ValueMatcher, output: NDArray[np.float32]
-) -> None:
-    def keeps_point(cell: str) -> bool:
-        is_hidden = feature.has_hidden_point_codes and matcher.find_index(cell) >= 0
+class _CategoryEncoder:
+    def __init__(self, feature: CategoricalFeature, offset: int) -> None:
+        self._feature, self._matcher = feature, feature.get_matcher()
+        self._inputs = slice(offset, offset + feature.width)
+        self._first_indicator = offset + bool(feature.quantity)
+        self._positions = feature.get_positions() if feature.lookup_size else None
+
+    def encode_column(self, batch: Batch, inputs: NDArray[np.float32]) -> None:
+        feature, output = self._feature, inputs[self._inputs]
+        spellings, rows = batch.read_categories(feature.column, self._keeps_point)
+        if feature.quantity:
+            output[0] = self._encode_quantities(feature.quantity, spellings)[rows]
+        encode_value_indexes(self._matcher.find_indexes(spellings)[rows], feature, output)
+
+    def encode_text(self, text: str, row: NDArray[np.float32]) -> None:
+        feature, index = self._feature, self._matcher.find_index(text)
+        if feature.quantity:
+            (row[self._inputs.start],) = self._encode_quantities(feature.quantity, [text])
+        if 0 <= index < len(feature.categories):
+            row[self._first_indicator + index] = 1
+        if self._positions is not None:
+            row[self._inputs.stop - 1] = self._positions[index] * LOOKUP_INPUT_UNIT
+
+    def _encode_quantities(self, quantity: NumericFeature, texts: list[str]) -> NDArray[np.float64]:
+        codes = np.fromiter(map(self._matcher.parse_code, texts), np.float32)
+        values = np.interp(codes, quantity.get_knots(), quantity.outputs)
+        return np.where(np.isnan(values), 0, values)
+
+    def _keeps_point(self, cell: str) -> bool:
+        matcher = self._matcher
+        is_hidden = self._feature.has_hidden_point_codes and matcher.find_index(cell) >= 0
         is_known = is_hidden or cell in matcher.indexes_by_text
         return is_known and not matcher.is_listed(cell.replace(".", ""))
-
-    spellings, spelling_indexes = batch.read_categories(feature.column, keeps_point)
-    if quantity := feature.quantity:
-        codes = np.fromiter(map(matcher.parse_code, spellings), np.float32)
-        values = np.interp(codes, quantity.get_knots(), quantity.outputs)
-        output[0] = np.nan_to_num(values)[spelling_indexes]
-    encode_value_indexes(matcher.find_indexes(spellings)[spelling_indexes], feature, output)
 
 
 def encode_value_indexes(
