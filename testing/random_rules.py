@@ -1,5 +1,7 @@
 """Random rules for any model, with edges on the values of a table."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
@@ -61,3 +63,21 @@ def _draw_columns(
                 lookup = inputs.lookup_input, inputs.lookup_size
                 columns.append(CategoryColumn(*fields, *lookup, bins.tobytes(), is_ordered))
     return [columns[index] for index in generator.permutation(len(columns))]
+
+
+def compute_bins(
+    columns: Sequence[Column], rows: FloatArray, folds: np.ndarray | None = None
+) -> tree_columns.Bins:
+    """The definition of each column's bins, against which `BinTable` is tested."""
+    bins = np.empty((len(rows), len(columns)), np.uint8)
+    for output, column in zip(bins.T, columns, strict=True):
+        if isinstance(column, NumericColumn):
+            output[:] = column.get_edges().searchsorted(rows[:, column.input_index])
+            if column.missing_input != tree_columns.NO_INPUT:
+                output[rows[:, column.missing_input] != 0] = MISSING_BIN
+        elif folds is not None and column.fold_bins:
+            fold_bins = np.frombuffer(column.fold_bins, np.uint8).reshape(-1, len(column.bins))
+            output[:] = fold_bins[folds, tree_columns.compute_codes(column, rows)]
+        else:
+            output[:] = column.get_bins()[tree_columns.compute_codes(column, rows)]
+    return bins

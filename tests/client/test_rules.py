@@ -29,9 +29,8 @@ from fedauc.client.submission import read_job_holdout
 from fedauc.client.used_columns import list_used_columns
 from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.training.holdout import compute_report_mask
-from fedauc.trees.columns import compute_bins
 from fedauc.trees.ensemble import NETWORK_ALONE, encode_ensemble
-from testing.random_rules import add_random_rules, encode_table
+from testing.random_rules import add_random_rules, compute_bins, encode_table
 from tests.client.support import create_basis_model, run_onnx_outputs
 from tests.data.support import fit_holdout
 

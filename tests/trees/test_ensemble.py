@@ -2,11 +2,13 @@ import subprocess
 import sys
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 import zstandard
 
-from fedauc.trees.columns import compute_bins
+from fedauc.trees.bin_table import BinTable
+from fedauc.trees.columns import FOLD_COUNT, NO_INPUT, CategoryColumn, NumericColumn, compute_folds
 from fedauc.trees.ensemble import Ensemble, decode_ensemble, encode_ensemble, join_ensembles
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.selection import merge_equal_rules
@@ -16,6 +18,7 @@ from testing.boosting import (
     create_rule_ensemble,
     draw_rule_rows,
 )
+from testing.random_rules import compute_bins
 
 ROWS = draw_rule_rows(500, True, seed=1)
 NETWORK_SCORES = compute_linear_scores(ROWS)
@@ -33,6 +36,23 @@ def compute_expected_scores(ensemble):
         tests = [masks[index, bins[:, nodes.columns[index]]] for index in range(start, end)]
         scores += value * np.all(tests, axis=0)
     return scores
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_bins_follow_the_definition(ensemble, order):
+    generator, columns = np.random.default_rng(0), list(ensemble.columns)
+    for size in 0, 1, 127, 128, 254:  # Each edge equals a value.
+        edges = np.sort(generator.choice(np.unique(ROWS[:, 0]), size, replace=False))
+        columns.append(NumericColumn(0, NO_INPUT, edges.tobytes()))
+    for column in [item for item in columns if isinstance(item, CategoryColumn)]:
+        fold_bins = generator.bytes(FOLD_COUNT * len(column.bins))
+        columns.append(msgspec.structs.replace(column, fold_bins=fold_bins))
+    table = BinTable(columns)
+    for folds in None, compute_folds(ROWS):
+        bins = table.compute_bins(np.array(ROWS, order=order), folds)
+        assert np.array_equal(bins, compute_bins(columns, ROWS, folds))
+    with pytest.raises(ValueError, match="beyond the input width 1"):
+        table.compute_bins(ROWS[:, :1])
 
 
 @pytest.mark.parametrize("rule_count", [0, 1, 63, 64, 65, 511, 512, 513, 1100])

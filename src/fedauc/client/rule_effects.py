@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedauc.algorithms.model import FloatArray
 from fedauc.client.used_columns import find_column_features
 from fedauc.data.spec import FeatureSpec
-from fedauc.trees.columns import compute_bins
+from fedauc.trees.bin_table import BinTable
 from fedauc.trees.ensemble import Ensemble
 from fedauc.trees.kernels import ALL_BITS, BLOCK_NODE_COUNT, ONE, compile_loop
 
@@ -22,10 +22,10 @@ from fedauc.trees.kernels import ALL_BITS, BLOCK_NODE_COUNT, ONE, compile_loop
 class RuleEffects:
     def __init__(self, ensemble: Ensemble, spec: FeatureSpec, typical_inputs: FloatArray) -> None:
         table = ensemble.nodes.match_table
-        self._columns = [ensemble.columns[index] for index in table.columns]
+        self._bin_table = BinTable([ensemble.columns[index] for index in table.columns])
         self._features = find_column_features(ensemble, spec)[table.columns]
         self._words, self._values = table.words, ensemble.values
-        bins = compute_bins(self._columns, typical_inputs[None])[0]
+        bins = self._bin_table.compute_bins(typical_inputs[None])[0]
         self._typical_words = np.full((len(spec.features), len(table.words), 4), ALL_BITS)
         column_words = table.words[:, np.arange(len(bins)), bins].swapaxes(0, 1)
         np.bitwise_and.at(self._typical_words, self._features, column_words)
@@ -33,7 +33,7 @@ class RuleEffects:
     def compute_effects(self, inputs: FloatArray) -> NDArray[np.float64]:
         """Return [len(inputs), feature_count]."""
         effects = np.zeros((len(inputs), len(self._typical_words)))
-        bins = compute_bins(self._columns, inputs)
+        bins = self._bin_table.compute_bins(inputs)
         _add_effects(effects, bins, self._features, self._words, self._typical_words, self._values)
         return effects
 

@@ -17,7 +17,6 @@ from fedauc.data.spec import LOOKUP_INPUT_UNIT, FeatureSpec, NumericFeature
 BIN_COUNT, MISSING_BIN = 256, 255
 NO_INPUT = -1
 FOLD_COUNT = 3
-BLOCK_ROW_COUNT = 4096  # A block of rows stays in the cache while all columns read it.
 
 Bins = NDArray[np.uint8]  # [row_count, column_count]
 
@@ -62,12 +61,6 @@ class NumericColumn(msgspec.Struct, frozen=True, tag="numeric", forbid_unknown_f
         """Return the highest bin other than `MISSING_BIN`."""
         return len(self.get_edges())
 
-    def compute_bins(self, rows: FloatArray) -> NDArray[np.integer]:
-        bins = self.get_edges().searchsorted(rows[:, self.input_index])
-        if self.missing_input != NO_INPUT:
-            bins[rows[:, self.missing_input] != 0] = MISSING_BIN
-        return bins
-
 
 class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown_fields=True):
     """The bin is `bins[code]`. See `compute_codes`."""
@@ -101,9 +94,6 @@ class CategoryColumn(msgspec.Struct, frozen=True, tag="category", forbid_unknown
     def get_last_bin(self) -> int:
         return int(self.get_bins().max())
 
-    def get_fold_bins(self) -> NDArray[np.uint8]:
-        return np.frombuffer(self.fold_bins, np.uint8).reshape(FOLD_COUNT, -1)
-
 
 Column = NumericColumn | CategoryColumn
 
@@ -135,29 +125,6 @@ def compute_folds(rows: FloatArray) -> NDArray[np.uint8]:
     factors = np.random.PCG64(0).random_raw(rows.shape[1]) | np.uint64(1)
     hashes = np.einsum("ij,j->i", rows.view(np.uint32), factors)
     return np.asarray((hashes >> np.uint64(32)) % np.uint64(FOLD_COUNT), np.uint8)
-
-
-def compute_bins(
-    columns: Sequence[Column],
-    rows: FloatArray,
-    folds: NDArray[np.uint8] | None = None,
-) -> Bins:
-    """`folds` are given for rows that enter sums."""
-    bins = np.empty((len(rows), len(columns)), np.uint8)
-    for start in range(0, len(rows), BLOCK_ROW_COUNT):
-        block = slice(start, start + BLOCK_ROW_COUNT)
-        codes_by_inputs = {}  # A large vocabulary has several columns.
-        for index, column in enumerate(columns):
-            if isinstance(column, NumericColumn):
-                bins[block, index] = column.compute_bins(rows[block])
-                continue
-            if (key := msgspec.structs.astuple(column)[:4]) not in codes_by_inputs:
-                codes_by_inputs[key] = compute_codes(column, rows[block])
-            if folds is not None and column.fold_bins:
-                bins[block, index] = column.get_fold_bins()[folds[block], codes_by_inputs[key]]
-            else:
-                bins[block, index] = column.get_bins().take(codes_by_inputs[key])
-    return bins
 
 
 def list_feature_inputs(spec: FeatureSpec) -> tuple[FeatureInputs, ...]:

@@ -7,15 +7,19 @@ and their columns and rules are appended, so a round's record holds only what th
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.trees.columns import Bins, Column, compute_bins
+from fedauc.trees.columns import Bins, Column
 from fedauc.trees.encoding import decode_value, encode_value
 from fedauc.trees.nodes import NO_NODES, Nodes, decode_nodes, join_nodes
+
+if TYPE_CHECKING:
+    from fedauc.trees.bin_table import BinTable
 
 FORMAT_VERSION = 1
 MAX_MAGNITUDE = 1000.0  # Of a value and of `network_weight`. It keeps every score finite.
@@ -30,7 +34,7 @@ class Ensemble:
 
     def compute_scores(self, rows: FloatArray, network_scores: FloatArray) -> FloatArray:
         """The ensemble must be complete: the first increment, or a join that starts with it."""
-        bins = compute_bins(self.columns, rows)
+        bins = self.bin_table.compute_bins(rows)
         scores = self.network_weight * network_scores.astype(np.float64)
         self.add_rule_values(bins, scores)
         return scores.astype(np.float32)
@@ -42,6 +46,12 @@ class Ensemble:
             self.nodes.check_columns(bins.shape[1])
             bins = np.ascontiguousarray(bins)
             kernels.add_rule_values(bins, *self.nodes.compact_table, self._padded_values, scores)
+
+    @cached_property
+    def bin_table(self) -> "BinTable":
+        from fedauc.trees.bin_table import BinTable
+
+        return BinTable(self.columns)
 
     @cached_property
     def _padded_values(self) -> NDArray[np.float64]:

@@ -9,7 +9,7 @@ from typing import Self
 import numpy as np
 
 from fedauc.algorithms.model import FloatArray
-from fedauc.trees.columns import compute_bins, compute_folds
+from fedauc.trees.columns import compute_folds
 from fedauc.trees.ensemble import Ensemble
 
 
@@ -40,7 +40,7 @@ class ScoredRows:
 
     def apply_increment(self, increment: Ensemble) -> None:
         if increment.columns:
-            bins = compute_bins(increment.columns, self.rows, self.folds)
+            bins = increment.bin_table.compute_bins(self.rows, self.folds)
             self.bins = np.hstack([self.bins, bins])
         self._network_weight += increment.network_weight
         increment.add_rule_values(self.bins, self._rule_sums)
