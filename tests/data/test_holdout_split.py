@@ -101,7 +101,7 @@ def test_no_sequence_of_job_files_reports_a_row_that_an_ancestor_trained_on(tmp_
 def test_labels_of_report_rows_reach_neither_the_features_nor_the_training_rows(tmp_path, table):
     def list_training_inputs(rows, parent_spec):
         holdout = read_table(tmp_path, rows, parent_spec=parent_spec, id_column=ID_COLUMN)
-        chunks, probe_rows = parts.encode_table(holdout, None)
+        chunks, probe_rows, _ = parts.encode_table(holdout, None)
         trained = [chunk for chunk in chunks if get_chunk_part(chunk) != Part.REPORT]
         return holdout.spec.features, trained, probe_rows
 
@@ -422,5 +422,5 @@ def test_streamed_chunks_equal_those_of_the_whole_matrix(
         for table in (holdout, holdout.reference)
     )
     expected = parts.encode_holdout(*parts.split_holdout(rows, fraction, separate))
-    chunks, probe_rows = parts.encode_table(holdout, fraction)
+    chunks, probe_rows, _ = parts.encode_table(holdout, fraction)
     assert (list(chunks), probe_rows) == expected

@@ -32,8 +32,9 @@ from fedauc.data.column_statistics import (
 from fedauc.data.inference import Column
 from fedauc.data.labels import list_label_spellings
 from fedauc.data.sampling import RowSampler
-from fedauc.data.spec import CategoricalFeature, FeatureSpec, normalize_column_name
+from fedauc.data.spec import CategoricalFeature, Feature, FeatureSpec, normalize_column_name
 from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key, merge_spellings
+from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 PROFILE_ROW_COUNT = 512
 MAGNITUDE_LEVELS = (0.15, 0.5, 0.85, 0.02, 0.98)
@@ -50,14 +51,19 @@ def profile_table(
     for batch in batches:
         sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
     statistics = profile_sample(sampler, spec)
-    for feature in spec.features if statistics.row_count else ():
-        key = normalize_column_name(feature.column)
-        value = (
-            _find_mode(batches, feature)
-            if isinstance(feature, CategoricalFeature)
-            else _find_median(batches, feature.column)
-        )
-        statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
+
+    def find_typical_value(feature: Feature) -> str | float | None:
+        if isinstance(feature, CategoricalFeature):
+            return _find_mode(batches, feature)
+        return _find_median(batches, feature.column)
+
+    features = spec.features if statistics.row_count else ()
+    with create_array_executor(COLUMN_THREAD_COUNT) as executor:
+        for feature, value in zip(
+            features, executor.map(find_typical_value, features), strict=True
+        ):
+            key = normalize_column_name(feature.column)
+            statistics.columns[key] = replace(statistics.columns[key], typical_value=value)
     has_label_f = any(label and "f" in list_label_spellings(batch, label) for batch in batches)
     return TableStatistics(statistics.row_count, statistics.columns, has_label_f)
 

@@ -54,6 +54,7 @@ class ChunkStream(NamedTuple):
 
     chunks: Iterator[bytes]
     probe_rows: bytes
+    reference_chunk_count: int  # Those before the first of `Part.REPORT`.
 
 
 def compute_report_mask(
@@ -117,7 +118,7 @@ def encode_table(holdout: Holdout, reference_fraction: float | None) -> ChunkStr
 
 
 def encode_holdout(report: LabelledRows, reference: LabelledRows) -> EncodedHoldout:
-    chunks, probe_rows = _encode_parts(
+    chunks, probe_rows, _ = _encode_parts(
         report.features.shape[1],
         report.features.__getitem__,
         report.labels,
@@ -149,8 +150,10 @@ def _encode_parts(
         kept[part] = np.r_[
             order[labels[order]][:positive_limit], order[~labels[order]][:negative_limit]
         ]
+    chunk_row_count = compute_chunk_row_count(input_width)
+    reference_chunk_count = sum(-(-len(rows) // chunk_row_count) for rows in kept.values())
     kept[Part.REPORT] = np.arange(len(report_labels))
-    block_row_count = _BLOCK_CHUNK_COUNT * compute_chunk_row_count(input_width)
+    block_row_count = _BLOCK_CHUNK_COUNT * chunk_row_count
 
     def encode_block(block: tuple[Part, int]) -> list[bytes]:
         part, index = block
@@ -173,7 +176,8 @@ def _encode_parts(
             for chunks in executor.map(encode_block, blocks):
                 yield from chunks
 
-    return ChunkStream(iterate_chunks(), select_probe_rows(get_reference_rows, len(labels)))
+    probe_rows = select_probe_rows(get_reference_rows, len(labels))
+    return ChunkStream(iterate_chunks(), probe_rows, reference_chunk_count)
 
 
 def count_max_chunks(report_row_count: int, input_width: int) -> int:
