@@ -60,11 +60,10 @@ class CategoricalColumn:
         has_hashes = parent and parent.has_unlisted_values
         # An inherited digest of an unfolded `ß` matches no cell, so its value starts in a bucket.
         self._rules = KeyRules(parent.has_long_codes if parent and has_hashes else True)
-        self._counts: Counter[str] = Counter()
+        self._counts: dict[str, int] = {}
         for text, count in counts.items():
-            self._counts[expand_java_code(text) if self._rules.expands_java_codes else text] += (
-                count
-            )
+            key = expand_java_code(text) if self._rules.expands_java_codes else text
+            self._counts[key] = self._counts.get(key, 0) + count
 
         min_row_count = 0 if is_public else compute_min_listed_rows(counts.total())
         texts = [

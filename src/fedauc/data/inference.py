@@ -72,17 +72,29 @@ class UnusableColumnError(Exception):
     """The column is ignored. The message is the reason."""
 
 
+class TableBatches(list[Batch]):
+    """All batches of a table. Several passes need each column's categories, which this caches."""
+
+    @cached_property
+    def category_counts(self) -> dict[str, Counter[str]]:
+        return {}
+
+
 class Column:
     """One column of all batches, which may come from files of different types."""
 
     def __init__(self, batches: Sequence[Batch], name: str) -> None:
         self.name = name
         self.batches = batches
+        self._numbers: NDArray[np.floating] | None = None
 
-    @cached_property
+    @property  # In Python 3.11, `cached_property` would let only one thread parse at a time.
     def numbers(self) -> NDArray[np.floating]:
         """NaN for a cell that is missing or not a number."""
-        return np.concatenate([batch.parse_numbers(self.name)[0] for batch in self.batches])
+        if self._numbers is None:
+            parts = [batch.parse_numbers(self.name)[0] for batch in self.batches]
+            self._numbers = np.concatenate(parts)
+        return self._numbers
 
     @cached_property
     def spelling_counts(self) -> Counter[str]:
@@ -93,8 +105,16 @@ class Column:
                 counts[spelling] = counts.get(spelling, 0) + count
         return Counter({spelling: count for spelling, count in counts.items() if count})
 
+    @cached_property
+    def merged_counts(self) -> Counter[str]:
+        """The result of `merge_spellings`. The caller must not modify it."""
+        cache = self.batches.category_counts if isinstance(self.batches, TableBatches) else {}
+        if self.name not in cache:
+            cache[self.name] = merge_spellings(self.spelling_counts)
+        return cache[self.name]
+
     def count_categories(self) -> Counter[str]:
-        counts = merge_spellings(self.spelling_counts)
+        counts = self.merged_counts
         if len(counts) < 2:
             raise UnusableColumnError("no values" if MISSING_CATEGORY in counts else "constant")
         return counts
@@ -126,7 +146,7 @@ def may_be_quantity(column: Column) -> bool:
 
 def count_inherited_categories(column: Column, is_declared: bool) -> Counter[str]:
     """A column that was redacted in the parent's table may now hold identifiers: count none."""
-    counts = merge_spellings(column.spelling_counts)
+    counts = column.merged_counts
     if not is_declared and len(counts) > MAX_CODE_COUNT:
         name = _split_words(column.name)
         is_identifier = _IDENTIFIER_NAME.search(name) or _PERSONAL_NAME.search(name)

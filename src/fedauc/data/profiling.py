@@ -33,7 +33,7 @@ from fedauc.data.inference import Column
 from fedauc.data.labels import list_label_spellings
 from fedauc.data.sampling import RowSampler
 from fedauc.data.spec import CategoricalFeature, Feature, FeatureSpec, normalize_column_name
-from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key, merge_spellings
+from fedauc.data.spellings import MISSING_SPELLINGS, compute_canonical_key
 from fedauc.data.threads import COLUMN_THREAD_COUNT, create_array_executor
 
 PROFILE_ROW_COUNT = 512
@@ -196,8 +196,9 @@ def _find_median(batches: Sequence[Batch], column: str) -> float | None:
 
 def _find_mode(batches: Sequence[Batch], feature: CategoricalFeature) -> str | float:
     """The result is published with the model, so it is a text only if the spec lists that."""
-    counts = merge_spellings(Column(batches, feature.column).spelling_counts)
-    text, matcher = min(counts, key=lambda text: (-counts[text], text)), feature.get_matcher()
+    counts = Column(batches, feature.column).merged_counts
+    max_count, matcher = max(counts.values()), feature.get_matcher()
+    text = min(text for text, count in counts.items() if count == max_count)
     if _is_missing(text) or matcher.is_listed(text):
         return text
     return float(matcher.find_index(text))
