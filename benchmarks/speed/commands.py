@@ -2,10 +2,10 @@
 
     python -m benchmarks.speed.commands [--scales 1 10] [--seed 39001]
 
-At scale 1, a `card_window` consortium has 300 members with 300,000 rows, a held-out and a test table
-of 210,000 rows each, and a member's window has 300 files. The scale multiplies each of these. The
-model is from one job of 8 network rounds and 30 boosting rounds. A command's time includes the start
-of its process, and a Python call's is the median of several calls.
+At scale 1, a `card_window` consortium has 300 members with 300,000 rows, a held-out and a test
+table of 210,000 rows each, and a member's window has 300 files. `score_table` gets one row. The
+scale multiplies each of these. The model is from one job of 8 network rounds and 30 boosting
+rounds. A command's time includes the start of its process. A Python call's time is a median.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Shows where the time goes between `job submit` and a job's first version.
 
-    python -m benchmarks.speed.job_start DATA_DIR [--scenario FILE] [--jobs cold warm]
+    python -m benchmarks.speed.job_start DATA_DIR [--scenario FILE] [--jobs cold staged warm]
 
 Each job has the default settings, and is cancelled after its first version, which is then promoted.
 Each gets the held-out rows in another order, so it uploads them again, as a daily job does. Times
@@ -8,6 +8,7 @@ are seconds from the submission's start.
 """
 
 import argparse
+import asyncio
 import json
 import tempfile
 import time
@@ -20,11 +21,14 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.local_deployment import run_deployment
+from benchmarks.speed.time_to_target import STAGE_AHEAD_SECONDS
 from fedauc.client.async_cluster import AsyncCluster
 from fedauc.data.loading import list_member_files
 from fedauc.protocol import operator_messages as api
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation.sizing import compute_worker_count
+
+JOB_KINDS = ["cold", "staged", "warm"]  # A staged job starts cold.
 
 
 class TimedCluster(AsyncCluster):
@@ -46,7 +50,7 @@ class TimedCluster(AsyncCluster):
     async def _call_leader(self, request: api.OperatorRequest, result_type: Any) -> Any:
         if isinstance(request, api.AnnounceJob):
             self._times["announced"] = time.monotonic() - self._start_time
-        if isinstance(request, api.SubmitJob):
+        if isinstance(request, api.SubmitJob | api.SubmitStagedJob):
             self._times["submitted"] = time.monotonic() - self._start_time
         if not isinstance(request, api.PutChunk):
             return await super()._call_leader(request, result_type)
@@ -72,6 +76,11 @@ async def run_jobs(directory: Path, arguments: argparse.Namespace) -> None:
             spec = JobSpec(holdout=str(path), has_immutable_rows=True)
             if kind == "warm":
                 spec = replace(spec, warm_start_version="latest")
+            start_time = time.monotonic()
+            if kind == "staged":
+                await deployment.client.stage_job(spec)
+                print(f"job stage: {time.monotonic() - start_time:.2f}")
+                await asyncio.sleep(STAGE_AHEAD_SECONDS)
             times = await client.measure_job(spec)
             times = {key: round(value, 2) for key, value in times.items() if value > 0.05}
             print(kind, json.dumps(times), flush=True)
@@ -82,7 +91,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--scenario", type=Path)
-    parser.add_argument("--jobs", nargs="+", choices=["cold", "warm"], default=["cold", "warm"])
+    parser.add_argument("--jobs", nargs="+", choices=JOB_KINDS, default=JOB_KINDS)
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_jobs(Path(directory), parser.parse_args()))
 

@@ -5,6 +5,9 @@
 The target is the pooled reference minus 0.002, or minus 0.005 with hostile members. The reference
 is the entry of pooled_reference.json that has DATA_DIR's name, or `--reference`. Each run is a
 `fedauc simulate` process. The exit status is 1 if a run misses the target.
+
+Each seed runs twice: from a plain submission, and from that of a job that was staged before.
+Staging saves no work, so its own time is listed too. `--no-staged` omits the second run.
 """
 
 import argparse
@@ -13,6 +16,7 @@ import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -21,6 +25,8 @@ import numpy as np
 from benchmarks.target import HONEST_MARGIN, HOSTILE_MARGIN, find_target_index, read_reference_auc
 from fedauc.simulation.report import Report, read_report
 from fedauc.simulation.run_directory import CLUSTER_DIRECTORY, REPORT_FILE
+
+STAGE_AHEAD_SECONDS = 5  # The members read their rows meanwhile.
 
 
 def run_simulate(data_directory: Path, options: Sequence[object]) -> Report:
@@ -61,6 +67,7 @@ def measure_run(report: Report, reference_auc: float) -> dict[str, float | None]
     return {
         "seed": report.seed,
         "time_to_target_seconds": target_version and target_version.seconds,
+        "staging_seconds": report.staging_seconds,
         "rounds_to_target": target_version and target_version.version,
         "target_auc": target_auc,
         "final_auc": versions[-1].holdout_auc,
@@ -99,15 +106,17 @@ def main() -> None:
     parser.add_argument("--reference", type=float, help="the pooled reference AUC")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one run each")
     parser.add_argument("--json", action="store_true", help="print the figures as JSON")
+    parser.add_argument("--staged", action=argparse.BooleanOptionalAction, default=True)
     arguments, simulate_options = parser.parse_known_args()
     reference_auc = arguments.reference
     if reference_auc is None:
         reference_auc = read_reference_auc(arguments.data_directory, "--reference")
 
     runs = []
-    for seed in arguments.seeds:
+    clocks = [[], ["--stage-ahead", STAGE_AHEAD_SECONDS]][: 1 + arguments.staged]
+    for clock_options, seed in product(clocks, arguments.seeds):
         # Logging every payload would be part of the measured time; `--audit` turns it back on.
-        options = ["--seed", seed, "--no-audit", *simulate_options]
+        options = ["--seed", seed, "--no-audit", *clock_options, *simulate_options]
         with open_run(arguments.data_directory, options) as run_directory:
             run = measure_run(read_report(run_directory / REPORT_FILE), reference_auc)
             run["replica_disk_mebibytes"] = measure_replica_disk_bytes(run_directory) / 2**20

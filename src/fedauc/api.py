@@ -21,6 +21,7 @@ from fedauc.protocol.operator_messages import (
     ModelSummary,
     Progress,
     Promotion,
+    StagedJob,
     VersionSummary,
 )
 
@@ -47,6 +48,7 @@ __all__ = [
     "Predictor",
     "Progress",
     "Promotion",
+    "StagedJob",
     "TrainedModel",
     "VersionSummary",
     "compare_models",

@@ -29,7 +29,8 @@ EVERYONE = {"operator", "analyst", "auditor"}
 def list_job_requests(promote):
     spec = JobSpec(promote=promote)
     submission = api.SubmitJob("request", spec, SPEC, b"", [b"absent"])
-    return [api.AnnounceJob("attempt", spec, SPEC), api.PrepareJob(submission), submission]
+    announcement, staging = api.AnnounceJob("attempt", spec, SPEC), api.StageJob(submission, "0")
+    return [announcement, api.PrepareJob(submission), staging, submission]
 
 
 PERMITTED_ROLES = [
@@ -38,6 +39,8 @@ PERMITTED_ROLES = [
     (api.PutChunk(b"chunk"), {"operator", "analyst"}),
     (api.SubmitEvaluation(EvaluationSettings(version=999), "attempt"), {"operator", "analyst"}),
     (api.GetEvaluation(1), EVERYONE),
+    (api.SubmitStagedJob("default", "attempt", "request"), {"operator", "analyst"}),
+    (api.GetStagedJob("default"), EVERYONE),
     (api.CancelJob(1), {"operator"}),
     (api.Enroll([]), {"operator", "analyst"}),
     (api.Enroll([Enrollment("new_bank", 1, None)]), {"operator"}),

@@ -1,5 +1,7 @@
-"""`fedauc job check | submit | evaluate | status | report | list | cancel`."""
+"""`fedauc job check | stage | submit | evaluate | status | report | list | cancel`."""
 
+import shlex
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -46,6 +48,23 @@ def check_job(
     else:
         print_job_check(result)
     raise typer.Exit(int(result.has_fault))
+
+
+@app.command("stage")
+def stage_job(
+    job_file: Annotated[Path, typer.Argument(help="A TOML job file.")],
+    operator: OperatorDirectory,
+    is_json_output: JsonOutput = False,
+) -> None:
+    """Upload a job's table and let the members read their rows. `job submit` then starts it."""
+    with open_cluster(operator) as cluster:
+        staged = cluster.stage_job(job_file)
+    if is_json_output:
+        print_json(staged)
+        return
+    expiry = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(staged.expires_at))
+    print(f"staged for the model {staged.model_name!r} until {expiry}")
+    print(f"`fedauc job submit {shlex.quote(str(job_file))}` starts it")
 
 
 @app.command("submit")

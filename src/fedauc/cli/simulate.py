@@ -49,6 +49,15 @@ def simulate_job(
     member_cache: Annotated[
         bool, typer.Option(help="Members sample their files before the job, as real ones do.")
     ] = True,
+    stage_ahead_seconds: Annotated[
+        float | None,
+        typer.Option(
+            "--stage-ahead",
+            min=0,
+            max=3600,
+            help="Seconds from `job stage` to the submission.",
+        ),
+    ] = None,
 ) -> None:
     """Run a job on a local cluster of real replicas and members, and check its history."""
     # As in the child processes, a user's attack or model can be in the working directory.
@@ -68,6 +77,7 @@ def simulate_job(
             audit=audit,
             stall_timeout_seconds=stall_timeout_seconds,
             has_member_cache=member_cache,
+            stage_ahead_seconds=stage_ahead_seconds,
         )
     )
 

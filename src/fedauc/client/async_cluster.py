@@ -5,11 +5,12 @@ import importlib
 import logging
 import sys
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager
 from datetime import UTC, datetime
 from numbers import Integral
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -36,6 +37,7 @@ from fedauc.replication.generation import Generation
 
 if TYPE_CHECKING:
     from fedauc.client.job_check import JobCheck
+    from fedauc.client.job_upload import JobUpload
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 
@@ -124,22 +126,20 @@ class AsyncCluster:
         A `request_id` whose job has other settings or tables is refused.
         """
         spec = validate_job_spec(spec)
-        enrollment = asyncio.create_task(self.publish_roster())
-        try:
-            # PyArrow would slow the start of every other command. Here it loads while the client
-            # connects to the leader.
-            await asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
+        async with self._start_submission(spec) as enrollment:
             if request_id and (job := await self._find_repeated_job(spec, request_id)):
                 await enrollment
             else:
-                if spec.model_name != DEFAULT_MODEL:
-                    await enrollment  # It may create the model.
-                job = await self._upload_job(spec, request_id or uuid.uuid4().hex, enrollment)
+                job = await self._submit_new_job(spec, request_id or uuid.uuid4().hex, enrollment)
             await members.renew_certificates(self._connection)
             return job
-        finally:
-            enrollment.cancel()
-            await asyncio.gather(enrollment, return_exceptions=True)
+
+    async def stage_job(self, spec: JobSpec) -> api.StagedJob:
+        """Do all the work of a submission but its last step. `submit_job` then takes that step."""
+        spec = validate_job_spec(spec)
+        async with self._start_submission(spec) as enrollment:
+            version = await self.get_promoted_version(spec.model_name)
+            return await self._upload_job(spec, enrollment, version, lambda item: item.stage_job())
 
     async def submit_evaluation(
         self,
@@ -171,7 +171,8 @@ class AsyncCluster:
         is_enrolled = any(spec.model_name in member.list_models() for member in roster)
         if is_enrolled and all(item.name != spec.model_name for item in await self.list_models()):
             return await asyncio.to_thread(check_job, spec)
-        return await asyncio.to_thread(check_job, spec, *await self._get_job_models(spec))
+        models = await self._get_job_models(spec, await self.get_promoted_version(spec.model_name))
+        return await asyncio.to_thread(check_job, spec, *models)
 
     async def cancel_job(self, job_id: int, reason: str = "") -> api.Job:
         return await self._call_leader(api.CancelJob(job_id, reason), api.Job)
@@ -236,32 +237,74 @@ class AsyncCluster:
                 raise RequestError(str(error)) from error
         return job
 
-    async def _upload_job(
+    @asynccontextmanager
+    async def _start_submission(self, spec: JobSpec) -> AsyncIterator[asyncio.Future[None]]:
+        """Yield the task that publishes the roster."""
+        enrollment = asyncio.create_task(self.publish_roster())
+        try:
+            # PyArrow would slow the start of every other command. Here it loads while the client
+            # connects to the leader.
+            await asyncio.to_thread(importlib.import_module, "fedauc.client.job_upload")
+            if spec.model_name != DEFAULT_MODEL:
+                await enrollment  # It may create the model.
+            yield enrollment
+        finally:
+            enrollment.cancel()
+            await asyncio.gather(enrollment, return_exceptions=True)
+
+    async def _submit_new_job(
         self, spec: JobSpec, request_id: str, enrollment: asyncio.Future[None]
     ) -> api.Job:
+        from fedauc.client.submission import compute_staging_digest
+
+        staged_type: Any = api.StagedJob | None
+        staged, version = await asyncio.gather(
+            self._call_leader(api.GetStagedJob(spec.model_name), staged_type),
+            self.get_promoted_version(spec.model_name),
+        )
+        if staged:
+            reason = "it has other settings or tables"
+            if staged.staging_digest == await asyncio.to_thread(compute_staging_digest, spec):
+                await enrollment
+                request = api.SubmitStagedJob(spec.model_name, staged.attempt_id, request_id)
+                submission = await self._call_leader(request, api.Submission)
+                if submission.job:
+                    return submission.job
+                reason = submission.outdated_reason
+            logger.warning("the staged job is not used, because %s; preparing this one", reason)
+        return await self._upload_job(
+            spec, enrollment, version, lambda upload: upload.submit_job(request_id)
+        )
+
+    async def _upload_job(
+        self,
+        spec: JobSpec,
+        enrollment: asyncio.Future[None],
+        promoted_version: int | None,
+        send_job: Callable[["JobUpload"], Awaitable[Result]],
+    ) -> Result:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
         from fedauc.client.job_upload import JobUpload
 
         while True:
-            parent, promoted = await self._get_job_models(spec)
+            models = await self._get_job_models(spec, promoted_version)
             try:
-                upload = JobUpload(
-                    self._call_leader, self._upload_window, spec, parent, promoted, enrollment
+                return await send_job(
+                    JobUpload(self._call_leader, self._upload_window, spec, *models, enrollment)
                 )
-                return await upload.submit_job(request_id)
             except RequestError as error:
                 if is_outcome_unknown(error):
                     raise
+                earlier_version = promoted_version
                 promoted_version = await self.get_promoted_version(spec.model_name)
-                if promoted_version == (promoted.version if promoted else None):
+                if promoted_version == earlier_version:
                     raise
 
     async def _get_job_models(
-        self, spec: JobSpec
+        self, spec: JobSpec, promoted_version: int | None
     ) -> tuple[TrainedModel | None, TrainedModel | None]:
         """Return the parent of the warm start, and the promoted model."""
         name, version = spec.model_name, spec.warm_start_version
-        promoted_version = await self.get_promoted_version(name)
         promoted = (
             await self._fetch_logged_model(promoted_version, name) if promoted_version else None
         )

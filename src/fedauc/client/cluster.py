@@ -113,8 +113,11 @@ class Cluster:
 
     def submit_job(self, job: JobSpec | str | Path, request_id: str | None = None) -> api.Job:
         """Start or queue a job, from a spec or file. `AsyncCluster.submit_job` explains the ID."""
-        spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
-        return self._run_coroutine(self._cluster.submit_job(spec, request_id))
+        return self._run_coroutine(self._cluster.submit_job(_load_spec(job), request_id))
+
+    def stage_job(self, job: JobSpec | str | Path) -> api.StagedJob:
+        """Prepare a job, so that a later `submit_job` of the same job only has to start it."""
+        return self._run_coroutine(self._cluster.stage_job(_load_spec(job)))
 
     def submit_evaluation(
         self,
@@ -137,8 +140,7 @@ class Cluster:
 
     def check_job(self, job: JobSpec | str | Path) -> "JobCheck":
         """Return the feature spec and the held-out table's findings, without sending either."""
-        spec = job if isinstance(job, JobSpec) else load_job_spec(Path(job))
-        return self._run_coroutine(self._cluster.check_job(spec))
+        return self._run_coroutine(self._cluster.check_job(_load_spec(job)))
 
     def wait_for_job(
         self, job_id: int, on_progress: Callable[[api.Progress], None] | None = None
@@ -221,3 +223,7 @@ class Cluster:
             return future.result()
         finally:
             future.cancel()
+
+
+def _load_spec(job: JobSpec | str | Path) -> JobSpec:
+    return job if isinstance(job, JobSpec) else load_job_spec(Path(job))

@@ -18,6 +18,7 @@ _READS = (
     | api.GetJobReport
     | api.GetEvaluation
     | api.GetPromotedVersion
+    | api.GetStagedJob
     | api.GetErasure
 )
 _RULES = {
@@ -55,8 +56,11 @@ def _is_permitted(
             api.AnnounceJob(spec=spec)
             | api.SubmitJob(spec=spec)
             | api.PrepareJob(api.SubmitJob(spec=spec))
+            | api.StageJob(api.SubmitJob(spec=spec))
         ):
             return not spec.promote
+        case "analyst", api.SubmitStagedJob():  # Only the key that staged a job can submit it.
+            return True
         case "analyst", api.SubmitEvaluation():
             return True
         case "analyst", api.CancelJob(job_id):

@@ -231,11 +231,20 @@ class Progress(msgspec.Struct, frozen=True):
     versions: list[VersionSummary]
 
 
+class StagedJob(msgspec.Struct, frozen=True):
+    model_name: str
+    staging_digest: str  # Of the job file's settings and the tables' content.
+    attempt_id: str
+    expires_at: float
+
+
 class Submission(msgspec.Struct, frozen=True):
     """Holds the job, or the held-out chunks to upload before the request is repeated."""
 
     job: Job | None
     missing_chunks: list[bytes] = []
+    staged_job: StagedJob | None = None  # The result of `StageJob`, in place of `job`.
+    outdated_reason: str = ""  # Why `SubmitStagedJob` has no result.
 
 
 class Keys(msgspec.Struct, frozen=True):
@@ -371,6 +380,27 @@ class GetEvaluation(Request, frozen=True):
     job_id: int
 
 
+class StageJob(Request, frozen=True):
+    """Returns `Submission`. It replaces the sender's staged job of the model, in memory."""
+
+    request: SubmitJob
+    staging_digest: Name
+
+
+class GetStagedJob(Request, frozen=True):
+    """Returns the sender's `StagedJob`, or None."""
+
+    model_name: str
+
+
+class SubmitStagedJob(ConditionalRequest, frozen=True):
+    """Returns `Submission`. It has the effect of the staged `SubmitJob` with this request ID."""
+
+    model_name: str
+    attempt_id: Name  # That of the `StagedJob`.
+    request_id: Name
+
+
 class CancelJob(ConditionalRequest, frozen=True):
     """Returns `Job` once the job has ended."""
 
@@ -465,6 +495,9 @@ OperatorRequest = (
     | AnnounceJob
     | PrepareJob
     | SubmitJob
+    | StageJob
+    | GetStagedJob
+    | SubmitStagedJob
     | SubmitEvaluation
     | GetEvaluation
     | CancelJob

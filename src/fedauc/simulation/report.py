@@ -86,6 +86,7 @@ class Report(msgspec.Struct, kw_only=True):
     download_bytes_per_member_round: float
     peak_memory_bytes: int
     peak_leader_memory_bytes: int
+    staging_seconds: float = 0.0  # From the start of `job stage` to the submission.
     versions: list[VersionRecord]
     members: list[MemberOutcome] = []
 

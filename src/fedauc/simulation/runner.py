@@ -5,6 +5,7 @@ A job that fails or stalls is checked and reported too.
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -149,6 +150,7 @@ class _Simulation:
         self._final_statuses: dict[int, ReplicaStatus] = {}
         self._stall_reason = ""  # Why the job had to be cancelled.
         self._violations: list[str] = []
+        self._staging_seconds = 0.0
 
     async def run_cluster(self) -> None:
         supervise_task = self._watchdog.supervise_task
@@ -212,6 +214,11 @@ class _Simulation:
 
     async def _run_job(self) -> None:
         observer, supervise_task = self._observer, self._watchdog.supervise_task
+        if (seconds := self._settings.stage_ahead_seconds) is not None:
+            start_time = time.monotonic()
+            await supervise_task(self._client.stage_job(self._spec), lambda: "staging has stalled")
+            await asyncio.sleep(seconds)
+            self._staging_seconds = time.monotonic() - start_time
         await supervise_task(observer.submit_job(self._spec), lambda: "the job was not accepted")
         injection = asyncio.create_task(
             self._injector.run(observer.start_time, self._spec.get_round_limit())
@@ -340,6 +347,7 @@ class _Simulation:
             / member_rounds,
             peak_memory_bytes=self._memory.peak_bytes,
             peak_leader_memory_bytes=self._memory.peak_leader_bytes,
+            staging_seconds=self._staging_seconds,
             versions=report.create_version_records(
                 observer.versions, client_times, observer.start_time
             ),

@@ -26,3 +26,5 @@ class SimulationSettings:
     audit: bool | None = None
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS
     has_member_cache: bool = True  # Without it, members read nothing before the submission.
+    # With a value, the job is staged, and submitted this long after that has returned.
+    stage_ahead_seconds: float | None = None
