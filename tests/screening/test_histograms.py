@@ -108,19 +108,24 @@ def test_every_attack_runs_in_a_boosting_round():
         assert update.gradients.shape == (2, base.snapshot.gradient_length), name
 
 
-def screen_rounds(offsets, names=("gradients", "noise")):
-    """Return the multipliers and last reasons of 60 rounds of 100 equal members.
+def screen_rounds(offsets, names=("gradients", "noise"), row_counts=()):
+    """Return the multipliers and last reasons of 60 rounds of 100 members.
 
     `offsets` is [member, class]: the multiples of one vector on the cells, in sampling errors.
+    `row_counts` are the first members'. The others have 1,000 rows of each class.
     """
     generator, updates, multipliers = np.random.default_rng(0), np.zeros(100, UPDATE_DTYPE), []
     updates["class_weights"], updates["group_indexes"] = 1000, np.arange(200).reshape(100, 2)
+    updates["class_weights"][: len(row_counts)] = np.reshape(row_counts, (-1, 1))
+    errors = np.sqrt(1000 / updates["class_weights"])[..., None]
     offsets = np.pad(offsets, ((0, 100 - len(offsets)), (0, 0)))[..., None]
     penalties = dict.fromkeys([*names, EVIDENCE_KEY, INHERITED_KEY], bytes(100))
     for _ in range(60):
         mean, direction = 20 * generator.normal(size=VECTOR_COUNT), np.zeros(VECTOR_COUNT)
         direction[CELLS] = generator.normal(size=CELLS.stop)
-        products = mean + generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
+        products = (
+            mean + errors * generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
+        )
         request = Request(updates.tobytes(), penalties, None, False, is_boosting=True)
         reply = screen_histograms(request, products)
         penalties = reply.penalties
@@ -144,3 +149,16 @@ def test_member_with_unusual_fraud_rows_loses_weight_but_is_not_named():
     multipliers, reasons = screen_rounds([(30, 0), (30, 30)])
     assert multipliers[:, :2].mean() < 0.1
     assert reasons == {1: NormScreen.reason}
+
+
+def test_unusual_members_with_little_effect_keep_their_whole_weight():
+    """The rules would fit a lowered member worse, so its residual would grow."""
+    multipliers, reasons = screen_rounds([(100, -100)] * 3, row_counts=[2, 2, 2])
+    assert multipliers[:, :3].min() == 1
+    assert not reasons
+
+
+def test_members_that_exhaust_the_budget_do_not_displace_a_smaller_one():
+    multipliers, _ = screen_rounds([(100, -100)] * 21, row_counts=[2] + [100] * 20)
+    assert multipliers[:, 0].min() == 1
+    assert multipliers[30:, 1:21].mean() < 0.2

@@ -2,7 +2,8 @@
 
 Invariant: no update moves a sum much further than a typical update of its weight does, in norm or
 along the proposed leaf values. The centre and the typical distance are medians over the members,
-so neither drift nor a hostile minority moves them far.
+so neither drift nor a hostile minority moves them far. Beyond those limits, all updates together
+may move the sum by a part of its sampling error, so an unusual small member keeps its whole weight.
 See journal/decisions/screening-histograms.md.
 """
 
@@ -12,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedauc.screening.alignment import compute_alignment_factors, record_alignments
+from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Vector
 from fedauc.screening.findings import EVIDENCE_KEY, record_evidence
 from fedauc.screening.interface import MULTIPLIER_DENOMINATOR
@@ -28,7 +30,8 @@ HETEROGENEITY_ROW_COUNTS = np.geomspace(8, 32_768, 13)
 CELLS, LEAVES, SUPPORT = slice(11), slice(11, 15), slice(15, 16)
 MAX_RATIOS = 3.0, 4.5, 10.0  # Of each part's norm to its median. Fewer vectors vary more by chance.
 MIN_TYPICAL_RATIO = 1 / 3  # Of a part's typical distance to the cells', which have more noise.
-MIN_COUNTED_SHARE = 0.5  # Of the mean share. A lighter group may move the sum as if it had this.
+# In the sum's sampling errors. One false cell per probe needs little norm, so the first is small.
+SHARED_BUDGETS = 0.1, 0.75, 1.5
 # Up to this multiple of a limit, an update keeps the effect of one at the limit. With less, the
 # model would fit an unusual honest member worse, and its excess would grow.
 MAX_CLIPPED_EXCESS = 3.0
@@ -50,7 +53,7 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
     updates, reasons = np.frombuffer(request.updates, UPDATE_DTYPE), {}
     states = {key: np.frombuffer(data, np.uint8).copy() for key, data in request.penalties.items()}
     multipliers = 1 - states[INHERITED_KEY] / MULTIPLIER_DENOMINATOR
-    floors = multipliers.clip(max=LEAST_MULTIPLIER)
+    floors, is_restorable = multipliers.clip(max=LEAST_MULTIPLIER), multipliers > LEAST_MULTIPLIER
     if NoiseScreen.name in states:
         multipliers *= compute_alignment_factors(states[NoiseScreen.name])
     terms = _measure_terms(updates, products, multipliers)
@@ -58,7 +61,13 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
         excesses = _compute_ratios(terms, True).max(axis=1)
         multipliers /= excesses.clip(1) * (excesses / MAX_CLIPPED_EXCESS).clip(1)
         floors[LEAST_MULTIPLIER * excesses > 1] = 0  # Even the least multiplier would exceed it.
-        reasons = _record_findings(terms, states[EVIDENCE_KEY])
+    # Without a member's legitimate rows, the rules would score its region as fraud. Its residual
+    # would then grow, and keep its weight low.
+    costs = is_restorable * (1 - multipliers) * _compute_costs(terms)
+    is_restored = is_restorable & select_restored(costs)
+    multipliers[is_restored] = 1
+    if NormScreen.name in states:
+        reasons = _record_findings(terms, states[EVIDENCE_KEY], ~is_restored)
     numerators = np.rint(MULTIPLIER_DENOMINATOR * multipliers.clip(floors)).astype(np.uint8)
     for has_class in updates["class_weights"].T > 0:
         if not numerators[has_class].any():  # No decision empties a class.
@@ -77,7 +86,15 @@ def _compute_ratios(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vecto
     return np.asarray(distances / (np.linalg.norm(terms.limits, axis=1) + TINY))
 
 
-def _record_findings(terms: Terms, evidence_counts: NDArray[np.uint8]) -> dict[int, str]:
+def _compute_costs(terms: Terms) -> Vector:
+    """Return each update's effect at its whole weight, relative to `SHARED_BUDGETS`."""
+    budgets = SHARED_BUDGETS * np.linalg.norm(terms.limits / MAX_RATIOS, axis=(0, 1)) + TINY
+    return np.asarray((np.linalg.norm(terms.distances, axis=1) / budgets).max(axis=1))
+
+
+def _record_findings(
+    terms: Terms, evidence_counts: NDArray[np.uint8], is_lowered: NDArray[np.bool_]
+) -> dict[int, str]:
     """Name a member whose own norms keep exceeding their limits by `MIN_EVIDENCE_EXCESS`.
 
     The support is no evidence, because a large honest member proposes much of the values itself.
@@ -86,7 +103,7 @@ def _record_findings(terms: Terms, evidence_counts: NDArray[np.uint8]) -> dict[i
         _compute_ratios(terms, is_counted)[:, :-1].max(axis=1)
         for is_counted in (~terms.is_grouped, np.array([False, True]))
     )
-    has_evidence = own_excesses > MIN_EVIDENCE_EXCESS
+    has_evidence = is_lowered & (own_excesses > MIN_EVIDENCE_EXCESS)
     is_finding = record_evidence(evidence_counts, has_evidence, np.zeros_like(has_evidence))
     # A pattern's holder has unusual fraud rows, but ordinary legitimate ones.
     is_finding &= has_evidence & (legitimate_excesses > 1)
@@ -104,7 +121,7 @@ def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -
         terms.is_grouped[holders] = groups.counts[groups.inverse_indices] > 1
         totals = np.bincount(groups.inverse_indices, weights[holders]).astype(np.float64)
         row_counts = totals[groups.inverse_indices]
-        shares, group_shares = np.array([weights[holders], row_counts]) / weights[holders].sum()
+        shares = weights[holders] / weights[holders].sum()
         votes = shares * multipliers[holders[0]] + TINY
         centre = _compute_median(products[holders], votes)
         residuals = products[holders] - centre
@@ -112,12 +129,11 @@ def _measure_terms(updates: np.ndarray, products: Vector, multipliers: Vector) -
         votes = votes / row_counts**0.5 * ((residuals == 0).mean(axis=1) < 1 / 2) + TINY
         typical = _fit_distances(_compute_distances(residuals), row_counts, votes)
         typical_norms[holders] = typical[:, 0]
-        allowances = (MIN_COUNTED_SHARE / len(groups.values) / group_shares).clip(1)
         # Each class is relative to its own centre, because the step gives both the same total.
         scales = shares[:, None] / (_compute_distances(centre)[0] + TINY)
         distances[holders] = scales * _compute_distances(residuals)
         supports[holders] = (scales * residuals[:, SUPPORT])[:, 0]
-        limits[holders] = scales * allowances[:, None] * typical * MAX_RATIOS
+        limits[holders] = scales * typical * MAX_RATIOS
     return terms
 
 

@@ -46,14 +46,14 @@ class HonestSample:
         csv: CsvSettings = UNDECLARED,
     ) -> None:
         self._paths, self._csv = list(files.values()), csv
-        self._spec, self._label, self._seed = spec, label, seed
+        self.spec, self._label, self._seed = spec, label, seed
         self._member_rows: dict[float, MemberRows] = {}
 
     @cached_property
     def _row_counts(self) -> np.ndarray:
         with ThreadPoolExecutor() as executor:
             count_rows = partial(count_member_rows, csv=self._csv)
-            arguments = self._paths, repeat(self._label), repeat(self._spec.labels)
+            arguments = self._paths, repeat(self._label), repeat(self.spec.labels)
             return np.array(list(executor.map(count_rows, *arguments)))
 
     @cached_property
@@ -92,9 +92,7 @@ class HonestSample:
 
     def _load_rows(self, index: int, row_limits: tuple[int, int]) -> MemberRows:
         path = self._paths[index]
-        return load_member_rows(
-            path, self._spec, self._label, row_limits, self._seed, csv=self._csv
-        )
+        return load_member_rows(path, self.spec, self._label, row_limits, self._seed, csv=self._csv)
 
 
 @dataclass

@@ -1,0 +1,29 @@
+"""Limits members' pull on the lookup weights that the reference does not confirm.
+
+Invariant: no update's rows pull on those weights more than `MAX_PULL` harder than the median
+member's do, apart from a small shared budget. A false weight lasts only while gradients keep
+pulling on it, and their pull grows with the weight. A lower multiplier reduces both, so the limit
+cannot confirm itself. See journal/decisions/margin-with-lookup-columns.md.
+"""
+
+import numpy as np
+
+from fedauc.screening.budget import select_restored
+from fedauc.screening.cohort import Cohort, Vector
+from fedauc.screening.interface import PULL_INDEX
+
+MAX_PULL = 0.15  # The mean of the rows' unconfirmed lookup terms, in units of the score.
+NOISY_ROW_COUNT = 128  # A batch of this size has as much again by chance.
+SHARED_PULL = 0.01  # All updates together may add this to the sum's pull beyond their limits.
+
+
+def compute_pull_factors(cohort: Cohort) -> Vector:
+    if not (cohort.reference and cohort.reference.has_pull_vector):
+        return np.ones(len(cohort.shares))
+    pulls = -cohort.products[..., PULL_INDEX]
+    for index in np.flatnonzero(cohort.shares.any(axis=0)).tolist():
+        pulls[:, index] -= np.median(pulls[cohort.select_group_terms(index), index])
+    limits = MAX_PULL * np.sqrt(1 + NOISY_ROW_COUNT / cohort.updates["batch_sizes"].clip(1))
+    limits = cohort.combine_classes(limits)
+    effects = (cohort.shares * pulls).sum(axis=1).clip(limits)
+    return np.where(select_restored((effects - limits) / SHARED_PULL), 1, limits / effects)

@@ -1,0 +1,75 @@
+"""Hostile members' effect on lookup weights. Two members of 40 have a tenth of the rows."""
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.lookup import LOOKUP_SCALE
+from fedauc.data.rows import MemberRows
+from fedauc.data.spec import LOOKUP_INPUT_UNIT
+from fedauc.screening.settings import ScreeningSettings
+from fedauc.training.settings import TrainingSettings
+from testing.hostile_members import create_hostile_factory
+from testing.in_process import Consortium, run_rounds
+from tests.screening.support import SETTINGS
+
+HOSTILE_MEMBERS = 0, 1
+
+
+def create_table(merchant_count, indicator_count=0):
+    """All merchants are equally frequent in both classes."""
+    generator = np.random.default_rng(0)
+
+    def draw_rows(row_count, is_fraud):
+        merchants = generator.integers(merchant_count, size=row_count)
+        numbers = generator.normal(0.7 * is_fraud, 1, (row_count, 3))
+        indicators = merchants[:, None] == np.arange(indicator_count)
+        return np.float32(np.c_[numbers, indicators, merchants * LOOKUP_INPUT_UNIT])
+
+    members = [
+        MemberRows(draw_rows(count, True), draw_rows(2 * count, False), (count, 2 * count))
+        for count in [4000] * 2 + [2000] * 38
+    ]
+    features = np.vstack([draw_rows(10_000, True), draw_rows(20_000, False)])
+    labels, lookup_inputs = np.arange(30_000) < 10_000, ((3 + indicator_count, merchant_count),)
+    return Consortium(members, features, labels, None, (0, 1, 2), lookup_inputs)
+
+
+def run_job(table, attacks, **settings):
+    create_trainer = create_hostile_factory(table, HOSTILE_MEMBERS, attacks)
+    settings = TrainingSettings(model=SETTINGS["model"], rounds=12, **settings)
+    return list(run_rounds(table, settings, create_trainer=create_trainer, evaluation_interval=100))
+
+
+def get_multipliers(results):
+    return np.array([list(result.snapshot.multipliers) for result in results]) / 16
+
+
+@pytest.fixture(scope="module")
+def table():
+    return create_table(16_000)
+
+
+@pytest.fixture(scope="module")
+def honest_results(table):
+    return run_job(table, [])
+
+
+def test_honest_members_keep_their_weight_with_many_lookup_weights(honest_results):
+    assert get_multipliers(honest_results).mean() > 0.99
+
+
+@pytest.mark.parametrize(
+    "attack", ["lookup_noise@4", "lookup_injection", "padded_lookup_injection"]
+)
+def test_offsets_on_many_lookup_weights_stay_within_the_margin(table, honest_results, attack):
+    results = run_job(table, [attack, "count_inflation"])
+    assert results[-1].metrics.auc >= honest_results[-1].metrics.auc - 0.009
+    assert get_multipliers(results)[6:, HOSTILE_MEMBERS].mean() < 0.5
+
+
+def test_false_gradient_of_a_value_with_an_indicator_gives_a_bounded_weight():
+    """The indicator cancels the weight, so only the penalty opposes the offset."""
+    attacks, screening = ["lookup_noise@2", "count_inflation"], ScreeningSettings(enabled=False)
+    results = run_job(create_table(64, indicator_count=64), attacks, screening=screening)
+    lookup_weights = np.frombuffer(results[-1].snapshot.weights, np.float32)[-64:]
+    assert LOOKUP_SCALE * abs(lookup_weights).mean() < 0.8
