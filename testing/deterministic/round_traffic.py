@@ -45,6 +45,7 @@ class RoundTraffic:
             )
             for _ in range(2)
         ]
+        self.compute_seconds: dict[FlowEnd, float] = {}  # Of the members that take a fixed time.
         self.connections: list[FlowEnd] = []  # The workers' ends.
         for index in range(settings.member_count):
             is_slow = index < settings.slow_link_count
@@ -80,6 +81,7 @@ class RoundTraffic:
 
         def answer_model(end: FlowEnd) -> None:
             seconds = scheduler.random.random() * settings.max_compute_seconds
+            seconds = self.compute_seconds.get(end, seconds)
             scheduler.call_later(seconds, end.peer.send, settings.update_bytes, record_arrival)
 
         def record_arrival() -> None:

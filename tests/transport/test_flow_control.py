@@ -85,6 +85,13 @@ def test_link_with_spare_capacity_adds_no_round_trip():
     assert run_rounds(traffic, 6) < 1.5 * 0.08
 
 
+def test_straggler_of_a_busy_link_adds_no_round_trip():
+    traffic = RoundTraffic(TrafficSettings(member_count=150, round_trip_seconds=(0.08,)))
+    run_rounds(traffic)
+    traffic.compute_seconds[traffic.connections[-1]] = 0.5
+    assert run_rounds(traffic, 3) < 0.5 + 1.75 * 0.08
+
+
 @pytest.mark.parametrize("factor", [0.2, 5])
 def test_rate_follows_a_change_of_capacity(factor):
     traffic = RoundTraffic(SETTINGS)

@@ -70,6 +70,7 @@ class CreditFlow:
         self._connection_id = self._account.member_id if self._account else connection_id
         self._get_time, self._write_report, self._write_slice = get_time, write_report, write_slice
         self._is_open, self._is_answer_due = True, False
+        self._activity_states: tuple[bool, bool] | None = None  # Inbound and outbound.
         self._peer = CreditReport(0, 0, 0, 0, 0)
         self._reported = CreditReport(0, 0, 0, 0, 0)
 
@@ -152,11 +153,10 @@ class CreditFlow:
             raise CreditError(f"the peer reports an invalid delay: {report}")
         self._measure_delay(arrival_time - report.send_microseconds / 1e6, arrival_time)
         if link := self._link:
-            for route, queue, delay_seconds in (
-                (self._inbound_route, link.inbound, self._delay_seconds),
-                (self._outbound_route, link.outbound, report.delay_seconds),
-            ):
-                route.record_delay(delay_seconds, queue.rate.get_proven_rate(), arrival_time)
+            self._inbound_route.record_delay(self._delay_seconds, link.inbound.rate, arrival_time)
+            self._outbound_route.record_delay(
+                report.delay_seconds, link.outbound.rate, arrival_time
+            )
             while self._samples and self._samples[0][0] <= report.received_bytes:
                 delay_seconds = report.delay_seconds - self._outbound_route.added_seconds
                 link.outbound.rate.calibrate_after_losses(delay_seconds, self._get_time())
@@ -206,13 +206,11 @@ class CreditFlow:
             self.send_report()
 
     def _record_activity(self) -> None:
-        if self._link and self._account:
-            for queue, is_active in (
-                (self._link.inbound, self._peer.demand_bytes > self._received_bytes),
-                (self._link.outbound, self._demand_bytes > self._sent_bytes),
-            ):
-                if activity := queue.rate.activity:
-                    activity.set_active(self._account.member_id, is_active and self._is_open)
+        is_receiving = self._is_open and self._peer.demand_bytes > self._received_bytes
+        states = is_receiving, self._is_open and self._demand_bytes > self._sent_bytes
+        if self._link and self._account and states != self._activity_states:
+            self._activity_states = states
+            self._link.set_activity(self._account.member_id, *states)
 
     def _measure_delay(self, transit_seconds: float, arrival_time: float) -> None:
         """The lowest transit time is the propagation delay plus the clocks' offset."""
@@ -237,7 +235,9 @@ class CreditFlow:
             return 0
         end, held_bytes = self._peer.demand_bytes, self._credit_bytes - self._received_bytes
         if account := self._account:
-            free_bytes = account.count_free_bytes(self._link.inbound.rate.get_rate())
+            if end <= self._credit_bytes:
+                return 0
+            free_bytes = account.count_free_bytes(self._link.inbound.rate.get_rate)
             free_bytes = max(free_bytes, MIN_SLICE_BYTES - held_bytes)
         else:
             end = max(end, self._received_bytes + self._link.get_advance_limit())
@@ -261,6 +261,8 @@ class CreditFlow:
         return end - self._sent_bytes if self._is_open else 0
 
     def _start_sending(self) -> None:
+        if not self._messages:
+            return
         if self._link:
             self._link.outbound.add_transfer(self._outbound)
         else:

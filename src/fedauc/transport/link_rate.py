@@ -50,6 +50,7 @@ MAX_DRAIN_SECONDS = 2.0  # A delay that outlasts this much draining is caused by
 MAX_JITTER_SECONDS = 0.15  # A longer delay includes a retransmission.
 JITTER_SAMPLE_COUNT = 32
 MEMORY_SECONDS = 15.0  # Of the peak rate. After this idle time, all is reset.
+IDLE_SECONDS = SAMPLE_SECONDS
 OVERLOAD_SECONDS = 1.5  # Of waiting without a break.
 OVERLOAD_HOLD_SECONDS = 5.0  # Bridges the pause between two rounds.
 _SLOT_COUNT = 64
@@ -130,6 +131,9 @@ class LinkRate:
     def is_overloaded(self, now: float) -> bool:
         """Return whether packet loss is likely: transfers wait long, or the capacity is unknown."""
         return bool(now < self._state.overload_end_time)
+
+    def is_idle(self, now: float) -> bool:
+        return bool(now > max(self._state.free_time, self._state.delivery_time) + IDLE_SECONDS)
 
     def is_slow(self, now: float) -> bool:
         """Return whether transfers have recently waited for several seconds without a break."""

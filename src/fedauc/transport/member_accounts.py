@@ -2,6 +2,7 @@
 
 import ctypes
 import zlib
+from collections.abc import Callable
 
 INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES = 128 << 10, 2 << 20
 INITIAL_WINDOW_SECONDS = 0.01
@@ -18,9 +19,11 @@ class MemberAccount:
         self._unused_bytes = 0  # Includes the credit of closed connections.
         self._window_bytes = 0  # Twice its longest message.
 
-    def count_free_bytes(self, bytes_per_second: float) -> int:
-        initial_bytes = min(int(INITIAL_WINDOW_SECONDS * bytes_per_second), INITIAL_WINDOW_BYTES)
-        return max(self._window_bytes, initial_bytes) - self._unused_bytes
+    def count_free_bytes(self, get_rate: Callable[[], float]) -> int:
+        if (window_bytes := self._window_bytes) < INITIAL_WINDOW_BYTES:
+            initial_bytes = min(int(INITIAL_WINDOW_SECONDS * get_rate()), INITIAL_WINDOW_BYTES)
+            window_bytes = max(window_bytes, initial_bytes)
+        return window_bytes - self._unused_bytes
 
     def record_grant(self, byte_count: int) -> None:
         max_bytes = max(self._window_bytes, INITIAL_WINDOW_BYTES)

@@ -6,7 +6,7 @@ seconds, while the link's capacity was reduced by a third, belongs to the route.
 
 import math
 
-from fedauc.transport.link_rate import MAX_DRAIN_SECONDS, TARGET_DELAY_SECONDS
+from fedauc.transport.link_rate import MAX_DRAIN_SECONDS, TARGET_DELAY_SECONDS, LinkRate
 
 DRAINING_CAPACITY_SHARE = 2 / 3
 
@@ -17,11 +17,12 @@ class RouteDelay:
         self._lowest_seconds = math.inf  # Of the consecutive reports with a high delay.
         self._start_time = self._start_capacity = 0.0  # At the first of those reports.
 
-    def record_delay(self, delay_seconds: float, capacity: float, now: float) -> None:
+    def record_delay(self, delay_seconds: float, rate: LinkRate, now: float) -> None:
         self.added_seconds = min(self.added_seconds, delay_seconds)
         if delay_seconds < self.added_seconds + TARGET_DELAY_SECONDS:
             self._lowest_seconds = math.inf
             return
+        capacity = rate.get_proven_rate()
         if self._lowest_seconds == math.inf:
             self._start_time, self._start_capacity = now, capacity
         self._lowest_seconds = min(self._lowest_seconds, delay_seconds)
