@@ -68,3 +68,17 @@ def test_fraud_rate_of_bursts_is_not_used():
     bursts[0][:STEP_ROW_COUNT] = draw_classes(1, np.arange(400, 800))[0][:STEP_ROW_COUNT]
     assert len(list_fold_columns(run_rounds(persistent, FOLD_COUNT))) == 2
     assert len(list_fold_columns(run_rounds(bursts, FOLD_COUNT))) == 1
+
+
+@pytest.mark.parametrize(("absent_value_count", "column_count"), [(0, 2), (20, 0)])
+def test_feature_is_not_used_if_members_lack_some_values_legitimate_rows(
+    absent_value_count, column_count
+):
+    """A tenth of the 200 values belong to absent banks, whose fraud rows another member has."""
+    fraud, legitimate = draw_classes(seed=0)
+    for rows in fraud, legitimate:
+        rows[:, 1] %= 200 * LOOKUP_INPUT_UNIT
+    is_present = legitimate[:, 1] >= absent_value_count * LOOKUP_INPUT_UNIT
+    is_present[:STEP_ROW_COUNT] = True
+    rounds = run_rounds([fraud, legitimate[is_present]], FOLD_COUNT)
+    assert len(rounds[-1].growth.increment.columns) == column_count

@@ -106,7 +106,8 @@ def apply_sums(
     grower = decode_state(state)
     class_sums = means * np.array(row_counts, float)[:, None]
     if grower.counts:
-        return _apply_counts(grower, grower.counts, step_rows[0].rows, class_sums, noise_deviations)
+        rows = [item.rows for item in step_rows]
+        return _apply_counts(grower, grower.counts, rows, class_sums, noise_deviations)
     sums = _open_sums(request, class_sums, noise_deviations)
     generator = grower.create_generator(1)
     values = compute_leaf_values(request, sums, step_rows, generator)
@@ -160,7 +161,7 @@ def _add_columns(state: GrowerState, columns: Sequence[Column], is_splittable: b
 def _apply_counts(
     state: GrowerState,
     counts: Counts,
-    step_fraud_rows: FloatArray,
+    step_rows: Sequence[FloatArray],
     sums: NDArray[np.float64],
     noise_deviations: tuple[float, float],
 ) -> Growth:
@@ -168,7 +169,7 @@ def _apply_counts(
     fraud, legitimate = (np.square(noise_deviations) + counts.noise_variances).tolist()
     counts.noise_variances, increment = (fraud, legitimate), Ensemble()
     if len(counts.sums) == FOLD_COUNT:
-        columns, state.counts = create_statistic_columns(counts, step_fraud_rows), None
+        columns, state.counts = create_statistic_columns(counts, step_rows), None
         _add_columns(state, columns, is_splittable=True)
         increment = Ensemble(columns=tuple(columns))
     state.round_index += 1

@@ -5,6 +5,7 @@ do not depend on its own label. The stage's first rounds count one fold each. Th
 the ordinary form: three columns hold a code's digits, and each probe fixes the first two.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -40,6 +41,7 @@ LOG_RESOLUTION = 0.1
 MIN_GENERAL_SHARE = 0.7
 # The separation must also be significant, if this many rows of a value may be a single burst.
 MIN_STANDARD_ERRORS, MAX_CLUSTER_SIZE = 3.0, 30
+HIGH_RATE = 1.0  # A value above it has e times as much of the fraud as of the legitimate rows.
 
 Array = NDArray[np.float64]
 
@@ -93,22 +95,24 @@ def create_count_request(counts: Counts, round_index: int) -> RoundRequest:
     )
 
 
-def create_statistic_columns(counts: Counts, step_fraud_rows: FloatArray) -> list[Column]:
+def create_statistic_columns(counts: Counts, step_rows: Sequence[FloatArray]) -> list[Column]:
     """Return per feature its values' frequency, its most frequent values, and their fraud rate."""
     ends = np.cumsum(list(map(count_codes, counts.features)))
     parts = np.split(np.array(counts.sums, np.float64), ends[:-1], axis=2)
-    deviations, step_folds = np.sqrt(counts.noise_variances), compute_folds(step_fraud_rows)
+    deviations, step_folds = np.sqrt(counts.noise_variances), compute_folds(step_rows[0])
     columns: list[Column] = []
     for feature, sums in zip(counts.features, parts, strict=True):
         estimates = _estimate_values(sums, deviations)
-        columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
-        columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
         # Rates come from the members' fraud rows alone, so that the step rows can test them.
         # Each step row has the weight 1 in `sums`.
-        step_codes = compute_codes(feature, step_fraud_rows)
-        np.subtract.at(sums[:, 0], (step_folds, step_codes), 1)
+        step_codes = [compute_codes(feature, rows) for rows in step_rows]
+        np.subtract.at(sums[:, 0], (step_folds, step_codes[0]), 1)
         rates = _estimate_values(sums, deviations).rates
-        if _is_rate_general(rates, sums, step_codes):
+        if _lacks_legitimate_rows(rates, sums, step_codes):
+            continue
+        columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
+        columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
+        if _is_rate_general(rates, sums, step_codes[0]):
             columns.append(_create_ordered_column(feature, rates, estimates.weights))
     return columns
 
@@ -132,6 +136,23 @@ def _estimate_values(sums: Array, deviations: Array) -> ValueEstimates:
     return ValueEstimates(
         frequencies, np.log((fraud + prior) / (legitimate + prior)), ranks, weights
     )
+
+
+def _lacks_legitimate_rows(
+    rates: Array, sums: Array, step_codes: Sequence[NDArray[np.intp]]
+) -> bool:
+    """Return whether values have high rates only because the sums lack their legitimate rows.
+
+    A card's BIN identifies its bank. If that bank is slow or excluded, an investigation unit still
+    has its fraud rows, so every later sum would confirm such a rate.
+    See journal/decisions/absent-members-in-rules.md.
+    """
+    fraud_share, step_share = ((rates[-1, codes] > HIGH_RATE).mean() for codes in step_codes)
+    counted_share = (sums[:, 1] * (rates[:-1] > HIGH_RATE)).sum() / max(sums[:, 1].sum(), 1)
+    max_share = max(counted_share, 0) + fraud_share / np.exp(HIGH_RATE)
+    # The square root of a count has a standard error of 1/2.
+    step_root, max_root = np.sqrt(len(step_codes[1]) * np.array([step_share, max_share]))
+    return bool(step_root > max_root + MIN_STANDARD_ERRORS / 2)
 
 
 def _is_rate_general(rates: Array, sums: Array, step_codes: NDArray[np.intp]) -> bool:

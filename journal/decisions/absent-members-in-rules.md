@@ -1,0 +1,33 @@
+# Absent members make their card BINs look fraudulent
+
+**Problem.** With 10% slow members and 5% `ipm` members, card_window's boosting versions were .007 below the network.
+
+All figures are single runs in process, on `card_window --rows 600000 --members 100 --seed 1`. Each starts from one honest network (.9419; .341), and shows the test AUC and
+the recall at 0.1% after 30 boosting rounds. The slow members hold 15% of the fraud rows and 23% of the legitimate rows. The hostile ones hold 3% and 4%, and are screened to about a tenth.
+
+| | All present | 10% slow | 5% `ipm` and `score_shift` |
+|---|---|---|---|
+| As it was | .9439; .359 | .9407; .320 | .9399; .305 |
+| Small honest members [keep their weight](screening-histograms.md#a-shared-budget) | | | .9414; .317 |
+| Each coordinate is at least the step rows' value, less two standard errors | .9439; .360 | .9404; .335 | |
+| The same with one standard error, for the legitimate class | | .9382; .340 | |
+| **The rules do not read `card_bin`** | | .9434; .354 | .9435; .349 |
+
+**Cause.** Small banks refer their fraud to investigation units. When such a bank is slow or excluded, the sums have the fraud rows of its BINs and none of their legitimate rows.
+So absence alone explains the loss, and exclusion is one kind of absence. The 12 waiting rounds repaired most of it (.9442; .353 at the end, against .9450; .363), but an excluded member never returns.
+
+**Failed.** A lower limit from the step rows acts only once a region's legitimate rows score high, because the loss gives the others almost no weight. The splitter also finds smaller regions that the step rows cannot measure.
+
+**Chosen.** The counting rounds show the defect before any rule exists, and there every legitimate step row has the same weight. Take the values whose fraud share is over e times their legitimate share:
+
+| Legitimate step rows with such a value | Observed | Expected from the members' counts |
+|---|---|---|
+| `card_bin`, all present | 3 | 4 |
+| `card_bin`, 10% slow | 4,537 | 11 |
+| `card_bin`, `ipm` | 710 | 24 |
+| The other 8 features there, and 10 of instant_scams, bank_pilot and cards-40k | At most 1.14 times as many as expected | |
+
+A feature gets no columns if the excess is significant, and refutes the ratio of e. The second condition keeps an informative feature such as the merchant, whose false counts would otherwise remove it cheaply.
+Neutralizing single values was not built: a bank with 0.05% of the rows has 12 step rows for its 16 BINs, so about half of them would stay.
+
+**Left.** A member that leaves after the counting rounds is not covered. Neither is a member-specific column with at most 32 values, or the network's own use of such a column.
