@@ -1,12 +1,13 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.linalg import block_diag
 
 from fedauc.algorithms import curvature as curvature_module
 from fedauc.algorithms import gauss_newton
 from fedauc.algorithms.curvature import Curvature
 from fedauc.algorithms.factory import create_model
-from fedauc.algorithms.hyperparameters import select_hyperparameters
+from fedauc.algorithms.hyperparameters import BASIS_NETWORK, select_hyperparameters
 from fedauc.algorithms.model import ModelSettings, split_blocks, split_matrices
 from fedauc.algorithms.optimizer import Gradient, LocalProblem
 
@@ -49,18 +50,18 @@ class DenseProblem:
 
 @pytest.mark.parametrize("hidden_sizes", [None, (5, 4)])
 @pytest.mark.parametrize(
-    ("iteration_count", "tolerance"), [(60, 0.005), (gauss_newton.ITERATION_COUNT, 0.1)]
+    ("iteration_count", "tolerance"), [(60, 0.005), (BASIS_NETWORK.iteration_count, 0.1)]
 )
-def test_steps_match_a_dense_solution(monkeypatch, hidden_sizes, iteration_count, tolerance):
-    monkeypatch.setattr(gauss_newton, "ITERATION_COUNT", iteration_count)
+def test_steps_match_a_dense_solution(hidden_sizes, iteration_count, tolerance):
     dense = DenseProblem(hidden_sizes)
+    dense.hyperparameters = replace(dense.hyperparameters, iteration_count=iteration_count)
     optimizer = gauss_newton.GaussNewton(
         dense.model, dense.hyperparameters, gauss_newton.DEFAULT_LEARNING_RATE, 1
     )
     state, step = optimizer.create_state(dense.weights, False), np.zeros_like(dense.weights)
     for seed in range(3):
         damping, ridge = optimizer.compute_diagonals(state, dense.problem)
-        metric = damping * np.eye(len(ridge)) + gauss_newton.KRONECKER_DAMPING * dense.kronecker
+        metric = damping * np.eye(len(ridge)) + BASIS_NETWORK.kronecker_damping * dense.kronecker
         gradient = dense.draw_gradient(seed)
         expected = np.linalg.solve(
             dense.exact + metric + np.diag(ridge),

@@ -8,12 +8,13 @@ small operations, are slower than one thread (journal/decisions/round-speed.md).
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 THREAD_COUNT = 3  # With the caller.
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
+_OtherResult = TypeVar("_OtherResult")
 
 _executor: ThreadPoolExecutor | None = None
 
@@ -40,3 +41,10 @@ def map_in_parallel(function: Callable[[_Item], _Result], items: Sequence[_Item]
         if futures[index].cancel():
             results[index] = function(items[index])
     return [results[i] if i in results else futures[i].result() for i in range(len(items))]
+
+
+def call_in_parallel(
+    first: Callable[[], _Result], second: Callable[[], _OtherResult]
+) -> tuple[_Result, _OtherResult]:
+    results: list[Any] = map_in_parallel(lambda function: function(), [first, second])
+    return results[0], results[1]

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.rounds.records import JobDescription
 from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
 from fedauc.training.settings import TrainingSettings
@@ -18,7 +19,9 @@ FIXED_SETTINGS = "learning_rate", "regularization", "min_sum_rows", "max_score_a
 def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
     if conditions := list(_list_unmeasured_conditions(job)):
         return f"No margin applies against hostile members, because {', and '.join(conditions)}."
-    is_wide = get_wide_network(create_spec_model(job.model_settings, job.feature_spec)) is not None
+    model = create_spec_model(job.model_settings, job.feature_spec)
+    hyperparameters = select_hyperparameters(job.model_settings, job.row_ceilings)
+    is_wide = get_wide_network(model, hyperparameters) is not None
     prefix = f"With {reference_fraud_row_count:,} reference fraud rows"
     prefix += " and a working set" * is_wide
     if margin := get_margin(reference_fraud_row_count, is_wide):

@@ -1,0 +1,60 @@
+"""A job with many fraud rows trains more terms at once, and refines after its initial steps."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedauc.algorithms.hyperparameters import LARGE_JOB_FRAUD_CEILING
+from fedauc.algorithms.model import ModelSettings
+from fedauc.algorithms.objectives import has_tail_loss
+from fedauc.training import term_selection
+from fedauc.training.broadcast import decode_broadcast
+from fedauc.training.settings import TrainingSettings
+from testing.in_process import run_rounds
+from tests.training.support import INPUT_WIDTH, Job, create_consortium, draw_rows
+
+SETTINGS = TrainingSettings(
+    model=ModelSettings(unit_count=8, head_count=1, head_size=4), boosting_rounds=0
+)
+MEMBER_COUNT = 10
+
+
+def create_declared_consortium(fraud_row_count, holdout_fraud_count=8000):
+    """The members declare `fraud_row_count` rows, and have samples of 1,000 in each class."""
+    generator, consortium = np.random.default_rng(5), create_consortium([(1000, 1000)] * 10)
+    class_rows = draw_rows(generator, holdout_fraud_count, True), draw_rows(generator, 8000, False)
+    row_counts = fraud_row_count // MEMBER_COUNT, 10**6
+    return replace(
+        consortium,
+        members=[rows._replace(row_counts=row_counts) for rows in consortium.members],
+        holdout_features=np.concatenate(class_rows),
+        holdout_labels=np.arange(holdout_fraud_count + 8000) < holdout_fraud_count,
+    )
+
+
+@pytest.mark.parametrize(
+    ("fraud_ceiling", "holdout_fraud_count", "is_refining", "has_working_set"),
+    [
+        (LARGE_JOB_FRAUD_CEILING - MEMBER_COUNT, 8000, False, True),
+        (LARGE_JOB_FRAUD_CEILING, 8000, True, False),
+        (LARGE_JOB_FRAUD_CEILING, 1000, False, False),  # Too few rows for an initial step.
+    ],
+)
+def test_first_round_depends_on_the_fraud_ceiling(
+    monkeypatch, fraud_ceiling, holdout_fraud_count, is_refining, has_working_set
+):
+    monkeypatch.setattr(term_selection, "MAX_DENSE_TERM_COUNT", 3 * INPUT_WIDTH)
+    job = Job(create_declared_consortium(fraud_ceiling, holdout_fraud_count), SETTINGS)
+    broadcast = decode_broadcast(job.snapshots[0].broadcast)
+    assert has_tail_loss(SETTINGS.objective, broadcast.tables) == is_refining
+    assert (broadcast.terms is not None) == has_working_set
+
+
+def test_large_job_needs_fewer_rounds_for_the_same_auc(monkeypatch):
+    consortium = create_declared_consortium(LARGE_JOB_FRAUD_CEILING)
+    results = list(run_rounds(consortium, SETTINGS))
+    monkeypatch.setattr("fedauc.algorithms.hyperparameters.LARGE_JOB_FRAUD_CEILING", 10**9)
+    control_results = list(run_rounds(consortium, SETTINGS))
+    assert len(results) < len(control_results)
+    assert results[-1].metrics.auc > control_results[-1].metrics.auc - 0.001
