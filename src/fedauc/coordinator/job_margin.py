@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedauc.algorithms.factory import create_spec_model
-from fedauc.algorithms.hyperparameters import select_hyperparameters
+from fedauc.algorithms.hyperparameters import LARGE_JOB, select_hyperparameters
 from fedauc.rounds.records import JobDescription
 from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
 from fedauc.training.settings import TrainingSettings
@@ -60,6 +60,8 @@ def _list_unmeasured_conditions(job: JobDescription) -> Iterator[str]:
             yield f"{name} is not the default"
     if job.model_settings != defaults.model:
         yield f"[model] is not the network of {defaults.model.unit_count} units"
+    if select_hyperparameters(job.model_settings, job.row_ceilings) is LARGE_JOB:
+        yield "the members' fraud ceilings select the steps of a large job"
     if job.feature_spec.list_lookup_inputs():
         yield "the table has a lookup column"
     if count := sum(job.row_ceilings[index] is None for index in job.members.values()):
