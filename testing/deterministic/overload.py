@@ -15,7 +15,14 @@ import msgspec
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.job import JobSpec
-from fedauc.protocol.member_messages import HelperUpload, ReplicaMessage, Reply, Update, WorkerHost
+from fedauc.protocol.member_messages import (
+    HelperUpload,
+    Proposal,
+    ReplicaMessage,
+    Reply,
+    Update,
+    WorkerHost,
+)
 from fedauc.replication.messages import AppendRequest, Heartbeat, Message, Vote
 from fedauc.rounds.records import ChunkStored, MembersEnrolled, VersionCommitted, decode_record
 from fedauc.rounds.role_messages import RoleMessage
@@ -30,8 +37,8 @@ from testing.deterministic.round_traffic import BYTES_PER_MEGABIT
 from testing.deterministic.scheduler import Scheduler
 from testing.job_records import create_start_record
 
-MESSAGE_BYTES = {"Reply": 29_000, "StartRound": 300_000, "MaskSum": 110_000}
-UPLOAD_BYTES = 107_000
+MESSAGE_BYTES = {"StartRound": 300_000, "MaskSum": 110_000}
+MODEL_BYTES, UPLOAD_BYTES = 29_000, 107_000
 ENTRY_BYTES = 250_000
 WORKER_COUNT = 7
 ROUND_TRIP_SECONDS = 0.03, 0.055, 0.08
@@ -49,6 +56,8 @@ class OverloadResult(NamedTuple):
 def _send_message(end: FlowEnd, deliver: Callable[..., None], message: object) -> None:
     if isinstance(message, Message) and isinstance(message.body, AppendRequest):
         byte_count = ENTRY_BYTES * sum(bool(entry.data) for entry in message.body.entries)
+    elif isinstance(message, Proposal) or (isinstance(message, Reply) and message.model):
+        byte_count = MODEL_BYTES
     else:
         byte_count = MESSAGE_BYTES.get(type(message).__name__, 0)
     end.send(byte_count or len(msgspec.msgpack.encode(message)), partial(deliver, message))

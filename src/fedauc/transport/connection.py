@@ -42,7 +42,7 @@ from fedauc.transport.link import Link
 SLICE, LAST_SLICE, CLOSE, PING, PONG, REPORT = 0x02, 0x82, 0x81, 0x89, 0x8A, 0x8B
 MAX_REASON_LENGTH = 1000
 MAX_CONTROL_FRAME_BYTES = 4 * MAX_REASON_LENGTH
-MAX_SLICE_BYTES = 1 << 20  # Bounds the copies that one write needs.
+MAX_SLICE_BYTES = 1 << 20  # Bounds a write's copies, and what a peer can send without credit.
 STALL_INTERVAL_COUNT = 2  # After this many silent intervals, `is_stalled` is true.
 # After sending nothing for the first count, a client may skip the second count after each ping.
 IDLE_INTERVAL_COUNT, PAUSE_INTERVAL_COUNT = 4, 2
@@ -106,7 +106,7 @@ class Connection(asyncio.Protocol):
         self._handshake: ClientProtocol | ServerProtocol | None = (
             ClientProtocol(parse_uri(uri)) if uri else ServerProtocol()
         )
-        self._reader = FrameReader(max(limits.max_message_bytes, MAX_CONTROL_FRAME_BYTES))
+        self._reader = FrameReader(_compute_frame_limit(limits.max_message_bytes))
         self._transport: asyncio.Transport | None = None
         self._slices = bytearray()  # Of the unfinished message.
         self._has_received = self._has_sent = self._has_message = False  # In the current interval.
@@ -264,9 +264,7 @@ class Connection(asyncio.Protocol):
         max_bytes = self._limits.max_message_bytes
         if (free_bytes := max_bytes - len(self._slices) - len(payload)) < 0:
             raise FrameError(f"a message exceeds limit of {max_bytes} bytes")
-        self._reader.max_payload_bytes = max(
-            max_bytes if is_last else free_bytes, MAX_CONTROL_FRAME_BYTES
-        )
+        self._reader.max_payload_bytes = _compute_frame_limit(max_bytes if is_last else free_bytes)
         self._flow.handle_slice(len(payload), is_last)
         if is_last:
             message, self._has_message = b"".join((self._slices, payload)), True
@@ -411,6 +409,10 @@ class Connection(asyncio.Protocol):
     def _resolve_established(self, failure: str | None) -> None:
         if not self.established.done():
             self.established.set_result(failure)
+
+
+def _compute_frame_limit(free_message_bytes: int) -> int:
+    return min(max(free_message_bytes, MAX_CONTROL_FRAME_BYTES), MAX_SLICE_BYTES)
 
 
 def _decode_reason(data: bytes) -> str:
