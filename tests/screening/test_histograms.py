@@ -108,11 +108,12 @@ def test_every_attack_runs_in_a_boosting_round():
         assert update.gradients.shape == (2, base.snapshot.gradient_length), name
 
 
-def screen_rounds(offsets, names=("gradients", "noise"), row_counts=()):
+def screen_rounds(offsets, names=("gradients", "noise"), row_counts=(), period=1):
     """Return the multipliers and last reasons of 60 rounds of 100 members.
 
     `offsets` is [member, class]: the multiples of one vector on the cells, in sampling errors.
     `row_counts` are the first members'. The others have 1,000 rows of each class.
+    One round in every `period` has the offsets.
     """
     generator, updates, multipliers = np.random.default_rng(0), np.zeros(100, UPDATE_DTYPE), []
     updates["class_weights"], updates["group_indexes"] = 1000, np.arange(200).reshape(100, 2)
@@ -120,9 +121,9 @@ def screen_rounds(offsets, names=("gradients", "noise"), row_counts=()):
     errors = np.sqrt(1000 / updates["class_weights"])[..., None]
     offsets = np.pad(offsets, ((0, 100 - len(offsets)), (0, 0)))[..., None]
     penalties = dict.fromkeys([*names, EVIDENCE_KEY, INHERITED_KEY], bytes(100))
-    for _ in range(60):
+    for round_index in range(60):
         mean, direction = 20 * generator.normal(size=VECTOR_COUNT), np.zeros(VECTOR_COUNT)
-        direction[CELLS] = generator.normal(size=CELLS.stop)
+        direction[CELLS] = generator.normal(size=CELLS.stop) * (round_index % period == 0)
         products = (
             mean + errors * generator.normal(size=(100, 2, VECTOR_COUNT)) + offsets * direction
         )
@@ -162,3 +163,9 @@ def test_members_that_exhaust_the_budget_do_not_displace_a_smaller_one():
     multipliers, _ = screen_rounds([(100, -100)] * 21, row_counts=[2] + [100] * 20)
     assert multipliers[:, 0].min() == 1
     assert multipliers[30:, 1:21].mean() < 0.2
+
+
+def test_rare_excess_costs_no_weight_but_a_lasting_one_does():
+    rare, lasting = (screen_rounds([(8, -8)], ["gradients"], period=n)[0] for n in (30, 1))
+    assert rare.min() == 1
+    assert lasting[5:, 0].mean() < 0.5

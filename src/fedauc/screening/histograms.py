@@ -1,9 +1,11 @@
 """The screen of the boosting stage.
 
-Invariant: no update moves a sum much further than a typical update of its weight does, in norm or
-along the proposed leaf values. The centre and the typical distance are medians over the members,
-so neither drift nor a hostile minority moves them far. Beyond those limits, all updates together
-may move the sum by a part of its sampling error, so an unusual small member keeps its whole weight.
+Invariant: no member keeps moving the sum much further than a typical one of its weight does, in
+norm or along the proposed leaf values. The centre and the typical distance are medians over the
+members, so neither drift nor a hostile minority moves them far.
+
+Lowering an honest member biases the rules against its region, which raises its distance. So a brief
+excess spends a member's credit, and a lasting small one a budget that all members share.
 See journal/decisions/screening-histograms.md.
 """
 
@@ -36,6 +38,8 @@ SHARED_BUDGETS = 0.1, 0.75, 1.5
 # model would fit an unusual honest member worse, and its excess would grow.
 MAX_CLIPPED_EXCESS = 3.0
 MIN_EVIDENCE_EXCESS = 4.0
+# In multiples of a limit. One round's leaves can single out an honest member's region.
+MAX_CREDIT, CREDIT_PER_ROUND, CREDIT_UNIT = 4.0, 1 / 8, 1 / 32
 LEAST_MULTIPLIER = 1 / MULTIPLIER_DENOMINATOR
 
 
@@ -58,11 +62,10 @@ def screen_histograms(request: Request, products: Vector) -> Reply:
         multipliers *= compute_alignment_factors(states[NoiseScreen.name])
     terms = _measure_terms(updates, products, multipliers)
     if NormScreen.name in states:
-        excesses = _compute_ratios(terms, True).max(axis=1)
+        ratios = _compute_ratios(terms, True).max(axis=1)
+        excesses = _spend_credits(states[NormScreen.name], ratios)
         multipliers /= excesses.clip(1) * (excesses / MAX_CLIPPED_EXCESS).clip(1)
         floors[LEAST_MULTIPLIER * excesses > 1] = 0  # Even the least multiplier would exceed it.
-    # Without a member's legitimate rows, the rules would score its region as fraud. Its residual
-    # would then grow, and keep its weight low.
     costs = is_restorable * (1 - multipliers) * _compute_costs(terms)
     is_restored = is_restorable & select_restored(costs)
     multipliers[is_restored] = 1
@@ -84,6 +87,14 @@ def _compute_ratios(terms: Terms, is_counted: NDArray[np.bool_] | bool) -> Vecto
     """Return each update's ratio to each of its limits, from the terms that are counted."""
     distances = np.linalg.norm(terms.distances * np.expand_dims(is_counted, -1), axis=1)
     return np.asarray(distances / (np.linalg.norm(terms.limits, axis=1) + TINY))
+
+
+def _spend_credits(spent_units: NDArray[np.uint8], ratios: Vector) -> Vector:
+    """Return the ratios to the limits that a token bucket raises. Update `spent_units` in place."""
+    spent = (CREDIT_UNIT * spent_units - CREDIT_PER_ROUND).clip(0)
+    credits = (ratios - 1).clip(0, MAX_CREDIT - spent)
+    spent_units[:] = np.ceil((spent + credits) / CREDIT_UNIT)
+    return np.asarray(ratios / (1 + credits))
 
 
 def _compute_costs(terms: Terms) -> Vector:
