@@ -135,7 +135,7 @@ class Benchmark:
         for name in "status", "members", "job list", "job status", "job report", "history", "audit":
             self.time_command(name, OPERATOR)
         self.time_command("member --check", "deployment/members/idle --data window")
-        self.time_command("allow", "deployment/members/idle --column risk")
+        self.time_command("allow", "deployment/members/idle --label takeover")
         self.time_command("revoke", "deployment idle")
         self.time_command("erase", f"--before {time.strftime('%FT%T%z')} {OPERATOR}")
 
