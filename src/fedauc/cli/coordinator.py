@@ -10,13 +10,17 @@ def run_coordinator(
     directory: Annotated[Path, typer.Argument(help="A replica directory from `fedauc init`.")],
 ) -> None:
     """Run one coordinator replica."""
-    from fedauc.coordinator.fork_server import ForkServer
+    from fedauc.coordinator.fork_server import MIN_COMPILING_WORKER_COUNT, ForkServer
     from fedauc.deployment.config import load_replica_config
-    from fedauc.process import run_service
+    from fedauc.process import run_concurrently, run_service
 
     config = load_replica_config(directory)
     fork_server = ForkServer(config)
 
     from fedauc.coordinator.replica import serve_generations
+    from fedauc.trees.loading import load_kernels_later
 
-    run_service(serve_generations(config, fork_server))
+    services = [serve_generations(config, fork_server)]
+    if config.get_worker_count() >= MIN_COMPILING_WORKER_COUNT:
+        services.append(load_kernels_later())  # Otherwise the first boosting round waits for them.
+    run_service(run_concurrently(*services))

@@ -1,5 +1,9 @@
 """Loads the compiled loops before a round needs them."""
 
+import asyncio
+from contextlib import suppress
+from functools import cache
+
 import numpy as np
 
 from fedauc.algorithms.scores import GRID
@@ -8,7 +12,17 @@ from fedauc.trees.grower import apply_sums, plan_round, start_growth
 from fedauc.trees.rows import ScoredRows
 from fedauc.trees.sums import compute_mean_vector
 
+LOADING_DELAY_SECONDS = 3.0
 
+
+async def load_kernels_later() -> None:
+    """Load them in a thread, once the start of a process or of a job no longer needs the GIL."""
+    await asyncio.sleep(LOADING_DELAY_SECONDS)
+    with suppress(Exception):  # The first boosting round meets the same error, and reports it.
+        await asyncio.to_thread(load_kernels)
+
+
+@cache
 def load_kernels() -> None:
     """Run a round on one row. With an empty cache this takes seconds, so call it in a thread."""
     features, scores = np.zeros((1, 1), np.float32), np.zeros(1, np.float32)
