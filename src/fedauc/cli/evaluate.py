@@ -64,6 +64,7 @@ def show_evaluation(
         csv=parse_csv_options(csv),
         by=by,
         weight_column=weight_column,
+        may_fork=True,
     )
     if json_output:
         print_json(evaluation)
@@ -155,6 +156,7 @@ def show_comparison(
         label=label,
         all_rows=all_rows,
         csv=parse_csv_options(csv),
+        may_fork=True,
     )
     if json_output:
         print_json(comparison)

@@ -26,6 +26,7 @@ from fedauc.client.evaluated_columns import EvaluatedColumns, Numbers
 from fedauc.client.model_file import TrainedModel
 from fedauc.client.prediction_input import PredictionInput
 from fedauc.client.scorer import Scorer
+from fedauc.data.batch import Batch
 from fedauc.data.csv.settings import UNDECLARED, CsvSettings
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
@@ -85,15 +86,16 @@ def evaluate_model(
     csv: CsvSettings = UNDECLARED,
     by: str | None = None,
     weight_column: str | None = None,
+    may_fork: bool = False,
 ) -> Evaluation:
     """`label` defaults to the model's label column. `all_rows` returns only that result.
 
     `by` adds a result for each value of that column, and `weight_column` a weighted recall.
+    `Predictor` explains `may_fork`.
     """
     label, columns = label or model.label, EvaluatedColumns(by, weight_column)
-    rows = _score_rows(
-        model, table, csv, allowed_modules, label, model.feature_spec.labels, columns
-    )
+    scorer = Scorer(model, allowed_modules, may_fork)
+    rows = _score_rows(model, scorer, table, csv, label, model.feature_spec.labels, columns)
     is_untrained, note = (None, "") if all_rows else _select_untrained_rows([rows])
     complete = _evaluate_segments(rows, np.ones_like(rows.labels), columns)
     if is_untrained is None:
@@ -110,6 +112,7 @@ def compare_models(
     label: str | None = None,
     all_rows: bool = False,
     csv: CsvSettings = UNDECLARED,
+    may_fork: bool = False,
 ) -> Comparison:
     """One model may be `"column:NAME"`: scores in the table, which are higher for fraud.
 
@@ -127,9 +130,10 @@ def compare_models(
     label = label or models[0].label
     label_values = max(reversed(models), key=lambda model: model.version).feature_spec.labels
     columns = EvaluatedColumns(score_column=names[0].partition(":")[2] if names else None)
+    scorers = [Scorer(model, allowed_modules, may_fork) for model in models]
     results = [
-        _score_rows(model, table, csv, allowed_modules, label, label_values, columns)
-        for model in models
+        _score_rows(model, scorer, table, csv, label, label_values, columns)
+        for model, scorer in zip(models, scorers, strict=True)
     ]
     first_rows, second_rows = (
         results[0]._replace(model=None, scores=columns.get_scores())
@@ -184,9 +188,9 @@ class _ScoredRows(NamedTuple):
 
 def _score_rows(
     model: TrainedModel,
+    scorer: Scorer,
     table: str | Path | pa.Table,
     csv: CsvSettings,
-    allowed_modules: Collection[str],
     label: str,
     label_values: LabelValues,
     other_columns: EvaluatedColumns,
@@ -199,18 +203,27 @@ def _score_rows(
     source = PredictionInput(table, spec, [label], columns + names, optional_columns, csv)
     if missing := exclude_columns(names, source.column_names):
         raise DataError("the table lacks this column", source.path, column=missing[0])
-    scorer, label_reader = Scorer(model, allowed_modules), LabelReader(label, label_values)
+
+    def hash_batch(batch: Batch, rule: SplitRule) -> Hashes:
+        try:
+            return hash_rows(batch, rule, source.column_names)
+        except DataError:  # The type cannot hold a key, so these rows count as trained.
+            return np.full(len(batch), UNUSED_ROW_HASH, np.uint64)
+
+    def process_batch(batch: Batch) -> tuple[NDArray[np.float32], list[Hashes]]:
+        return scorer.score_batch(batch), [hash_batch(batch, rule) for rule in hashes]
+
+    label_reader = LabelReader(label, label_values)
     scores, labels = [np.empty(0, np.float32)], [np.empty(0, np.bool_)]
-    for batch, batch_scores in scorer.map_batches(source, scorer.compute_scores):
+    for batch, (batch_scores, batch_hashes) in scorer.map_batches(source, process_batch):
         labelled_batch, batch_labels = label_reader.select_rows(batch)
         scores.append(batch_scores[batch.row_numbers.searchsorted(labelled_batch.row_numbers)])
         labels.append(batch_labels)
         other_columns.add_batch(labelled_batch, batch_labels)
-        for rule, parts in hashes.items():
-            try:
-                parts.append(hash_rows(labelled_batch, rule, source.column_names))
-            except DataError:  # The type cannot hold a key, so these rows count as trained.
-                parts.append(np.full(len(labelled_batch), UNUSED_ROW_HASH, np.uint64))
+        if len(labelled_batch) < len(batch):  # A skipped row's invalid key must have no effect.
+            batch_hashes = [hash_batch(labelled_batch, rule) for rule in hashes]
+        for parts, part in zip(hashes.values(), batch_hashes, strict=True):
+            parts.append(part)
     label_reader.check_spellings()
     return _ScoredRows(
         model,

@@ -39,7 +39,7 @@ def predict_table(
     source = PredictionInput(table, scorer.spec, csv=csv)
     parts = (
         np.asarray(pa.array(scores).take(source.list_output_indexes(batch)))
-        for batch, scores in scorer.map_batches(source, scorer.compute_scores)
+        for batch, scores in scorer.map_batches(source, scorer.score_batch)
     )
     return np.concatenate([np.empty(0, np.float32), *parts])
 
@@ -133,7 +133,10 @@ class Predictor:
             PredictionInput(table, self._scorer.spec, kept_columns, csv=self._csv),
             True,
         )
-        for batch, columns in self._scorer.map_batches(source, self._compute_columns):
+        encode_batch = self._scorer.encoder.encode_batch
+        for batch, columns in self._scorer.map_batches(
+            source, lambda batch: self._compute_columns(encode_batch(batch))
+        ):
             is_empty = False
             part = pa.table(source.get_kept_columns(batch) | columns)
             indexes = source.list_output_indexes(batch)

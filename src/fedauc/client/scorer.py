@@ -51,6 +51,9 @@ class Scorer:
         scores = self._compute_network_scores(inputs)
         return self._ensemble.compute_scores(inputs, scores) if self._ensemble else scores
 
+    def score_batch(self, batch: Batch) -> FloatArray:
+        return self.compute_scores(self.encoder.encode_batch(batch))
+
     def create_effects(self, typical_inputs: FloatArray) -> Callable[[FloatArray], FloatArray]:
         """Return a function from inputs to how far each feature's typical value lowers a score."""
         offsets = accumulate((feature.width for feature in self.spec.features), initial=0)
@@ -69,14 +72,10 @@ class Scorer:
         return compute_effects
 
     def map_batches(
-        self, source: PredictionInput, process_inputs: Callable[[FloatArray], Result]
+        self, source: PredictionInput, process_batch: Callable[[Batch], Result]
     ) -> Iterator[tuple[Batch, Result]]:
         """Yield in input order, then log a warning for each shift from the held-out table."""
         flag_check = FlagCheck(self._flag_columns)
-
-        def process_batch(batch: Batch) -> Result:
-            return process_inputs(self.encoder.encode_batch(batch))
-
         if source.has_fewer_rows(MIN_ROW_COUNT):  # They show no shift, and repay no thread.
             for batch in source.read_batches():
                 result = process_batch(batch)
@@ -89,6 +88,8 @@ class Scorer:
         map_items, worker_limit = map_on_threads, MAX_THREAD_COUNT
         if self._may_fork and core_count > MAX_THREAD_COUNT:
             map_items, worker_limit = map_on_processes, MAX_PROCESS_COUNT
+            # The processes then share the rules' compiled code.
+            self.compute_scores(np.empty((0, self.spec.input_width), np.float32))
         batches = source.read_batches()
         for batch, result in map_items(process_batch, batches, min(core_count, worker_limit)):
             sampler.add_batch(batch, np.zeros(len(batch), np.bool_))
