@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -143,9 +144,9 @@ def measure_unknown_shares(
     samples: Sequence[Counter[str]], feature: CategoricalFeature
 ) -> list[float]:
     """Return the share of each sample's rows whose text is neither missing nor a category."""
-    find_index = feature.get_matcher().find_index
-    texts: set[str] = set().union(*samples)
-    unknown = {text for text in texts if find_index(text) < 0 and not _is_missing(text)}
+    texts = list(set[str]().union(*samples))
+    is_unmatched = (feature.get_matcher().find_indexes(texts) < 0).tolist()
+    unknown = {text for text in compress(texts, is_unmatched) if not _is_missing(text)}
     return [
         sum(map(counts.__getitem__, counts.keys() & unknown)) / max(counts.total(), 1)
         for counts in samples

@@ -79,7 +79,7 @@ def check_flags(partitions: Sequence[Partition], spec: FeatureSpec) -> Iterator[
     if not (spec.statistics and (columns := list_flag_columns(spec))):
         return
     samples = {
-        item: item.sample.take_rows(
+        item: replace(item.sample, cells=item.sample.cells.select(columns)).take_rows(
             np.r_[
                 item.get_class_rows(0, SUMMARY_ROW_COUNT), item.get_class_rows(1, SUMMARY_ROW_COUNT)
             ]
