@@ -2,11 +2,11 @@
 
 import asyncio
 import os
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
+from fedauc.client.parallel import map_on_processes, map_on_threads
 from fedauc.data.errors import DataError
 from fedauc.data.loading import count_member_rows
 from fedauc.deployment.provisioning import enroll_members
@@ -19,6 +19,8 @@ from fedauc.simulation.settings import SimulationSettings
 from fedauc.simulation.simulated_member import HostSummary
 from fedauc.simulation.watchdog import SimulationError
 
+MIN_FORKING_FILE_COUNT, FILES_PER_TASK, MAX_READER_COUNT = 2000, 50, 16
+
 
 def enroll_consortium(deployment_directory: Path, files: dict[str, Path], spec: JobSpec) -> None:
     def read_ceilings(path: Path) -> tuple[int, int] | None:
@@ -28,10 +30,17 @@ def enroll_consortium(deployment_directory: Path, files: dict[str, Path], spec: 
         except (DataError, OSError):
             return None  # The member reports the error itself when it declines the job.
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        ceilings = executor.map(read_ceilings, files.values())
-        members = list(zip(files, ceilings, strict=True))
-    enroll_members(deployment_directory, members)
+    paths = list(files.values())
+    # Opening a small file holds the GIL, so only processes speed up thousands of them.
+    is_large = len(paths) >= MIN_FORKING_FILE_COUNT
+    map_items, size = (map_on_processes, FILES_PER_TASK) if is_large else (map_on_threads, 1)
+    results = map_items(
+        lambda start: list(map(read_ceilings, paths[start : start + size])),
+        range(0, len(paths), size),
+        min(len(os.sched_getaffinity(0)), MAX_READER_COUNT),
+    )
+    ceilings = [pair for _, pairs in results for pair in pairs]
+    enroll_members(deployment_directory, list(zip(files, ceilings, strict=True)))
 
 
 class LocalMembers:

@@ -37,6 +37,8 @@ from fedauc.deployment.config import (
     load_operator_config,
 )
 from fedauc.errors import FedaucError
+from fedauc.pki.authority import read_identity
+from fedauc.pki.certificates import CERTIFICATE_FILE, read_certificate
 from fedauc.process import run_service
 from fedauc.protocol.job import JobSpec
 from fedauc.simulation.attacks.coalition import Coalition, HostileSpec
@@ -100,7 +102,8 @@ def host_members(
     job = msgspec.json.decode(job_path.read_bytes(), type=JobSpec) if job_path else None
     configs = {}
     for config in map(load_member_config, member_directories):
-        name = config.credentials.identity.name
+        # Each process creates its own members' TLS contexts, which take 2 ms each.
+        name = read_identity(read_certificate(config.directory / CERTIFICATE_FILE)).name
         if name not in files:
             raise MemberHostError(f"{data_directory / 'members'} has no file for member {name!r}")
         config.data = str(files[name].absolute())
