@@ -1,5 +1,6 @@
 """The base class of errors that are shown to users without a traceback."""
 
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -30,6 +31,14 @@ def describe_error(error: BaseException) -> str:
         text = str(error) if isinstance(error, FedaucError) else f"{type(error).__name__}: {error}"
     # A file name that is not UTF-8 holds surrogates, which no message or log record can encode.
     return text.encode(errors="backslashreplace").decode()
+
+
+def describe_exit(exit_code: int) -> str:
+    """A negative `exit_code` is a signal, as in `subprocess`."""
+    if exit_code >= 0:
+        return f"exited with status {exit_code}"
+    hint = ", perhaps for lack of memory" if -exit_code == signal.SIGKILL else ""
+    return f"was ended by signal {-exit_code} ({signal.strsignal(-exit_code)}){hint}"
 
 
 def escape_text(text: str) -> str:

@@ -36,6 +36,6 @@ def test_killed_process_is_an_error(is_sending):
         elif item == 20:
             kill_process()
 
-    with pytest.raises(Exception, match="a worker process exited") as caught:
+    with pytest.raises(Exception, match="a worker process was ended by signal 9") as caught:
         list(map_on_processes(process_item, range(50), 3))
     assert caught.type is FedaucError

@@ -45,7 +45,7 @@ def deployment(runner, tmp_path_factory):
         ("total_loss", None),
         ("spinning_worker", "does not respond"),
         ("leader_drops_members", "most members cannot reach it"),
-        ("worker_crash_loop", "exits repeatedly"),
+        ("worker_crash_loop", "Too many open files"),
     ],
 )
 def test_job_finishes_during_the_fault(runner, deployment, fault_name, expected_reason):

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedauc.coordinator.expected_quorum import ExpectedQuorum
+from fedauc.coordinator.expected_quorum import LEADER_DELAY_INTERVALS, ExpectedQuorum
 from fedauc.coordinator.health import (
     STALLED_INTERVALS,
     UNREACHABLE_INTERVALS,
@@ -59,7 +59,7 @@ def test_members_of_a_worker_without_a_roster_count_at_a_peer():
         connections = {
             Mock(
                 identity=SimpleNamespace(name=member_name), is_stalled=False, receive_time=math.inf
-            )
+            ): member_name
         }
         worker = Mock(_connections=connections, _member_indexes={}, _contacts={})
         worker._config.credentials.pin.conflicts = {}
@@ -126,8 +126,11 @@ def test_replica_is_unreachable_exactly_if_only_its_peer_has_the_quorum():
 def test_member_that_has_declined_does_not_complete_the_leaders_quorum():
     system = System([(50, 200)] * 10)
     system.start_job()
-    is_quorum, members = ExpectedQuorum(system.coordinator).count_quorums, ["abcdefg", ROSTER]
+    quorum, members = ExpectedQuorum(system.coordinator), ["abcdefg", ROSTER]
+    is_quorum = quorum.count_quorums
     assert run_intervals(create_replicas(is_quorum), members) == [False, False]
     system.members[0].session.decline_job(1, "column 'label' is missing")
     system.run_until_idle()
+    for _ in range(LEADER_DELAY_INTERVALS + 1):
+        quorum.create_declines_message()
     assert run_intervals(create_replicas(is_quorum), members) == [True, False]

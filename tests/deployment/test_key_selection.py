@@ -61,7 +61,7 @@ def test_old_signing_request_is_refused_with_a_roster_that_lacks_its_revoked_key
     enroll_request(operator_directory, applicant := create_applicant())
     allowlist = Allowlist().apply_changes([create_revocation("member", "bank")])
     roster_path.write_bytes(outdated_roster)
-    with pytest.raises(ProvisioningError, match="too old to list the revoked key"):
+    with pytest.raises(ProvisioningError, match="may be that of a revoked key"):
         enroll_request(operator_directory, applicant, allowlist)
     assert not load_roster(operator_directory).list_certificates("member", "bank")
 
@@ -69,7 +69,7 @@ def test_old_signing_request_is_refused_with_a_roster_that_lacks_its_revoked_key
     assert not allowlist.describe_refusal(
         enroll_request(operator_directory, new_applicant, allowlist)
     )
-    with pytest.raises(ProvisioningError, match="too old to list the revoked key"):
+    with pytest.raises(ProvisioningError, match="may be that of a revoked key"):
         enroll_request(operator_directory, applicant, allowlist)
 
 
@@ -87,8 +87,31 @@ def test_log_remembers_each_key_that_the_authority_has_revoked(operator_director
         enroll_request(operator_directory, applicant, allowlist)
 
 
-def test_current_roster_needs_no_declaration_after_a_revocation(operator_directory):
+@pytest.mark.parametrize("known_key_count", [0, 1, 2])
+@pytest.mark.parametrize("is_revoked_by_authority", [False, True])
+def test_revoked_later_key_stays_refused_with_an_outdated_roster(
+    operator_directory, known_key_count, is_revoked_by_authority
+):
+    for _ in range(known_key_count):
+        enroll_request(operator_directory, create_applicant())
+    outdated_roster = (roster_path := operator_directory / "roster.json").read_bytes()
+    identity = enroll_request(operator_directory, applicant := create_applicant())
+    roster_path.write_bytes(outdated_roster)
+    allowlist = Allowlist().apply_changes([create_revocation("member", "bank")])
+    if is_revoked_by_authority and known_key_count:
+        mark_revoked(operator_directory, "member", "bank")
+        allowlist = publish_roster(operator_directory)
+    assert allowlist.describe_refusal(identity)
+    with pytest.raises(ProvisioningError, match="may be that of a revoked key"):
+        enroll_request(operator_directory, applicant, allowlist)
+
+
+def test_declared_request_is_admitted_after_a_revocation_and_renews_without_the_declaration(
+    operator_directory,
+):
     enroll_request(operator_directory, create_applicant())
     mark_revoked(operator_directory, "member", "bank")
-    identity = enroll_request(operator_directory, create_applicant())
-    assert not publish_roster(operator_directory).describe_refusal(identity)
+    applicant = create_applicant()
+    for request in replace(applicant, is_new_key=True), applicant:
+        identity = enroll_request(operator_directory, request)
+        assert not publish_roster(operator_directory).describe_refusal(identity)

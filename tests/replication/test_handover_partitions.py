@@ -107,3 +107,19 @@ def test_leadership_reaches_a_replica_that_does_not_hear_the_leader():
         cluster.processes[replica_id].node.set_impairment(REASON)
     cluster.scheduler.run_for(3)
     assert cluster.find_leader().replica_id == successor_id
+
+
+def test_elections_end_if_the_successors_only_link_flaps():
+    cluster = ScriptedCluster(3)
+    leader_id, peer_id, successor_id = cluster.list_leader_first()
+    cut_links(cluster, [(leader_id, successor_id), (successor_id, leader_id)])
+    for replica_id in (leader_id, peer_id):
+        cluster.processes[replica_id].node.set_impairment(REASON)
+    links, terms = [(peer_id, successor_id), (successor_id, peer_id)], []
+    for _ in range(20):
+        cut_links(cluster, links)
+        count_commits(cluster, 2)
+        cluster.conditions.drop_times.update(dict.fromkeys(links, 0))
+        count_commits(cluster, 4)
+        terms.append(get_highest_term(cluster))
+    assert terms[-1] - terms[9] <= 4

@@ -99,3 +99,10 @@ def test_elections_end_after_the_leaders_disk_stalls(replica_count, seed, disk_f
         assert commit_count == 25
         # A blocked leader may remain if its followers are a majority and commit without it.
         assert cluster.find_leader().replica_id in {leader_id, *healthy_ids}
+
+
+def test_blocked_leader_is_replaced_if_all_followers_are_impaired():
+    cluster, leader_id, lagging_id = create_cluster_with_lagging_follower()
+    cluster.processes[lagging_id].node.set_impairment(REASON)
+    cluster.conditions.disk_block_times[leader_id] = math.inf
+    assert count_commits(cluster, 60)

@@ -1,12 +1,14 @@
 """A handshake is abandoned early only if a newer connection reaches the server's process."""
 
 import asyncio
+import socket
 from contextlib import asynccontextmanager, suppress
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fedauc.timeouts import TIMEOUTS
-from fedauc.transport import endpoints
+from fedauc.transport import endpoints, handshake_watchdog
 from fedauc.transport.dialer import FATAL_TLS_ALERT
 from tests.support import wait_until_async
 from tests.transport.support import HOST, LIMITS, close_after_test, run_in_loop
@@ -120,3 +122,29 @@ async def test_first_dial_sends_no_probe(network):
     asyncio.get_running_loop().call_later(1, gateway.released.set)
     async with gateway.run_client():
         assert gateway.probe_count == 0
+
+
+def test_handshake_that_is_lost_after_its_first_byte_ends_within_10_seconds(monkeypatch):
+    monkeypatch.undo()
+    monkeypatch.setattr(handshake_watchdog, "probe_server", AsyncMock())
+    watchdog = handshake_watchdog.HandshakeWatchdog(HOST, 1, None)
+
+    async def run_watchdog():
+        clock = asyncio.get_running_loop().time = Mock(return_value=0)
+        task = asyncio.create_task(watchdog.expire_when_lost(Mock(expired=lambda: False)))
+        for step_index in range(1000):
+            clock.return_value = step_index / 100
+            await asyncio.sleep(0)
+        task.cancel()
+
+    with (
+        socket.create_server((HOST, 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+        listener.accept()[0] as server,
+        asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner,
+    ):
+        watchdog.record_request(client)
+        server.sendall(b"\x16")
+        client.recv(1)
+        runner.run(run_watchdog())
+    assert watchdog.is_lost

@@ -28,6 +28,12 @@ def export_model(
     operator: Annotated[
         Path | None, typer.Option(envvar="FEDAUC_OPERATOR", help="The operator directory.")
     ] = None,
+    replica: Annotated[
+        Path | None, typer.Option(help="Read this replica directory or backup, not the cluster.")
+    ] = None,
+    archive: Annotated[
+        str | None, typer.Option(metavar="URL", help="Read this archive, not the cluster.")
+    ] = None,
     version: Annotated[int | None, typer.Option(help="Default: the promoted version.")] = None,
     model_name: ModelName = DEFAULT_MODEL,
     model_format: Annotated[
@@ -60,7 +66,22 @@ def export_model(
         )
     if standard_operators and not is_onnx:
         raise FedaucError("--standard-operators applies only to an ONNX model")
-    if model_file is not None and (version, model_name) == (None, DEFAULT_MODEL):
+    if sum(source is not None for source in (model_file, replica, archive)) > 1:
+        raise FedaucError("name only one of a model file, --replica and --archive")
+    if replica is not None or archive is not None:
+        from fedauc.client import offline_export
+
+        model = (
+            offline_export.read_replica_model(replica, version, model_name)
+            if replica
+            else offline_export.read_archived_model(str(archive), version, model_name)
+        )
+        if replica and version is None:
+            typer.echo(
+                "note: the cluster may have promoted a later version than this replica knows",
+                err=True,
+            )
+    elif model_file is not None and (version, model_name) == (None, DEFAULT_MODEL):
         model = load_model(model_file)
         if location.is_same_file(parse_location(model_file).name):
             raise FedaucError(f"{output}: the output would replace the model file")
@@ -73,7 +94,8 @@ def export_model(
             typer.echo(f"note: {note}", err=True)
     else:
         raise FedaucError(
-            "name either a model file, or --operator with an optional --version and --model"
+            "name either a model file, or --operator, --replica or --archive with an optional "
+            "--version and --model"
         )
     if is_onnx:
         from fedauc.client.onnx_export import export_onnx

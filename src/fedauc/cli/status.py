@@ -50,7 +50,7 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
                 status.log.term,
                 status.version,
                 status.connected_member_count if status.is_serving else "",
-                status.log.detail,
+                "; ".join(filter(None, [status.log.detail, status.disk_warning])),
             ]
             for replica_id, status in zip(generation.replica_ids, replicas, strict=True)
         ]

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from queue import SimpleQueue
 from typing import cast
 
 from fedauc.data.read_ahead import Item, Result, submit_ahead
-from fedauc.errors import FedaucError
+from fedauc.errors import FedaucError, describe_exit
 
 
 def map_on_threads(
@@ -28,6 +29,7 @@ def map_on_processes(
     context = multiprocessing.get_context("fork")
     # Each worker has a connection of its own, so its exit ends even a partial message.
     connections: list[Connection] = []
+    workers: list[BaseProcess] = []
     idle_connections: SimpleQueue[Connection] = SimpleQueue()
 
     def call_worker(item: Item) -> Result:
@@ -36,7 +38,8 @@ def map_on_processes(
             connection.send(item)
             result, worker_error = connection.recv()
         except (EOFError, OSError) as error:
-            raise FedaucError("a worker process exited, perhaps for lack of memory") from error
+            (worker := workers[connections.index(connection)]).join()
+            raise FedaucError(f"a worker process {describe_exit(worker.exitcode or 0)}") from error
         finally:
             idle_connections.put(connection)
         if worker_error:
@@ -54,6 +57,7 @@ def map_on_processes(
                 arguments = function, worker_connection, connections
                 worker = context.Process(target=_run_worker, args=arguments, daemon=True)
                 worker.start()
+            workers.append(worker)
             stack.callback(worker.join)
             stack.callback(worker.kill)
         yield from map_on_threads(call_worker, items, 2 * worker_count)

@@ -1,13 +1,27 @@
-"""The running jobs' quorums as committed state predicts them, so that followers can judge too."""
+"""The running jobs' quorums as committed state predicts them, so that followers can judge too.
 
+All replicas judge by the same inputs, or else each would be healthy only while it does not lead.
+Only the leader knows who declines a job now, so the replicas flood its newest list.
+"""
+
+from collections import deque
 from contextlib import suppress
 
+import msgspec
 import numpy as np
 
 from fedauc.errors import FedaucError
 from fedauc.protocol.operator_messages import Job
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.quorum import Quorum
+
+# The leader uses its list this many intervals late, so that it never resigns to an uninformed peer.
+LEADER_DELAY_INTERVALS = 2
+
+
+class _Declines(msgspec.Struct, frozen=True, array_like=True):
+    position: tuple[int, int] = (0, 0)  # The author's term, and a sequence number.
+    member_bits: dict[int, bytes] = {}  # By job ID. Bit i stands for the job's member index i.
 
 
 class ExpectedQuorum:
@@ -16,6 +30,27 @@ class ExpectedQuorum:
         self._applied_index = 0  # For which `_quorums` holds.
         # With the cluster's roster index of each of the job's member indexes.
         self._quorums: list[tuple[Job, Quorum, list[int]]] = []
+        self._declines = deque([_Declines()], LEADER_DELAY_INTERVALS + 1)  # The first is in use.
+
+    def create_declines_message(self) -> bytes:
+        """Return what each peer's `handle_declines` needs. Call this once per interval."""
+        if term := self._coordinator.serving_term:
+            member_bits = {}
+            for model in self._state.models.values():
+                job = model.get_running_job()
+                if job and (names := self._coordinator.get_job_status(job).declined_members):
+                    flags = np.array([item.name in names for item in model.roster])
+                    member_bits[job.job_id] = np.packbits(flags).tobytes()
+            self._declines.append(
+                _Declines((term, self._declines[-1].position[1] + 1), member_bits)
+            )
+        return msgspec.msgpack.encode(self._declines[-1])
+
+    def handle_declines(self, peer_id: int, data: bytes) -> None:
+        declines = msgspec.msgpack.decode(data, type=_Declines)
+        if declines.position > self._declines[-1].position:
+            self._declines.clear()
+            self._declines.append(declines)
 
     def count_quorums(self, member_bits: int) -> int:
         """Return how many running jobs have a quorum. Bit i stands for roster index i."""
@@ -27,8 +62,8 @@ class ExpectedQuorum:
         count = 0
         for job, quorum, indexes in self._quorums:
             is_present = is_set[indexes]
-            if declines := self._coordinator.get_job_status(job).declined_members:  # On the leader.
-                is_present[[roster[index].name in declines for index in indexes]] = False
+            if bits := self._declines[0].member_bits.get(job.job_id):
+                is_present &= np.unpackbits(np.frombuffer(bits, np.uint8), count=len(indexes)) == 0
             count += quorum.find_shortfall(is_present) is None
         return count
 

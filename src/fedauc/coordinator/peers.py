@@ -32,6 +32,8 @@ class Topic(enum.IntEnum):
     CONTACTS = 5  # Those of all roles but members.
     RENEWALS = 6  # Renewed certificates, by member name.
     FORWARDED_HEALTH = 7  # The author's replica ID in one byte, then its `HEALTH` report.
+    DISK_LEVEL = 8
+    DECLINES = 9
 
 
 class Peers:

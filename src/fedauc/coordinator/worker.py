@@ -13,6 +13,7 @@ import time
 import msgspec
 
 from fedauc.coordinator.channel import Channel
+from fedauc.coordinator.child_failures import report_exception
 from fedauc.coordinator.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.health import RECENT_INTERVALS, MemberBits, pack_bits
 from fedauc.deployment.config import ReplicaConfig, ServerConfig
@@ -211,6 +212,10 @@ def run_worker(
     link_descriptor: int,
 ) -> None:
     async def main() -> None:
-        await Worker(config, generation).run(channel_socket, link_descriptor)
+        try:
+            await Worker(config, generation).run(channel_socket, link_descriptor)
+        except Exception as error:
+            report_exception(error)  # Closing the event loop closes the channel, which exits.
+            raise
 
     run_service(main())

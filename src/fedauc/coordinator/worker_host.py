@@ -15,7 +15,7 @@ from fedauc import __version__
 from fedauc.client.connection import CONTROL_LIMITS
 from fedauc.coordinator.fork_server import ForkServer
 from fedauc.coordinator.host_messages import HostHello, HostReport
-from fedauc.coordinator.worker_pool import WorkerPool
+from fedauc.coordinator.worker_pool import START_FAILURE, WorkerPool
 from fedauc.deployment.config import WorkerHostConfig
 from fedauc.protocol.member_messages import encode_message
 from fedauc.rounds.relay import Relay
@@ -91,7 +91,7 @@ class _HostSession:
             self._handle_worker_start,
         )
         self._relay = Relay(self._worker_count, self._workers.send)
-        self._started_indexes: set[int] = set()
+        self._is_serving = False
         connection.silence_timeout_seconds = TIMEOUTS.short_silence_seconds
         connection.on_message = self._handle_replica_message
 
@@ -104,7 +104,11 @@ class _HostSession:
     async def _report_health(self) -> None:
         config, workers = self._config, self._workers
         while workers.get_member_bits() is None:
+            if START_FAILURE in (reason := workers.describe_unavailability()):
+                self._connection.close(reason)
+                return
             await asyncio.sleep(START_POLL_SECONDS)
+        self._is_serving = True
         hello = HostHello(__version__, config.host, config.member_port, self._worker_count)
         self._connection.send(encode_message(hello))
         logger.info("serving replica %d with %d workers", config.replica_id, self._worker_count)
@@ -129,9 +133,9 @@ class _HostSession:
         self._relay.handle_coordinator_message(_decode_coordinator_message(data))
 
     def _handle_worker_start(self, worker_index: int) -> None:
-        if worker_index in self._started_indexes:
-            self._connection.close(f"its worker {worker_index} has ended; see its log")
-        self._started_indexes.add(worker_index)
+        if self._is_serving:
+            cause = self._workers.get_failure_cause(worker_index)
+            self._connection.close(f"its worker {worker_index} has ended: {cause}")
 
     def _handle_worker_messages(self, worker_index: int, messages: Sequence[WorkerMessage]) -> None:
         for message in messages:

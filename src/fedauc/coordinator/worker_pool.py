@@ -25,6 +25,7 @@ from fedauc.coordinator.fork_server import PID, ForkServer
 from fedauc.coordinator.health import MemberBits, decode_member_bits
 from fedauc.coordinator.message_batcher import MessageBatcher
 from fedauc.coordinator.worker import WorkerHeartbeat
+from fedauc.errors import FedaucError, describe_error
 from fedauc.pki.generation_pin import GenerationPin
 from fedauc.process import run_concurrently
 from fedauc.protocol.member_messages import encode_message
@@ -45,6 +46,7 @@ RESTART_DELAY_SECONDS = 0.1
 # A worker that ends this often within the window is in a crash loop.
 CRASH_LOOP_COUNT, CRASH_LOOP_WINDOW_SECONDS = 3, 30.0
 CRASH_LOOP_DELAY_SECONDS = 1.0
+START_FAILURE = "cannot start"
 
 _decode_worker_message = msgspec.msgpack.Decoder(WorkerMessage | WorkerHeartbeat).decode
 
@@ -83,6 +85,8 @@ class _Slot:
         default_factory=lambda: WorkerHeartbeat(0, MemberBits(0, 0).encode_bits())
     )
     exit_times: deque[float] = field(default_factory=lambda: deque(maxlen=CRASH_LOOP_COUNT))
+    start_failure_count: int = 0  # Of the attempts since the last heartbeat.
+    cause: str = ""  # Of the last failure.
 
     def is_in_crash_loop(self) -> bool:
         start_time = time.monotonic() - CRASH_LOOP_WINDOW_SECONDS
@@ -118,13 +122,18 @@ class WorkerPool:
     def describe_unavailability(self) -> str:
         """Return why these workers cannot complete a round, or "" if they can."""
         for index, slot in enumerate(self._slots):
+            if slot.start_failure_count >= CRASH_LOOP_COUNT:
+                return f"its worker {index} {START_FAILURE}: {slot.cause}"
             if slot.is_in_crash_loop():
-                return f"its worker {index} exits repeatedly; see its log"
+                return f"its worker {index} exits repeatedly: {slot.cause}"
             if slot.absence_time and time.monotonic() - slot.absence_time > START_TIMEOUT_SECONDS:
-                return f"its worker {index} has not started"
+                return f"its worker {index} has not started" + (slot.cause and f": {slot.cause}")
             if slot.silence.busy_seconds > self._busy_timeout_seconds:
                 return f"its worker {index} does not respond"
         return ""
+
+    def get_failure_cause(self, worker_index: int) -> str:
+        return self._slots[worker_index].cause
 
     def is_listening(self) -> bool:
         """Return whether every current worker has sent a heartbeat, which follows its `listen`."""
@@ -153,22 +162,33 @@ class WorkerPool:
     async def _supervise_worker(self, worker_index: int) -> None:
         slot = self._slots[worker_index]
         while True:
+            pid = 0
             try:
-                process, channel_socket = await self._start_worker(slot)
-                reason = await self._monitor_worker(worker_index, process, channel_socket)
-                logger.warning("worker %d (pid %d) %s", worker_index, process.pid, reason)
+                pid, channel_socket = await self._start_worker(slot)
+                cause = "it has exited"
+                if not await self._monitor_worker(worker_index, pid, channel_socket):
+                    pid, cause = 0, "it stopped responding, and is killed"
                 slot.exit_times.append(time.monotonic())
-            except (OSError, psutil.NoSuchProcess) as error:
-                logger.warning("worker %d cannot start: %s", worker_index, error)
+            except (OSError, FedaucError) as error:
+                cause = describe_error(error)
+            was_started = slot.absence_time is None
             slot.absence_time = slot.absence_time or time.monotonic()
-            is_looping = slot.is_in_crash_loop()
-            await asyncio.sleep(CRASH_LOOP_DELAY_SECONDS if is_looping else RESTART_DELAY_SECONDS)
+            await asyncio.sleep(
+                RESTART_DELAY_SECONDS
+            )  # The fork server reports a signal meanwhile.
+            slot.cause = self._fork_server.failures.find_cause(pid) or cause
+            slot.start_failure_count += not was_started
+            event = "has ended" if was_started else START_FAILURE
+            logger.warning("worker %d %s: %s", worker_index, event, slot.cause)
+            if slot.is_in_crash_loop() or slot.start_failure_count >= CRASH_LOOP_COUNT:
+                await asyncio.sleep(CRASH_LOOP_DELAY_SECONDS)
 
-    async def _start_worker(self, slot: _Slot) -> tuple[psutil.Process, socket.socket]:
-        """Replace the fork server and raise `OSError` if it does not answer."""
+    async def _start_worker(self, slot: _Slot) -> tuple[int, socket.socket]:
+        """Replace the fork server and raise `FedaucError` if it does not answer."""
         server_process = self._fork_server.process
         with (
-            suppress(OSError),
+            # Any other error is this process's own, such as a lack of descriptors.
+            suppress(ConnectionError, BlockingIOError, psutil.NoSuchProcess),
             self._fork_server.request_worker(self._generation) as channel_socket,
         ):
             reply = asyncio.create_task(
@@ -180,15 +200,24 @@ class WorkerPool:
                 reply.cancel()
                 await asyncio.wait([reply])
             if not reply.cancelled() and reply.result():
-                return psutil.Process(*PID.unpack(reply.result())), channel_socket.dup()
+                return PID.unpack(reply.result())[0], channel_socket.dup()
+        await asyncio.sleep(
+            RESTART_DELAY_SECONDS
+        )  # A failing server closes its socket, then exits.
+        cause = self._fork_server.describe_failure(server_process)
         if self._fork_server.process is server_process:
             self._fork_server.replace_process()
-        raise OSError(f"the fork server (pid {server_process.pid}) did not answer and is replaced")
+        raise FedaucError(cause)
 
     async def _monitor_worker(
-        self, worker_index: int, process: psutil.Process, channel_socket: socket.socket
-    ) -> str:
-        """Return how the worker ended."""
+        self, worker_index: int, pid: int, channel_socket: socket.socket
+    ) -> bool:
+        """Return True once the worker has exited, or False if it stopped responding."""
+        try:
+            process = psutil.Process(pid)
+        except psutil.NoSuchProcess:
+            channel_socket.close()
+            return True
         slot = self._slots[worker_index]
         closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -201,7 +230,7 @@ class WorkerPool:
             slot.silence, messages = _Silence(), []
             for message in map(_decode_worker_message, frames):
                 if isinstance(message, WorkerHeartbeat):
-                    slot.absence_time, slot.heartbeat = None, message
+                    slot.absence_time, slot.heartbeat, slot.start_failure_count = None, message, 0
                     for generation in message.other_generations:
                         self._pin.observe_generation(generation)
                     for contact in message.contacts:
@@ -216,7 +245,7 @@ class WorkerPool:
             slot.channel, self.pids[worker_index] = channel, process.pid
             self._on_start(worker_index)
             await self._wait_while_responsive(slot, process, closed)
-            return "has exited" if closed.done() else "stopped responding and is killed"
+            return closed.done() or not process.is_running()
         finally:
             slot.channel = None
             self._batcher.discard_messages(worker_index)

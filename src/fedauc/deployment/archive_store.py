@@ -110,9 +110,7 @@ class ArchiveStore:
 
     def check_completeness(self) -> None:
         """Raise if an entry is missing before the last one. A search would take it for the end."""
-        with self._convert_errors():
-            names = self._backend.list_entry_names()
-        indexes = {int(name) for name in names if re.fullmatch("[0-9]{16}", name)}
+        indexes = self._list_indexes()
         last_index = max(indexes, default=0)
         for index in range(1, last_index):
             # A listing can omit an object that is created meanwhile.
@@ -122,6 +120,16 @@ class ArchiveStore:
                     f"{_format_name(index)}. Restore each missing object, or give up the later "
                     "entries by naming a copy of the archive without them"
                 )
+
+    def find_listed_end(self) -> int:
+        """Return the highest index that has an object, whatever precedes it."""
+        self._read_identity()
+        return max(self._list_indexes(), default=0)
+
+    def _list_indexes(self) -> set[int]:
+        with self._convert_errors():
+            names = self._backend.list_entry_names()
+        return {int(name) for name in names if re.fullmatch("[0-9]{16}", name)}
 
     def _read_identity(self) -> bytes:
         with self._convert_errors():

@@ -101,6 +101,7 @@ class ReplicaConfig(_ServerConfig, kw_only=True):
 
     election_timeout_seconds: Annotated[float, Meta(ge=0.05, le=60)] = 0.4
     allowed_modules: list[str] = []
+    reserved_disk_megabytes: Annotated[int, Meta(ge=0)] | None = None
     address: ReplicaAddress | None = None  # Of a replica that was added or moved.
 
     def __post_init__(self) -> None:

@@ -2,7 +2,7 @@
 
 - A key that has a certificate of the name is renewed. Only a key without one lists the name's
   tokens, so a renewal never undoes a revocation, whether or not the authority knows of it.
-- A signing request has no proof of its age. If a revoked key is unknown, the operator declares it.
+- A signing request has no proof of its age. After a revocation, the operator declares it new.
 - No certificate is written beside another key.
 - A replica's finished output directory gets a new key, because a machine may run its copy.
 """
@@ -20,7 +20,7 @@ from fedauc.deployment.config import (
     load_operator_config,
     load_replica_config,
 )
-from fedauc.deployment.roster import ROSTER_FILE, IssuedCertificate, Roster
+from fedauc.deployment.roster import IssuedCertificate, Roster
 from fedauc.errors import FedaucError
 from fedauc.pki.allowlist import NO_KEY
 from fedauc.pki.authority import (
@@ -90,7 +90,7 @@ class KeySelector:
         )
         renewed = self._find_certificate(applicant, encoded_key)
         if applicant.public_key is not None and not (renewed or applicant.is_new_key):
-            self._require_known_first_key(applicant)
+            self._require_unrevoked_name(applicant)
         replaced_tokens = set() if renewed else self._list_replaced_tokens(applicant)
         return SelectedKey(public_key, file_changes, renewed, replaced_tokens, is_rekeyed)
 
@@ -110,18 +110,14 @@ class KeySelector:
             map(self._roster.allowlist.describe_refusal, self._by_key[encoded_key])
         )
 
-    def _require_known_first_key(self, applicant: Applicant) -> None:
-        """The log records a revoked name's later keys when they connect, but not its first."""
+    def _require_unrevoked_name(self, applicant: Applicant) -> None:
+        """A revocation covers keys that neither the log nor an outdated roster knows."""
         role, name, allowlist = applicant.role, applicant.name, self._roster.allowlist
         tokens = allowlist.get_entry(role, name).revocation_tokens
-        is_revoked = tokens or has_cutoff(role, name, allowlist.revoked_serials)
-        identities = [item.identity for item in self._by_name[role, name]]
-        has_first_key = any(tokens.isdisjoint(item.replaced_tokens) for item in identities)
-        if is_revoked and role != "replica" and not has_first_key:
+        if role != "replica" and (tokens or has_cutoff(role, name, allowlist.revoked_serials)):
             raise ProvisioningError(
-                f"{role} {name!r} was revoked, and {ROSTER_FILE} is too old to list the revoked "
-                "key, which may be that of the signing request. Ask for a new request, and enroll "
-                "it with --new-key"
+                f"{role} {name!r} was revoked, and the signing request may be that of a revoked "
+                "key. Ask for a new request, and enroll it with --new-key"
             )
 
     def _list_replaced_tokens(self, applicant: Applicant) -> set[int]:

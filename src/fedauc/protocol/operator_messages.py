@@ -224,6 +224,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     conflicting_generations: dict[str, int] = {}  # Their numbers by digest, from refused parties.
     certificate_expiries: list[CertificateExpiry] = []
     erasure: ErasureProgress = ErasureProgress()
+    disk_warning: str = ""  # If its disk is nearly full, or as the leader it refuses jobs.
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -1,6 +1,8 @@
 """Reads a log directory without changing it or taking its lock."""
 
+from bisect import bisect_right
 from collections.abc import Iterator
+from functools import lru_cache, partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -29,6 +31,17 @@ class ReadOnlyLog:
         self.last_index = self._extent.last_index
         self.commit_index = self._extent.commit_index
         self.damage: list[str] = []
+        self._read_records = lru_cache(1)(partial(segments.read_records, filesystem))
+
+    def read_entry(self, index: int) -> bytes:
+        """Raise `StorageError` if the entry is damaged."""
+        bounds = [*self._extent.first_indexes, self.last_index + 1]
+        first_index, next_index = bounds[bisect_right(bounds, index) - 1 :][:2]
+        record = self._read_records(first_index, next_index)[index - first_index]
+        data = None if record.is_gap else self._verify_record(first_index, record)[0]
+        if data is None:
+            raise StorageError(f"log entry {index} is damaged; use another replica or the archive")
+        return get_application_data(data)
 
     def __iter__(self) -> Iterator[tuple[int, int, bytes]]:
         filesystem, extent = self._filesystem, self._extent

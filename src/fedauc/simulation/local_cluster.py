@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from fedauc.client.connection import ClusterConnection
+from fedauc.coordinator.worker_pool import START_FAILURE
 from fedauc.deployment.config import (
     ReplicaAddress,
     load_operator_config,
@@ -63,6 +64,7 @@ class LocalCluster:
         stack.callback(self._connection.close)
         self._stack = stack
         self._worker_count = 0
+        self._was_healthy = False  # Later failures of workers are the faults under test.
         self.hosts = LocalHosts(directory, self.deployment_directory, start_group, stack)
         self.network: NetworkProcess | None = None
 
@@ -130,6 +132,9 @@ class LocalCluster:
         """Return once a leader serves, and every replica has its workers, hosts and `version`."""
         while True:
             statuses = await self.get_statuses(self.replica_ids)
+            for replica_id, status in statuses.items():
+                if START_FAILURE in status.log.impairment and not self._was_healthy:
+                    raise FedaucError(f"replica {replica_id}: {status.log.impairment}")
             healthy_count = sum(
                 status.log.role != "recovering"
                 and status.version >= version
@@ -138,6 +143,7 @@ class LocalCluster:
             )
             has_hosts = len(list_serving_hosts(*statuses.values())) == len(self.hosts.groups)
             if healthy_count == len(self.replica_ids) and has_hosts and find_leader(statuses):
+                self._was_healthy = True
                 return statuses
             await asyncio.sleep(POLL_SECONDS)
 

@@ -1,8 +1,8 @@
 """Detects a handshake that a proxy has accepted and then lost.
 
 A busy server or a slow link also delays a handshake, and a second one would add to their load. So a
-handshake counts as lost only if it has received no byte, although the server promptly answers later
-probes. See journal/bugs/transport/silent-handshake-delays-reconnection.md.
+handshake counts as lost only if no byte arrives for seconds, although the server promptly answers a
+later probe on the same path. See journal/bugs/transport/silent-handshake-delays-reconnection.md.
 """
 
 import asyncio
@@ -20,18 +20,21 @@ class HandshakeWatchdog:
         self.is_lost = False
         self._address = host, port, proxy
         self._socket: socket.socket | None = None
-        self._initial_byte_count = 0
+        self._byte_count = 0  # Received before the current wait.
 
     def record_request(self, stream: socket.socket) -> None:
-        self._socket, self._initial_byte_count = stream, _read_counts(stream)[1]
+        self._socket, self._byte_count = stream, _read_counts(stream)[1]
 
     async def expire_when_lost(self, timeout: asyncio.Timeout) -> None:
         while True:
             await asyncio.sleep(TIMEOUTS.handshake_silence_seconds)
             if self._is_silent() and await self._is_server_responsive():
-                break
-        await asyncio.sleep(TIMEOUTS.probe_seconds)  # The probe may have overtaken a reply.
-        if self._is_silent() and not timeout.expired():
+                await asyncio.sleep(TIMEOUTS.probe_seconds)  # The probe may have overtaken a reply.
+                if self._is_silent():
+                    break
+            if self._socket:
+                self.record_request(self._socket)
+        if not timeout.expired():
             self.is_lost = True
             timeout.reschedule(0)
 
@@ -45,7 +48,7 @@ class HandshakeWatchdog:
 
     def _is_silent(self) -> bool:
         """A retransmission indicates a congested link, and TCP itself repeats a lost SYN."""
-        return bool(self._socket and _read_counts(self._socket) == (0, self._initial_byte_count))
+        return bool(self._socket and _read_counts(self._socket) == (0, self._byte_count))
 
 
 def _read_counts(stream: socket.socket) -> tuple[int, int]:

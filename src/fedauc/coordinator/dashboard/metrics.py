@@ -67,6 +67,7 @@ class ReplicaMetrics:
             ("connected_members", "Members served by the leader.", replica.connected_member_count),
             ("certificate_expiry_timestamp_seconds", "Unix time.", self.certificate_expires_at),
             ("disk_free_bytes", "Free space on the log's file system.", self.disk_free_bytes),
+            ("disk_low", "1 if a disk is short of its reserve.", bool(replica.disk_warning)),
             ("generation", "The number of its newest generation.", self.generation.number),
             ("generation_replicas", "Replicas of that generation.", len(self.generation.voters)),
             (

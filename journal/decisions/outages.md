@@ -1,0 +1,32 @@
+# Outages that explain themselves
+
+## Full disks
+
+**Problem.** Equal disks fill together. No replica then started, `export` failed, and `status` said only "unreachable".
+
+| Option | Outcome |
+|---|---|
+| Refuse jobs if any replica is short of space | Rejected. One full disk is a tolerated fault, and would have stopped the daily job |
+| **Refuse them if no connected majority has its reserve** | Chosen. The leader also ends unfinished jobs at half of the reserve, because five running jobs can write more than any fixed reserve |
+| Predict a job's size | Rejected. It depends on early stopping, and other programs use the disk too |
+| A read-only mode for a full disk | Rejected. A linearizable read needs an election, which needs a write. A ballast of 8 MiB, as in CockroachDB, allows that write without a second mode |
+| `export --replica` and `--archive` | Added, because neither helps without a majority. Both replay the log with the replicas' own state machine |
+
+## Child processes
+
+**Problem.** A fork server or worker that could not start was restarted every 0.1 s for ever. The status said "has not started". The fork server ignored `SIGCHLD`, so no signal was known.
+
+One datagram socket now carries the cause: a process's own exception, or the wait status that its parent reaps. The first version let a worker send its own process ID, and so
+could not name one that aborted right after the fork. The server now sends it. Capturing standard error was rejected, because it carries the workers' logs.
+
+## Former known issues
+
+Names omit `test_`.
+
+| Expected failure | Fix, and the test's new file |
+|---|---|
+| `revoked_second_key_stays_refused_with_an_outdated_roster` | The authority guessed from its roster whether it knew every revoked key. No roster can show that, so a revoked name's request now always needs `--new-key`. `deployment/key_selection` has it as `revoked_later_key_...`, for six histories. `current_roster_needs_no_declaration_after_a_revocation` tested the guess, and is removed |
+| `declining_member_causes_one_handover_to_the_replica_with_the_quorum`, `elections_end_with_declining_and_silent_members` | Only the leader knew the declines, so health depended on the role. The replicas now flood the leader's current list. An earlier attempt had used the committed one, which is out of date. `coordinator/handover_declines`; all 40 seeds passed once in 30 s, and the suite runs 12 |
+| `blocked_leader_is_replaced_if_all_followers_are_impaired` | After 20 s without a commit, an impaired follower campaigns whatever its successors. 45 s was tried first, and failed the property that elections end within 25 s. A leader with syncs of 12 s still stays. `replication/stalled_leader` |
+| `elections_end_if_the_successors_only_link_flaps` | From a replica's third handover in two minutes, each doubles the wait for its next, up to 80 s. `replication/handover_partitions` |
+| `handshake_that_is_lost_after_its_first_byte_ends_within_10_seconds` | The watchdog measures the silence since the last byte, and not since the request. A probe that the server answers within 1 s still has to precede each retry. `transport/lost_handshakes`. The reconnection storms were not measured again |
