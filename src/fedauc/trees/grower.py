@@ -118,12 +118,13 @@ def apply_sums(
     grower.gains.append(_compute_gain(request, sums))
     increment = Ensemble(weight_change, nodes=nodes, values=values[is_kept].astype(np.float32))
 
-    grower.leaves = splitting.split_probes(grower, request, sums)
+    measured_leaves, grower.leaves = grower.leaves, splitting.split_probes(grower, request, sums)
+    children = splitting.prioritize_children(measured_leaves, grower.leaves, sums)
     grower.queue.priorities[:] *= PRIORITY_DECAY
     queue = join_candidates(
         [
             grower.queue,
-            splitting.generalize_nodes(grower.leaves, generator),
+            splitting.generalize_nodes(children, generator),
             splitting.create_value_nodes(grower, request, sums, generator),
         ]
     )

@@ -14,7 +14,7 @@ from fedauc.trees.columns import BIN_COUNT
 from fedauc.trees.nodes import NO_COLUMN, pack_masks
 from fedauc.trees.planning import draw_order
 from fedauc.trees.request import RoundRequest
-from fedauc.trees.state import Candidates, GrowerState
+from fedauc.trees.state import Candidates, GrowerState, join_candidates
 
 ROOT_SPLIT_COUNT = 24  # This many trees start in each round.
 PROBE_SPLIT_COUNT = 2
@@ -26,6 +26,7 @@ MIN_SPLIT_GAIN, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT = 4.0, 40, 256
 MASS_PER_WEAK_SPLIT, MIN_WEAK_SPLIT_GAIN = 5, 0.01
 REPEATED_PRIORITY_SHARE = 0.7  # Of a probe's best gain: its other columns may have more.
 MIN_PRIORITY_SHARE = 0.15  # Of a split's gain, for its larger child.
+MIN_CONFIRMED_RATIO = 0.03  # Of a split's measured difference in values to its proposed one.
 GENERALIZATION_PROBABILITY = 0.5
 RETEST_GAIN = 1000  # Makes a probe include the column whose condition it has lost.
 VALUE_NODE_COUNT, MIN_VALUE_NODE_BINS = 8, 32
@@ -56,7 +57,9 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     state.queue.shares[request.queue_indexes] = measured_shares[1:]
     best_gains = np.zeros(len(probes), np.float32)
     np.maximum.at(best_gains, probe_indexes[segments], priorities)
-    state.queue.priorities[request.queue_indexes] = REPEATED_PRIORITY_SHARE * best_gains[1:]
+    # A gain is not confirmed yet, so it cannot raise its probe's priority.
+    best_gains = np.minimum(best_gains[1:], state.queue.priorities[request.queue_indexes])
+    state.queue.priorities[request.queue_indexes] = REPEATED_PRIORITY_SHARE * best_gains
     state.queue.column_gains[request.queue_indexes] = probes.column_gains[1:]
     np.add.at(state.column_totals, columns[segments], gains[segments])
 
@@ -73,6 +76,24 @@ def split_probes(state: GrowerState, request: RoundRequest, sums: OpenedSums) ->
     children.priorities[:] = (priorities[:, None] * other_shares.clip(MIN_PRIORITY_SHARE)).ravel()
     children.shares[:] = masses.ravel() / sums.total_mass
     children.proposed_values[:] = (residuals / (masses + sums.ridge)).clip(-2, 2).ravel()
+    return children
+
+
+def prioritize_children(
+    leaves: Candidates, new_children: Candidates, sums: OpenedSums
+) -> Candidates:
+    """Return both, each with the part of its split's gain that the `leaves`' sums confirm.
+
+    A gain can be false, or another rule can have taken it. Colluders can put a whole offset into
+    one cell, but the limit on their effect along the proposed values covers all leaves together.
+    `new_children` have no sums yet, so they get only the probes that no confirmed node needs.
+    """
+    children, end = join_candidates([leaves, new_children]), 2 * len(leaves)
+    values = (sums.residuals[:end:2] / (sums.masses[:end:2].clip(0) + sums.ridge)).clip(-2, 2)
+    measured, proposed = (array[::2] - array[1::2] for array in (values, leaves.proposed_values))
+    ratios = np.divide(measured, proposed, out=np.zeros(len(measured)), where=proposed != 0)
+    ratios = np.pad(ratios.repeat(2), (0, len(new_children)))
+    children.priorities[:] *= np.square(ratios.clip(MIN_CONFIRMED_RATIO, 1))
     return children
 
 
