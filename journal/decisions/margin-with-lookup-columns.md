@@ -1,17 +1,48 @@
-# A margin for tables with lookup columns (open)
+# A margin for tables with lookup columns
 
-**Goal.** Nearly every real table has a merchant column, and no margin was stated for one, because no attack had aimed at lookup weights.
+**Problem.** Nearly every real table has a merchant column, and no margin was stated for one. `lookup_noise@2` adds twice each merchant's own mass to both classes,
+with a fixed random sign. From 5% of the members with a tenth of the rows, it cost cards-40k .019 AUC and .055 recall, and no screen lowered them.
 
-**Result.** Four such attacks now exist, and docs/results.md has their figures. Three stay within 0.009. `lookup_noise@2` costs .019 on cards-40k, so the report still states no margin.
-It adds twice each merchant's own mass to both classes, with a fixed random sign. The loss arises in the network stage: version 20 has .904 against .932, and boosting recovers a part.
+All cells are the test AUC and the recall at 0.1% of cards-40k's network, from one seed in process. The recall varies by about .01 between runs.
 
-**Cause.** With K merchants, a member's sampling error in the lookup weights has the squared norm K / rows, and the offset about 4. So with thousands of merchants, no norm shows it.
-The reference's own error, K / 2,500, hides it in the sum too. The hostile weight stayed above .9 in most network rounds. On a generated table, the loss was .001 to .005 with up to
-4,000 merchants, and up to .0215 with 16,000.
+## The cause was not the count of merchants
 
-**Failed.** `experiments/learning/shrink_lookup_weights.patch` scales the final lookup weights by 0.5, 0.25 or 0 if that clearly raises the validation AUC. The result was unchanged.
+The first explanation was that thousands of merchants hide the offset in a member's sampling error. That is why no norm shows it, but it is not why it does harm.
+The attacked model had `mcc` weights beyond ±4 on 54% of the legitimate rows, and its merchants' largest weights were as many as in the honest model. Restoring the honest lookup weights
+lowered its AUC to .71. So the network had cancelled those weights, through the indicators of the frequent values. The loss has no curvature in that direction, and a concave prior does not oppose a lasting gradient.
+This also explains why `experiments/learning/shrink_lookup_weights.patch`, which scaled the final lookup weights, had failed.
 
-**Next.** The offset is the same in every round, and it is aligned with the lookup weights that it has produced. A screening vector along those weights would show each member's
-lasting pull, as the proposed values do in the [boosting stage](screening-histograms.md).
+A quadratic penalty in proportion to each value's share of the legitimate step rows removes that direction. A compromised merchant has few legitimate rows, so its large weight stays.
 
-`test_offsets_on_many_lookup_weights_stay_within_the_margin` is the expected failure.
+| Penalty, over the value's own curvature | Honest | `lookup_noise@2` |
+|---|---|---|
+| None | .9089; .222 | .8984; .150 |
+| 0.5 | .9086; .209 | .9052; .212 |
+| 2 | .9086; .206 | .9080; .210 |
+| **1, without each value's first row** | .9092; .217 | |
+
+On a tenth of card_window it cost the network .0006, and nothing after 40 boosting rounds.
+
+## Many small merchants
+
+`lookup_injection` adapts to that penalty. It gives its fraud mass to the smallest merchants, until they hold 0.5% of the legitimate rows. The reference has under one row of each.
+Under the tail loss, the reference screen's sampling error is also 4 to 15 times as large as in the descent, so it saw nothing.
+
+A false weight lasts only while its members pull on it. One more screening vector measures that pull: the lookup weights, each divided by 1 plus its fraud step rows.
+The divisor is secret, so an offset cannot be made orthogonal to it. Large honest members had pulls of at most 0.09, and attackers 1 to 15. Small honest members reached 0.7, but with little effect, so they share a budget.
+
+| | `lookup_injection` | `@0.3` | `@4` | `padded_lookup_injection` |
+|---|---|---|---|---|
+| The penalty of 0.5 alone | .9065; .165 | | | |
+| A limit of 0.4 on each member's pull | .9083; .193 | | .9078; .188 | |
+| **A limit of 0.15, and a shared budget** | .9085; .200 | .9086; .218 | | .9084; .202 |
+
+The padded attack is orthogonal to the public lookup weights. Honest members lost weight to this limit in 2 of 32 rounds, by at most 0.6%, and never on bank_pilot.
+
+**Not built.** The leader could scale the sum's mass on unconfirmed weights to a Good-Turing estimate from the step rows. But by calculation, a fifth of the targets have a fraud step row by chance, and would keep the whole offset.
+
+## Counted values
+
+A large job has [no lookup weights](counted-values.md). `merchant_substitution` gives its fraud rows random merchants, which also acts on the counts. On a tenth of card_window it cost .0009 and .008 after 40 boosting rounds.
+
+`test_offsets_on_many_lookup_weights_stay_within_the_margin` was the expected failure. It now passes in tests/screening/test_lookups.py, with two more attacks.

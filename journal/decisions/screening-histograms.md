@@ -79,3 +79,46 @@ an honest member with a lasting cosine above .09 can still enter it.
 
 **The gain did not carry over in full.** Whole jobs on the unused seeds 3101 to 3105 had a median of .9444; .392, and a worst of .9431; .375. Their rounds and weights
 were not recorded, so it is unknown whether they entered the feedback, ended early, or selected a smaller blend.
+
+## A shared budget
+
+The feedback remained, and an all-honest instant_scams job named two members. The recorded products showed how little those members matter. On card_window and instant_scams, those with the highest penalties
+moved the cells by about 0.01 of the sum's sampling error each. So updates now get their whole weight back, the cheapest first, while their effects fit into one budget. That includes a weight
+inherited from the network stage, unless it is 1/16. The budget replaced an allowance for light groups.
+
+| Budget in the cells, in the sum's sampling errors | Replayed rounds in which every member keeps its whole weight: card_window; instant_scams | `false_split` on rules-40k |
+|---|---|---|
+| None | 39%; 0% | |
+| 0.5 | 100%; 87%, on a recording with the feedback | Costs .0117, because the budget restored the colluders |
+| 0.05 | 87%; 10%, from here on a recording without limits | |
+| **0.1** | 100%; 100% | Costs .0066 at round 40 |
+
+## A token bucket
+
+The budget was not enough once members were [absent](absent-members-in-rules.md). One round's leaves singled out a region, and two honest members went from 0.14 of the limit along the proposed values to 1.1 and 1.9.
+Lowering them biased that round, the next leaves aimed at the same region, and within three rounds a dozen members had 1/16. With no limit at all, no such excess lasted.
+So each member now has a credit of four limits, which refills by 1/8 per round. That raises an attacker's lasting effect by an eighth.
+
+| A tenth of card_window, round 40 (honest weight) | 10% slow | `ipm` and `score_shift` |
+|---|---|---|
+| The budget alone | .9427; .358 (.966) | .9394; .316 (.962) |
+| No limits | .9437; .361 | |
+| **With the credit** | .9437; .361 (1.0) | .9439; .362 (1.0) |
+
+`leaf_reversal@5` then cost rules-40k nothing in AUC at round 40, and .007 in recall. An honest excess that outlasts the credit and exceeds the budget would still start the feedback.
+
+## False splits fill the queue
+
+One hostile member with 9% of the fraud rows is not screened by its alignment, and `false_split@2.5` stays within the norm limit. The false children became no rules, but their gains drew most of the later probes.
+The limit along the proposed values makes it expensive to confirm them all in the next round's leaves. So a child's priority now follows that confirmation.
+
+| rules-40k, round 40 | Honest | `false_split`, 15 members | `@2.5`, one member |
+|---|---|---|---|
+| Children enter the queue at once | .8531 | .8465 | .8466 |
+| Gains above 8 count logarithmically, with the budget of 0.5 | | .8423, against .8447 | |
+| One round later, by their confirmation | | .8507 | |
+| And a probe's own priority never rises | .8560 | .8526 | .8523 |
+| **And unconfirmed children take the unused probes** | .8543 | .8515 | |
+
+The fourth row delays a stage's second level by a round, which failed `test_copies_of_a_column_do_not_make_the_steps_overshoot`. It also failed `test_strong_noise_does_not_harm_the_network[30]`.
+That test depends on its seed: of five seeds, one fails before the change, one with the fourth row, and two with the last.
