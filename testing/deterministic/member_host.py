@@ -1,7 +1,7 @@
 """A member around the real `MemberSession` and `RouteSelector`.
 
 While `misbehaviour_probability` is positive, it also repeats updates, sends a second payload under
-one ID, damages its masks, and goes offline on a receipt.
+one ID, damages its masks, goes offline on a receipt, and pauses or disconnects during a proposal.
 """
 
 from collections import Counter
@@ -124,7 +124,7 @@ class MemberHost:
             self.session.promoted_digest = self.model_store.handle_promotion(message)
         if isinstance(message, Reply) and message.receipt:
             self._counts[f"receipt: {message.receipt.status}"] += 1
-            if self._scheduler.draw_boolean(self.misbehaviour_probability / 2):
+            if self._draw_fault():
                 self._counts["member offline after a receipt"] += 1
                 self.crash()
         self._start_task()
@@ -196,6 +196,13 @@ class MemberHost:
                 else:
                     self.process.call_later(seconds, send_extra, "repeated update", message)
         connection.outbound.send(message)
+        if isinstance(message, Update) and len(self.session._updates) > 1 and self._draw_fault():
+            seconds = self._scheduler.draw_duration(0.1, 1.0)
+            connection.inbound.stall_delivery(seconds + 1)
+            self.process.call_later(seconds, connection.close, "reset before two receipts")
+
+    def _draw_fault(self) -> bool:
+        return self._scheduler.draw_boolean(self.misbehaviour_probability / 2)
 
     def _send_extra(self, replica_id: int, mask_key: bytes, name: str, update: Update) -> None:
         model = self.session.get_epoch_model()
@@ -208,6 +215,8 @@ class MemberHost:
         if not self._is_computing and (model := self.session.get_task()):
             self._is_computing = True
             seconds = self._scheduler.random.random() * self._max_compute_seconds
+            if not model.digest and self._draw_fault():  # The computation may outlast its epoch.
+                seconds += self._scheduler.random.random()
             self.process.call_later(seconds, self._finish_task, self.session.assignment, model)
 
     def _finish_task(self, assignment: Assignment, model: RoundModel) -> None:
