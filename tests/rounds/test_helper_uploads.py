@@ -27,6 +27,7 @@ def system():
         ingest.handle_coordinator_message(roster)
     for member in system.members:
         member.connect_helper()
+        member.session._inherited_id = 0, 0  # As after the job's announcement.
     system.start_job(rounds=30, screening=UNSCREENED, quorum_fraction=1)
     run_checked_round(system)
     return system
@@ -79,9 +80,17 @@ def test_restarted_member_replaces_an_update_whose_upload_was_lost(system):
     del member.upload_to_helper
     member.connect_helper()
     member.connect()
-    for expected_route in (0, 1):
+    for expected_route in (0, 0, 1):  # The earlier process may have answered a proposal too.
         run_checked_round(system)
         assert list_routes(system)[1] == expected_route
+
+
+def test_round_of_a_new_epoch_uses_both_routes(system):
+    system.send_updates(range(7))
+    system.coordinator.get_model().stop_rounds()
+    system.run_until_idle()
+    run_checked_round(system)
+    assert list_routes(system) == USUAL_ROUTES
 
 
 @pytest.mark.parametrize("name", ["bank_1", "bank_2", "late_bank", "unknown_bank"])

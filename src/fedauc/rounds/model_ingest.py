@@ -1,16 +1,18 @@
 """One model's part of a worker. It shares no update, receipt or key with another model.
 
 On the leader, `Subscriptions` answers the members and a `Shard` holds their shares. On the helper,
-a `HelperShard` holds the other shares.
+a `HelperShard` holds the other shares. On every replica, a `HoldoutShard` holds held-out rows.
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline, HelperUpload, Schema, Update
 from fedauc.rounds.helper import HelperShard
+from fedauc.rounds.holdout_shard import HoldoutRequest, HoldoutShard
 from fedauc.rounds.member_link import MemberLink
 from fedauc.rounds.role_messages import AddKeys, OpenScores, OpenSum, StartRound
 from fedauc.rounds.shard import Shard
@@ -36,6 +38,9 @@ from fedauc.training.interface import Engine
 
 FLUSH_BATCH_SIZE = 8
 
+# Runs the function after the named model's earlier ones, and sends its result, if any.
+StartTask = Callable[[str, Callable[[], WorkerMessage | None]], None]
+
 
 class ModelIngest:
     def __init__(
@@ -45,6 +50,7 @@ class ModelIngest:
         send: Callable[[WorkerMessage], None],
         draw_secret: Callable[[int], bytes],
         read_ids: Iterator[int],
+        start_task: StartTask,
     ) -> None:
         def send_for_model(message: WorkerMessage) -> None:
             send(replace(message, model_name=name))
@@ -53,7 +59,9 @@ class ModelIngest:
         self.helper_shard = HelperShard(send_for_model, draw_secret)
         self._engine, self._send, self._read_ids = engine, send_for_model, read_ids
         self.job_id = 0
+        self._name, self._start_task = name, start_task
         self._shard: Shard | None = None
+        self._holdout: HoldoutShard | None = None
         self.subscriptions = self._create_subscriptions()
 
     def create_schema(self) -> Schema:
@@ -82,8 +90,8 @@ class ModelIngest:
             case SetPromotedModel():
                 subscriptions.promotions.set_promotion(message.promoted)
             case LoadJob():
-                self.job_id, self._shard = message.job_id, None  # Frees the previous shard first.
-                self._shard = Shard(self._engine, message, self._send)
+                self.job_id, self._shard = message.job_id, Shard(message, self._send)
+                self._holdout = HoldoutShard(self._engine, message.plan)
             case AnnounceJob():
                 subscriptions.announce_job(message)
             case SetHelperKey():
@@ -94,6 +102,8 @@ class ModelIngest:
                 subscriptions.request_uploads(message.names)
             case SetHelperSecrets() | StartRound() | AddKeys() | OpenScores() | OpenSum():
                 self.helper_shard.handle_message(message)
+            case _ if self._holdout and isinstance(message, HoldoutRequest):
+                self._start_task(self._name, partial(self._answer_request, self._holdout, message))
             case _ if self._shard:
                 self._shard.handle_message(message)
                 if isinstance(message, OpenRound):
@@ -121,6 +131,10 @@ class ModelIngest:
 
     def fail_job(self, reason: str) -> None:
         self._send(Failure(self.job_id, reason))
+
+    def _answer_request(self, shard: HoldoutShard, message: HoldoutRequest) -> WorkerMessage | None:
+        result = shard.answer_request(message) if shard is self._holdout else None
+        return result and replace(result, model_name=self._name)
 
     def _create_subscriptions(self) -> Subscriptions:
         return Subscriptions(self._engine, self._send, lambda: self._shard, self._read_ids)

@@ -1,33 +1,23 @@
 """A leader's worker in a round: it holds shares of updates, and reports their linear functions."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
-from fedauc.algorithms.model import ModelError
 from fedauc.masking.plan import Route, SumPlan
 from fedauc.masking.shares import ShareReducer, add_partial_sums
 from fedauc.rounds.worker_messages import (
-    AddChunks,
     Arrivals,
-    ComputeReference,
     CoordinatorMessage,
-    Evaluate,
     LoadJob,
     OpenRound,
     PartialSum,
-    ReferenceResult,
     Refusal,
-    ScoreCandidates,
-    ShardScores,
     SumGradients,
     SumScores,
     WorkerMessage,
 )
-from fedauc.training.interface import Engine, Evaluator
 from fedauc.training.masked_payload import LeaderPayload, admit_leader_payload
 
 
@@ -41,41 +31,17 @@ class HeldUpdate:
 
 
 class Shard:
-    def __init__(self, engine: Engine, job: LoadJob, send: Callable[[WorkerMessage], None]) -> None:
+    def __init__(self, job: LoadJob, send: Callable[[WorkerMessage], None]) -> None:
         self.job = job
         self.is_open = False
         self._send = send
-        self._engine = engine
         self._round_id = 0
         # By route. The payloads are by member index, and have their digests.
         self._reducers = [ShareReducer() for _ in Route]
         self._unreported: list[dict[int, tuple[bytes, LeaderPayload]]] = [{} for _ in Route]
-        # A worker host gets no chunks and no tasks, and may lack the module of the job's model.
-        self._chunk_batches: list[list[bytes]] = []
-        self._evaluators: dict[int, Evaluator] = {}  # By batch index.
-
-    def _get_evaluator(self, batch_index: int) -> Evaluator:
-        if batch_index not in self._evaluators:
-            chunks = self._chunk_batches[batch_index]
-            self._evaluators[batch_index] = self._engine.create_evaluator(self.job.plan, chunks)
-        return self._evaluators[batch_index]
-
-    @cached_property
-    def _run_reference_task(self) -> Callable[[bytes], bytes]:
-        return self._engine.create_reference_runner(self.job.plan)
-
-    @cached_property
-    def _score_candidates(self) -> Callable[[bytes], bytes]:
-        chunks = [chunk for batch in self._chunk_batches for chunk in batch]
-        return self._engine.create_candidate_scorer(self.job.plan, chunks)
 
     def handle_message(self, message: CoordinatorMessage) -> None:
         match message:
-            case AddChunks():
-                self._chunk_batches.append(message.chunks)
-                # A follower needs no model. If it becomes the leader, this error fails the job.
-                with suppress(ModelError):
-                    _ = self._get_evaluator(len(self._chunk_batches) - 1), self._run_reference_task
             case OpenRound():
                 self.end_round()
                 for reducer in self._reducers:
@@ -87,13 +53,6 @@ class Shard:
                 levels = np.frombuffer(message.levels, np.uint8)
                 sums = [reducer.sum_gradients(levels) for reducer in self._reducers]
                 self._send(PartialSum(self._round_id, add_partial_sums(sums)))
-            case ComputeReference(round_id, task):
-                self._send(ReferenceResult(round_id, self._run_reference_task(task)))
-            case ScoreCandidates(round_id, request):
-                self._send(ReferenceResult(round_id, self._score_candidates(request)))
-            case Evaluate():
-                self.end_round()
-                self._send(ShardScores(message.round_id, self._score_holdout(message)))
 
     def end_round(self) -> None:
         self.is_open, self._unreported = False, [{} for _ in Route]
@@ -132,12 +91,6 @@ class Shard:
     def report_refusal(self, name: str, reason: str | None) -> None:
         if name in self.job.members:
             self._send(Refusal(self._round_id, self.job.members[name], reason))
-
-    def _score_holdout(self, message: Evaluate) -> bytes:
-        evaluator = self._get_evaluator(message.batch_index)
-        if message.increment_count:
-            return evaluator.score_increments(message.increments, message.increment_count)
-        return evaluator.score_holdout(message.weights)
 
     def _sum_scores(self, message: SumScores) -> None:
         self.is_open = False

@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedauc.algorithms.metrics import Metrics
 from fedauc.masking.summaries import Summaries
 from fedauc.protocol.operator_messages import Promotion
 from fedauc.rounds.archive import Archive
@@ -68,6 +67,7 @@ class TrainingDriver:
         self._planned: ScreeningPlan
         self._solver_task: Future[object]
         self._step: ProposedModel  # Of `_snapshot`.
+        self._score_request_ids: list[int] = []  # Of the newest evaluation, by batch.
 
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         if isinstance(message, ReferenceResult | ShardScores) and message.round_id in self._results:
@@ -75,6 +75,8 @@ class TrainingDriver:
 
     def load_state(self) -> Steps[None]:
         environment, job, archive, base = self._environment, self._job, self._archive, self._base
+        if increments := archive.read_increments(base.version, base.snapshot):
+            self._request_scores(b"", increments)  # The workers catch up during the first round.
         pool = {
             version: archive.read_snapshot(index).pool_entries
             for version, index in base.pool_indexes.items()
@@ -83,7 +85,6 @@ class TrainingDriver:
             (job.chunk_indexes[digest] for digest in job.chunk_digests),
             lambda chunk: get_chunk_part(chunk) != Part.REPORT,
         )
-        increments = archive.read_increments(base.version, base.snapshot)
         arguments = job.plan, base.version, base.snapshot, pool, chunks, increments
         task = partial(environment.engine.create_trainer, *arguments)
         self._trainer = yield from run_task(environment, task)
@@ -126,16 +127,22 @@ class TrainingDriver:
             environment, partial(trainer.apply_step, self._planned, solver, opened)
         )
         timer.record_phase("step")
+        self._request_scores(self._step.weights, self._step.increments)
         task = partial(trainer.create_snapshot, self._step)
         self._snapshot = yield from run_task(environment, task)
         timer.record_phase("snapshot")
         return self._snapshot
 
     def evaluate_version(self) -> Steps[VersionEvaluation]:
-        snapshot, step, promotion = self._snapshot, self._step, None
-        is_step_kept = snapshot.weights in (step.weights, b"")  # Validation may select others.
-        increments = step.increments if is_step_kept else ()
-        shard_scores, metrics = yield from self._gather_metrics(snapshot.weights, increments)
+        snapshot, environment, promotion = self._snapshot, self._environment, None
+        if snapshot.weights not in (self._step.weights, b""):  # Validation selected other weights.
+            self._request_scores(snapshot.weights, ())
+        shard_scores = []
+        for request_id in self._score_request_ids:
+            shard_scores += yield from self._gather_results(request_id, environment.worker_count)
+        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
+        task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
+        metrics = yield from run_task(environment, task)
         if snapshot.is_final:
             promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
         return VersionEvaluation(metrics, promotion)
@@ -149,30 +156,24 @@ class TrainingDriver:
         task = partial(decide_promotion, job, *stored, snapshot, shard_scores, auc)
         return (yield from run_task(self._environment, task))
 
-    def _gather_metrics(
-        self, weights: bytes, increments: Increments
-    ) -> Steps[tuple[list[bytes], Metrics]]:
+    def _request_scores(self, weights: bytes, increments: Increments) -> None:
+        """Start an evaluation, which replaces the previous one."""
         previous, self._scored_increments = self._scored_increments, increments
         if not increments:
-            shard_scores = yield from self._score_shards(weights, 0, ())
+            self._request_batches(weights, 0, ())
         start = len(previous) if increments[:-1] == previous else 0
         for group in group_increments(increments[start:], MAX_STEP_INCREMENT_BYTES):
             start += len(group)
-            shard_scores = yield from self._score_shards(b"", start, group)
-        keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
-        task = partial(self._environment.engine.compute_metrics, shard_scores, keeps_threshold)
-        return shard_scores, (yield from run_task(self._environment, task))
+            self._request_batches(b"", start, group)
 
-    def _score_shards(
-        self, weights: bytes, increment_count: int, increments: Increments
-    ) -> Steps[list[bytes]]:
-        environment, shard_scores = self._environment, []
-        for batch_index in range(environment.count_chunk_batches(len(self._job.chunk_digests))):
-            request_id = self._open_request()
-            message = Evaluate(request_id, weights, batch_index, increment_count, increments)
-            environment.send_to_local_workers(message)
-            shard_scores += yield from self._gather_results(request_id, environment.worker_count)
-        return shard_scores
+    def _request_batches(self, weights: bytes, count: int, increments: Increments) -> None:
+        for request_id in self._score_request_ids:
+            self._results.pop(request_id, None)
+        batch_count = self._environment.count_chunk_batches(len(self._job.chunk_digests))
+        self._score_request_ids = [self._open_request() for _ in range(batch_count)]
+        for batch_index, request_id in enumerate(self._score_request_ids):
+            message = Evaluate(request_id, weights, batch_index, count, increments)
+            self._environment.send_to_local_workers(message)
 
     def _open_request(self) -> int:
         self._results[request_id := next(self._request_ids)] = {}
