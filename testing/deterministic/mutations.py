@@ -15,7 +15,8 @@ from fedauc.replication.follower import Follower
 from fedauc.replication.leader import Leader
 from fedauc.replication.node import ConsensusNode
 from fedauc.replication.store import LogStore
-from fedauc.rounds import model_state, training_driver
+from fedauc.rounds import subscriptions as subscriptions_module
+from fedauc.rounds import training_driver
 from fedauc.rounds.epochs import Epochs
 from fedauc.rounds.helper import Helper
 from fedauc.rounds.ingest import Ingest
@@ -163,10 +164,6 @@ def _keep_proposal_in_new_epoch(original: Any, session: Any, leader_id: int, key
     original(session, leader_id, key)
 
 
-def _confirm_any_proposal(original: Any, model: RoundModel, other: RoundModel | None) -> bool:
-    return other is not None and other.position == model.position
-
-
 MUTATIONS = {
     **GENERATION_MUTATIONS,
     "stored-proposal": Mutation("system", MemberSession, "_handle_proposal", _store_proposal),
@@ -174,10 +171,12 @@ MUTATIONS = {
     "proposal-of-old-epoch": Mutation(
         "system", MemberSession, "_handle_helper_key", _keep_proposal_in_new_epoch
     ),
-    "proposal-by-number": Mutation("system", RoundModel, "has_same_content", _confirm_any_proposal),
+    "unchecked-proposal": Mutation(
+        "system", RoundModel, "has_same_content", lambda original, model, other: True
+    ),
     "one-accepted-update": Mutation(
         "system",
-        model_state,
+        subscriptions_module,
         "add_accepted_updates",
         lambda original, newest, previous, updates: original(newest, {}, updates),
     ),
