@@ -15,7 +15,7 @@ from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.role_messages import RoleMessage
 from fedauc.rounds.state import ClusterState
-from fedauc.rounds.worker_messages import CoordinatorMessage, WorkerMessage
+from fedauc.rounds.worker_messages import CoordinatorMessage, Propose, WorkerMessage
 from fedauc.training.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
 from testing.deterministic.scheduler import Channel, Process
@@ -84,6 +84,7 @@ class CoordinatorHost:
         self.process, self.generation = process, process.log.generation
         self.engine = engine
         self.host_channels: dict[int, Channel] = {}  # To the worker hosts, by worker index.
+        self.on_proposal: Callable[[], None] | None = None  # Called once, after the next `Propose`.
         self._checkpoints = checkpoints
         self._timer_deadline = math.inf
         self._is_advance_scheduled = False
@@ -162,6 +163,9 @@ class CoordinatorHost:
         for worker_index in worker_indexes:
             channel = self.host_channels.get(worker_index) or self.workers[worker_index].inbound
             channel.send(message)
+        if isinstance(message, Propose) and self.on_proposal:
+            self.process.call_later(0, self.on_proposal)
+            self.on_proposal = None
 
     def _save_checkpoint(self, record: VersionCommitted, digest: bytes) -> None:
         state = self.coordinator.state

@@ -1,7 +1,7 @@
 """A member around the real `MemberSession` and `RouteSelector`.
 
 While `misbehaviour_probability` is positive, it also repeats updates, sends a second payload under
-one ID, damages its masks, goes offline on a receipt, and pauses or disconnects during a proposal.
+one ID, damages its masks, goes offline on a receipt, and disconnects while two are due.
 """
 
 from collections import Counter
@@ -96,6 +96,7 @@ class MemberHost:
         self.max_delay_seconds = scheduler.draw_duration(0.005, 0.08)
         self.misbehaviour_probability = scheduler.random.choice((0.0, 0.03, 0.2))
         self.may_damage_masks = False  # Only where the others are a quorum.
+        self.task_delay_seconds = 0.0  # Added to the next computation.
         self.connections: list[Connection] = []
         self.model_store = VirtualModelStore(scheduler, name, recorder)
         self._scheduler = scheduler
@@ -215,8 +216,7 @@ class MemberHost:
         if not self._is_computing and (model := self.session.get_task()):
             self._is_computing = True
             seconds = self._scheduler.random.random() * self._max_compute_seconds
-            if not model.digest and self._draw_fault():  # The computation may outlast its epoch.
-                seconds += self._scheduler.random.random()
+            seconds, self.task_delay_seconds = seconds + self.task_delay_seconds, 0.0
             self.process.call_later(seconds, self._finish_task, self.session.assignment, model)
 
     def _finish_task(self, assignment: Assignment, model: RoundModel) -> None:

@@ -73,6 +73,7 @@ class SystemWorkload:
             "worker pause": self._pause_worker,
             "member crash": lambda: random.choice(self._members).crash(),
             "member crash behind a paused leader": self._crash_member_behind_paused_leader,
+            "leader pause after a proposal": self._pause_leader_after_proposal,
             "connection reset or stall": self._disturb_connections,
             "promotion behind a paused leader": self._promote_behind_paused_leader,
             "model file fault": self._promotions.damage_model_file,
@@ -245,6 +246,18 @@ class SystemWorkload:
             self._scheduler.call_later(4.0, host.process.resume)
             for member in self._random.sample(self._members, 2):
                 self._scheduler.call_later(self._random.uniform(0.8, 3.5), member.crash)
+
+    def _pause_leader_after_proposal(self) -> None:
+        """Members compute on an iterate that never commits, and one finishes in the next epoch."""
+
+        def pause_leader(host: CoordinatorHost) -> None:
+            if self._promotions.is_active:
+                host.process.pause()
+                self._scheduler.call_later(2.0, host.process.resume)
+                self._random.choice(self._members).task_delay_seconds = self._random.uniform(0.5, 2)
+
+        if host := self._draw_host():
+            host.on_proposal = partial(pause_leader, host)
 
     def _promote_behind_paused_leader(self) -> None:
         if host := self._draw_host():

@@ -48,6 +48,7 @@ class SentUpdate(msgspec.Struct, gc=False):
     statuses: tuple[str, ...] = ()
     accept_time: float = math.inf  # Of the first `accepted` receipt.
     accept_replica: int = -1
+    is_superseded_early: bool = False  # Before the member had sent two newer IDs.
     is_logged: bool = False  # Whether a committed version or evaluation lists it.
     is_evaluated: bool = False
 
@@ -168,6 +169,9 @@ class ClientHistory:
             return
         if event.status not in update.statuses:
             update.statuses += (event.status,)
+            if event.status == "superseded":
+                versions = {item[1] for item in self.members[event.member].updates}
+                update.is_superseded_early = sum(item > key[1] for item in versions) < 2
             if event.status == "accepted":
                 update.accept_time, update.accept_replica = event.time, event.replica
 

@@ -105,6 +105,9 @@ def _check_receipts(clients: ClientHistory, violations: Violations) -> None:
         # A replay of an evaluation's update is recognized until the member's next evaluation.
         evaluated_ids = sorted(key[0] for key, item in member.updates.items() if item.is_evaluated)
         for key, update in member.updates.items():
+            if update.is_logged and update.is_superseded_early:
+                detail = f"{name} was answered 'superseded' for {key}, one of its last two updates"
+                violations.add_violation("receipt", detail)
             is_forgotten = update.is_evaluated and key[0] in evaluated_ids[:-1]
             for status in update.statuses[: 1 if is_forgotten else None]:
                 if not _is_status_true(status, key, update.is_logged, logged_ids):
@@ -124,8 +127,7 @@ def _is_status_true(
             return not is_logged and key[:2] in logged_ids
         case "superseded":
             # It answers a replay too, whose first copy may have been applied before the newer ID.
-            # A member with an unanswered update sends only one more, so that one does not suffice.
-            return sum(base_version > key[1] for _, base_version in logged_ids) > is_logged
+            return any(base_version > key[1] for _, base_version in logged_ids)
         case _:
             return not is_logged
 
