@@ -16,6 +16,7 @@ from fedauc.coordinator.channel import Channel
 from fedauc.coordinator.child_failures import report_exception
 from fedauc.coordinator.contact_messages import Contact, DeliverRenewals
 from fedauc.coordinator.health import RECENT_INTERVALS, MemberBits, pack_bits
+from fedauc.coordinator.worker_tasks import WorkerTasks
 from fedauc.deployment.config import ReplicaConfig, ServerConfig
 from fedauc.errors import describe_error
 from fedauc.pki.renewal import RenewalRequest
@@ -33,7 +34,7 @@ from fedauc.replication.generation import INITIAL_DIGEST, Generation
 from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.model_ingest import ModelIngest
-from fedauc.rounds.worker_messages import CoordinatorMessage, SetRoster
+from fedauc.rounds.worker_messages import CoordinatorMessage, SetRoster, WorkerMessage
 from fedauc.timeouts import TIMEOUTS
 from fedauc.training.engine import TrainingEngine
 from fedauc.transport.endpoints import Connection, Limits, RefusedError, serve
@@ -68,8 +69,9 @@ class Worker:
         self._config, self._generation = config, generation
         self._channel = Channel(self._handle_frames, on_close=lambda: os._exit(0))
         modules = config.allowed_modules if isinstance(config, ReplicaConfig) else []
+        self._tasks = WorkerTasks(self._send_message, lambda name: self._ingest.get_model(name))
         self._ingest = Ingest(
-            TrainingEngine(modules), lambda message: self._channel.send(encode_message(message))
+            TrainingEngine(modules), self._send_message, start_task=self._tasks.start_task
         )
         self._loop = asyncio.get_running_loop()
         self._connections: dict[Connection, str] = {}  # With each member's name.
@@ -94,9 +96,13 @@ class Worker:
         )
         server.on_refusal = self._report_contact
         while True:
-            self._channel.send(encode_message(self._create_heartbeat()))
-            self._contacts.clear()
+            if not self._tasks.has_long_task():  # The replica then sees a task that never ends.
+                self._send_message(self._create_heartbeat())
+                self._contacts.clear()
             await asyncio.sleep(TIMEOUTS.health_interval_seconds)
+
+    def _send_message(self, message: WorkerMessage | WorkerHeartbeat) -> None:
+        self._channel.send(encode_message(message))
 
     def _create_heartbeat(self) -> WorkerHeartbeat:
         start_time = time.monotonic() - RECENT_INTERVALS * TIMEOUTS.health_interval_seconds
