@@ -73,6 +73,17 @@ def test_figures_equal_those_of_the_pooled_rows(seed, name, has_screener):
     assert compute_figures(layout, sums.segments[:, 0]).auc == pytest.approx(expected, abs=2e-4)
 
 
+@pytest.mark.parametrize("scale", [1, 1e-3, 1e-5])
+def test_auc_error_is_within_its_stated_maximum(scale):
+    generator = np.random.default_rng(0)
+    layout, labels = create_test_layout(generator), np.arange(5000) < 500
+    rows = create_rows(labels, 0.1 + scale * generator.normal(2 * labels))
+    figures = compute_figures(layout, get_counts(layout, count_rows(layout, rows, None)).histograms)
+    error = abs(figures.auc - roc_auc_score(labels, rows.scores))
+    assert error <= figures.max_auc_error
+    assert (error > 2e-4) == (figures.max_auc_error > 2e-3) == (scale < 1)
+
+
 def test_no_difference_of_opened_counts_has_too_few_rows():
     generator = np.random.default_rng(0)
     layout, closed_count = create_test_layout(generator), 0

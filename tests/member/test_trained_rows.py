@@ -27,6 +27,11 @@ def test_version_has_the_rows_of_the_jobs_that_began_before_it(tmp_path):
     assert np.flatnonzero(is_trained).tolist() == [2, 5, 9]
 
 
+def test_required_job_counts_although_the_member_rejoined_it_after_the_version(tmp_path):
+    save_trained_rows(tmp_path, 7, 84, create_rows("a"))
+    assert load_trained_rows(tmp_path, 82, 7).files == {"a"}
+
+
 def test_lost_damaged_or_unwritten_record_is_an_error(tmp_path, monkeypatch):
     assert not load_trained_rows(tmp_path, 5, 0).files  # A member that has never trained.
     save_trained_rows(tmp_path, 1, 0, create_rows("a"))

@@ -46,7 +46,7 @@ class JobProgress:
 
     def show_progress(self, progress: Progress) -> None:
         status, job = progress.status, progress.status.job
-        for column, reason in job.ignored_columns.items():
+        for column, reason in () if job.evaluated_version else job.ignored_columns.items():
             self._print_once(f"column {column!r} is not a feature: {reason}")
         if job.state != "failed":  # The reason of a failed job already quotes a decline.
             for note in describe_declines(status):

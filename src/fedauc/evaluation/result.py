@@ -29,6 +29,7 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     recall_at_0_1_percent: float | None
     recall_at_1_percent: float | None
     thresholds: list[AlertFigures]
+    max_auc_error: float | None = None  # If all pairs within a bin were ordered the same way.
 
 
 class Drift(msgspec.Struct, frozen=True):

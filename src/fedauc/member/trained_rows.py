@@ -80,15 +80,19 @@ def save_trained_rows(state_directory: Path, job_id: int, version: int, rows: Tr
 
 
 def load_trained_rows(state_directory: Path, version: int, required_job_id: int) -> TrainedRows:
-    """Return the rows of all jobs before `version`. `required_job_id` is 0 if there may be none."""
+    """Return the rows of all jobs before `version`. `required_job_id` is 0 if there may be none.
+
+    All files of the required job count: a member may have lost one, and joined after `version`.
+    """
     directory = state_directory / TRAINED_DIRECTORY
     pattern = "[0-9]" * 10 + "-"
-    if required_job_id and not any(directory.glob(f"{pattern}{required_job_id}")):
+    paths = set(directory.glob(f"{pattern}{required_job_id}"))
+    if required_job_id and not paths:
         raise UnknownRowsError(
             f"this member has no record of the rows of job {required_job_id}, which may have "
             f"trained version {version}; it can evaluate the versions of its next training job"
         )
-    paths = [path for path in directory.glob(f"{pattern}*[0-9]") if int(path.name[:10]) < version]
+    paths |= {path for path in directory.glob(f"{pattern}*[0-9]") if int(path.name[:10]) < version}
     return _merge_rows(list(map(_read_file, paths)))
 
 
