@@ -1,4 +1,4 @@
-"""A job with many fraud rows trains more terms at once, and refines after its initial steps."""
+"""A job with many fraud rows trains more terms at once, and ends its descent earlier."""
 
 from dataclasses import replace
 
@@ -20,35 +20,27 @@ SETTINGS = TrainingSettings(
 MEMBER_COUNT = 10
 
 
-def create_declared_consortium(fraud_row_count, holdout_fraud_count=8000):
+def create_declared_consortium(fraud_row_count):
     """The members declare `fraud_row_count` rows, and have samples of 1,000 in each class."""
     generator, consortium = np.random.default_rng(5), create_consortium([(1000, 1000)] * 10)
-    class_rows = draw_rows(generator, holdout_fraud_count, True), draw_rows(generator, 8000, False)
+    class_rows = draw_rows(generator, 8000, True), draw_rows(generator, 8000, False)
     row_counts = fraud_row_count // MEMBER_COUNT, 10**6
     return replace(
         consortium,
         members=[rows._replace(row_counts=row_counts) for rows in consortium.members],
         holdout_features=np.concatenate(class_rows),
-        holdout_labels=np.arange(holdout_fraud_count + 8000) < holdout_fraud_count,
+        holdout_labels=np.arange(16_000) < 8000,
     )
 
 
 @pytest.mark.parametrize(
-    ("fraud_ceiling", "holdout_fraud_count", "is_refining", "has_working_set"),
-    [
-        (LARGE_JOB_FRAUD_CEILING - MEMBER_COUNT, 8000, False, True),
-        (LARGE_JOB_FRAUD_CEILING, 8000, True, False),
-        (LARGE_JOB_FRAUD_CEILING, 1000, False, False),  # Too few rows for an initial step.
-    ],
+    ("fraud_ceiling", "has_working_set"),
+    [(LARGE_JOB_FRAUD_CEILING - MEMBER_COUNT, True), (LARGE_JOB_FRAUD_CEILING, False)],
 )
-def test_first_round_depends_on_the_fraud_ceiling(
-    monkeypatch, fraud_ceiling, holdout_fraud_count, is_refining, has_working_set
-):
+def test_large_job_trains_twice_the_terms_at_once(monkeypatch, fraud_ceiling, has_working_set):
     monkeypatch.setattr(term_selection, "MAX_DENSE_TERM_COUNT", 3 * INPUT_WIDTH)
-    job = Job(create_declared_consortium(fraud_ceiling, holdout_fraud_count), SETTINGS)
-    broadcast = decode_broadcast(job.snapshots[0].broadcast)
-    assert has_tail_loss(SETTINGS.objective, broadcast.tables) == is_refining
-    assert (broadcast.terms is not None) == has_working_set
+    job = Job(create_declared_consortium(fraud_ceiling), SETTINGS)
+    assert (decode_broadcast(job.snapshots[0].broadcast).terms is not None) == has_working_set
 
 
 def test_large_job_needs_fewer_rounds_for_the_same_auc(monkeypatch):
@@ -58,3 +50,5 @@ def test_large_job_needs_fewer_rounds_for_the_same_auc(monkeypatch):
     control_results = list(run_rounds(consortium, SETTINGS))
     assert len(results) < len(control_results)
     assert results[-1].metrics.auc > control_results[-1].metrics.auc - 0.001
+    tables = (decode_broadcast(result.snapshot.broadcast).tables for result in results[:-1])
+    assert sum(has_tail_loss(SETTINGS.objective, item) for item in tables) >= 8 + 2

@@ -63,7 +63,7 @@ def estimate_standard_errors(versions: list[ClassScores]) -> np.ndarray:
 
 
 def run_job(seed: int, scores_every_version: bool) -> JobResult:
-    settings, versions = TrainingSettings(seed=seed), []
+    settings, versions = loaded_consortium.create_default_settings(seed), []
     model = create_spec_model(settings.model, loaded_consortium.spec)
     for result in run_rounds(loaded_consortium, settings, evaluation_interval=sys.maxsize):
         if scores_every_version or result.snapshot.is_final:
