@@ -5,8 +5,9 @@ from sklearn.metrics import recall_score, roc_auc_score
 from fedauc.algorithms.metrics import compute_metrics
 from fedauc.evaluation.counts import ScoredRows, count_rows
 from fedauc.evaluation.disclosure import count_differing_rows, select_opened_counts
-from fedauc.evaluation.figures import add_weighted_recalls, compute_figures
+from fedauc.evaluation.figures import add_weighted_recalls, compute_figures, describe_excess
 from fedauc.evaluation.layout import EvaluationSettings, create_layout
+from fedauc.evaluation.result import MemberCounts
 from fedauc.evaluation.validity import complete_ceilings
 from testing.count_sums import create_rows, get_counts, sum_counts
 
@@ -109,6 +110,22 @@ def test_no_difference_of_opened_counts_has_too_few_rows():
 def test_differing_rows_do_not_cancel_between_members():
     earlier = {"a": (10, 100), "b": (5, 50), "c": (3, 7)}
     assert count_differing_rows(earlier, {"a": (12, 100), "b": (3, 50)}) == [7, 7]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_margin_warns_of_members_that_claim_their_ceilings_for_one_day(seed):
+    generator = np.random.default_rng(seed)
+    ceilings = (generator.lognormal(0, 1.5, (100, 1)) * [300, 30_000]).astype(np.int64) + 1
+    counts = generator.binomial(ceilings, 1 / 45) * (np.arange(100) < 40)[:, None]
+
+    def describe_counts():
+        members = [MemberCounts(f"m{i}", "counted", tuple(pair)) for i, pair in enumerate(counts)]
+        return describe_excess(members, ceilings)
+
+    assert describe_counts() == ""
+    index = ceilings[:40, 0].argsort()[20]
+    counts[index, 0] = ceilings[index, 0]
+    assert f"1 of them, such as m{index}," in describe_counts()
 
 
 def test_member_above_its_ceilings_counts_a_sample():

@@ -19,6 +19,7 @@ from fedauc.evaluation.result import (
 )
 
 HOSTILE_SHARE = 0.05  # Of the members.
+MAX_USAGE_RATIO, MIN_EXCESS_ROWS, MIN_EXCESS_SHARE = 5, 10, 0.01
 
 Counts = NDArray[np.int64]
 
@@ -100,6 +101,25 @@ def describe_margin(members: list[MemberCounts], has_ceilings: bool) -> str:
         f"{prefix}Any {count} of the {len(members)} members have at most {shares[0]:.1%} of the "
         f"counted fraud rows and {shares[1]:.1%} of the legitimate rows. With false scores, they "
         "can change the AUC by about the sum of their shares. Amounts have no limit."
+    )
+
+
+def describe_excess(members: list[MemberCounts], ceilings: Counts) -> str:
+    """Ceilings cover a training window, so a member can claim a far too large share of one day."""
+    counts = np.array([member.row_counts for member in members])
+    weights = ceilings.sum(axis=1) * counts.any(axis=1)
+    usages = counts.sum(axis=1) / weights.clip(1)
+    usage = np.quantile(usages, 0.5, weights=weights, method="inverted_cdf")
+    excess = (counts - MAX_USAGE_RATIO * usage * ceilings).clip(0)
+    excess *= excess >= MIN_EXCESS_ROWS
+    if (excess.sum(axis=0) < MIN_EXCESS_SHARE * counts.sum(axis=0)).all():
+        return ""
+    shares = counts[is_excess := excess.any(axis=1)].sum(axis=0) / counts.sum(axis=0)
+    largest = members[(excess / counts.sum(axis=0)).max(axis=1).argmax()]
+    return (
+        f" Warning: {is_excess.sum()} of them, such as {largest.name}, used over {MAX_USAGE_RATIO} "
+        f"times the median share of their ceilings. They have {shares[0]:.1%} of the fraud rows "
+        f"and {shares[1]:.1%} of the legitimate rows."
     )
 
 

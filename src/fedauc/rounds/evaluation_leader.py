@@ -14,6 +14,7 @@ from fedauc.evaluation.figures import (
     add_weighted_recalls,
     compute_drift,
     compute_figures,
+    describe_excess,
     describe_margin,
 )
 from fedauc.evaluation.layout import CountVectors, EvaluationTask, Layout
@@ -235,7 +236,10 @@ class EvaluationLeader:
     ) -> EvaluationResult:
         layout, job = self._layout, self._job
         figures = add_weighted_recalls(compute_figures(layout, sums.histograms), sums, is_opened)
-        has_ceilings = all(job.plan.row_ceilings)
+        margin = describe_margin(members, has_ceilings := all(job.plan.row_ceilings))
+        if has_ceilings:
+            ceilings = [job.plan.row_ceilings[job.members[member.name]] for member in members]
+            margin += describe_excess(members, np.array(ceilings))
         return EvaluationResult(
             **msgspec.structs.asdict(figures),
             job_id=job.job_id,
@@ -250,7 +254,7 @@ class EvaluationLeader:
             },
             drift=compute_drift(self._previous, figures) if self._previous else None,
             members=members,
-            margin=describe_margin(members, has_ceilings),
+            margin=margin,
         )
 
 

@@ -1,0 +1,34 @@
+# An evaluation is a job that sums masked counts
+
+## Problem
+
+An operator cannot see how the promoted version does on the members' new rows, and must not get those rows or their scores.
+
+## Options
+
+An evaluation is a trial job with one round. It thereby reuses the queue, failover, consent, roles, audit and `SumRound`, and adds one record and no version.
+Options without numbers were rejected without a run.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is summed | Weighted means of each member's CDF, as for gradients: the rates at the thresholds would be inexact | Integer counts, each with the weight 1 |
+| Edges | Uniform: an AUC error of 3.7e-5 with t(3) scores, but outliers take most bins. `asinh` around the median threshold: 1.0e-4 to 1.6e-4 with Cauchy scores | `asinh` around the legitimate median, and the thresholds: below 5e-5 on normal, t(3), Cauchy and tied scores |
+| Invalid counts | A limit on the L2 norm: it allows large negative counts | Secret sets of bins, whose counts must be between 0 and the declared rows. No honest group fails |
+| Small segments | Two rounds. Members withhold their own small segments, which biases the figures | The helper withholds its share until the leader has seen the totals |
+| Repetition | Each row counts once only, which forbids a retry and a second version. Min-hashes of the rows: more disclosure | Refuse a difference of 1 to `min_sum_rows` - 1 rows in the members' declared counts |
+| Untrained rows | File times, which a new export changes | Each job's checksums and row hashes in `trained/` |
+| Counts above a day's share | Exclude such a member: an honest one can deliver many days at once | A warning in `margin` |
+
+## Measurements
+
+[The docs](../../docs/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .89, for one day under ceilings of 45 days.
+Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
+
+An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties
+within a bin: 3.8e-3 with nearly constant columns, and 2.3e-4 with 96 rows. `max_auc_error` now states the bound. It is about 2.3e-4 on ordinary scores, so the command prints it only above 1e-3.
+
+## Limits
+
+- The rule on differences misses an absent member, exchanged rows, and a small difference within one segment.
+- The report filter keeps about 1% of a member's rows from training. If their file is exported again, they count as new.
+- Amounts have no bound.
