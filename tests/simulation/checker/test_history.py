@@ -15,6 +15,7 @@ from fedauc.simulation.checker.events import (
     ModelReceived,
     ReceiptReceived,
     SubscribeSent,
+    UpdateComputed,
     UpdateSent,
     VersionObserved,
 )
@@ -188,6 +189,17 @@ def test_job_setting_is_not_obeyed(history, changes, rule):
 def test_refused_update_is_applied(history, status):
     receipt = history.find_event(ReceiptReceived, member="bank_0", base_version=3)
     history.replace_event(receipt, status=status)
+    assert history.find_violated_rules() == {"receipt"}
+
+
+def test_applied_update_was_computed_on_another_iterate(history):
+    history.replace_event(history.find_event(UpdateComputed, base_version=3), content_crc32=1)
+    assert history.find_violated_rules() == {"update-base"}
+
+
+def test_update_is_superseded_while_its_member_may_lack_the_receipt(history):
+    receipt = history.find_event(ReceiptReceived, member="bank_3", base_version=1)
+    history.replace_event(receipt, status="superseded")
     assert history.find_violated_rules() == {"receipt"}
 
 
