@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fedauc.masking.summaries import HEADER_DTYPE
 from fedauc.member.routes import RouteSelector
+from fedauc.member.session import SessionError
 from fedauc.pki.identity import DEFAULT_MODEL, Identity
 from fedauc.protocol.member_messages import (
     Assignment,
@@ -32,7 +33,7 @@ from fedauc.training import payload
 from testing.deterministic.coordinator_host import WorkerProcess
 from testing.deterministic.model_store import VirtualModelStore
 from testing.deterministic.privacy_checker import PrivacyChecker
-from testing.deterministic.scheduler import Channel, Process, Scheduler
+from testing.deterministic.scheduler import Channel, Process, Scheduler, ViolationError
 from testing.tampering import add_to_first_value
 
 
@@ -120,7 +121,10 @@ class MemberHost:
         self._scheduler.call_later(self._scheduler.draw_duration(0.01, 2.0), self._start_process)
 
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
-        self.session.handle_message(replica_id, message)
+        try:
+            self.session.handle_message(replica_id, message)
+        except SessionError as error:
+            raise ViolationError(f"{self.name} refuses a replica's message: {error}") from error
         if isinstance(message, PromotedModel):
             self.session.promoted_digest = self.model_store.handle_promotion(message)
         if isinstance(message, Reply) and message.receipt:

@@ -48,6 +48,11 @@ class Environment:
         """Each model has its own queue, so that its tasks wait for no other model's."""
         return self.create_task_queue()
 
+    @cached_property
+    def start_evaluation_task(self) -> TaskQueue:
+        """A version's metrics and the next round's preparation do not wait for each other."""
+        return self.create_task_queue()
+
     def select_model(self, name: str) -> Self:
         """Return the environment whose messages name that model."""
 

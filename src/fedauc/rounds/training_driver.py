@@ -142,7 +142,7 @@ class TrainingDriver:
             shard_scores += yield from self._gather_results(request_id, environment.worker_count)
         keeps_threshold = self._job.baseline is not None and self._job.baseline.has_alert_threshold
         task = partial(environment.engine.compute_metrics, shard_scores, keeps_threshold)
-        metrics = yield from run_task(environment, task)
+        metrics = yield from wait_for_task(environment.start_evaluation_task(task))
         if snapshot.is_final:
             promotion = yield from self._decide_promotion(snapshot, shard_scores, metrics.auc)
         return VersionEvaluation(metrics, promotion)
