@@ -10,11 +10,11 @@ _SAMPLE_COUNT = 8  # Per chunk.
 _MIN_DISTINCT_BYTE_COUNT = 20  # A run of zeros or of one-hot inputs identifies no row.
 
 
-def list_row_samples(log_directory: Path) -> set[bytes]:
+def list_row_samples(log_directory: Path, first_index: int = 1) -> set[bytes]:
     """Return pieces from the start to the end of each stored chunk."""
     samples: set[bytes] = set()
-    for _, _, entry in open_log_read_only(log_directory):
-        if isinstance(record := decode_record(entry), ChunkStored):
+    for index, _, entry in open_log_read_only(log_directory):
+        if index >= first_index and isinstance(record := decode_record(entry), ChunkStored):
             data = record.data
             offsets = range(0, len(data) - SAMPLE_BYTES, SAMPLE_BYTES)
             pieces = [data[offset : offset + SAMPLE_BYTES] for offset in offsets]

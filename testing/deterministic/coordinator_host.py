@@ -5,8 +5,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Any
 
-import msgspec
-
 from fedauc.protocol.member_messages import MemberMessage
 from fedauc.rounds.coordinator import Coordinator
 from fedauc.rounds.environment import Environment
@@ -14,7 +12,7 @@ from fedauc.rounds.ingest import Ingest
 from fedauc.rounds.member_link import MemberLink, ProtocolError
 from fedauc.rounds.records import VersionCommitted
 from fedauc.rounds.role_messages import RoleMessage
-from fedauc.rounds.state import ClusterState
+from fedauc.rounds.state import decode_state, encode_state
 from fedauc.rounds.worker_messages import CoordinatorMessage, Propose, WorkerMessage
 from fedauc.training.interface import Engine, TrainingError
 from testing.deterministic.cluster import ELECTION_TIMEOUT_SECONDS, ReplicaProcess
@@ -92,7 +90,7 @@ class CoordinatorHost:
         checkpoint = None
         if checkpoints and scheduler.draw_boolean(0.7):
             encoded = scheduler.random.choice(checkpoints)
-            checkpoint = msgspec.msgpack.decode(encoded, type=ClusterState)
+            checkpoint = decode_state(encoded)
         self._tasks = Channel(process, self._run_task, _MAX_TASK_SECONDS)
         environment = Environment(
             replica_id=process.replica_id,
@@ -170,7 +168,7 @@ class CoordinatorHost:
     def _save_checkpoint(self, record: VersionCommitted, digest: bytes) -> None:
         state = self.coordinator.state
         if state.find_version_model() and record.version % 4 == 0:
-            self._checkpoints.append(msgspec.msgpack.encode(state))
+            self._checkpoints.append(encode_state(state))
 
     def _advance_coordinator(self) -> None:
         self._is_advance_scheduled = False

@@ -10,19 +10,21 @@ import msgspec
 
 from fedauc import __version__
 from fedauc.files import write_private_file
+from fedauc.protocol.audit import AuditEvent
 from fedauc.rounds.records import compute_digest
-from fedauc.rounds.state import ClusterState
+from fedauc.rounds.state import ClusterState, decode_state, encode_state
 
 logger = logging.getLogger(__name__)
 
 # A field that the writer lacked would decode to its default, not to what the log determines.
-_SCHEMA_DIGEST = compute_digest(msgspec.json.encode(msgspec.json.schema(ClusterState)))
+_SCHEMA = msgspec.json.schema(tuple[ClusterState, AuditEvent], schema_hook=lambda _: {"type": "array"})
+_SCHEMA_DIGEST = compute_digest(msgspec.json.encode(_SCHEMA))
 _HEADER = b"fedauc checkpoint %s %s\n" % (__version__.encode(), _SCHEMA_DIGEST.hex().encode())
 _DIGEST_BYTES = 32
 
 
 def save_checkpoint(path: Path, state: ClusterState) -> None:
-    body = msgspec.msgpack.encode(state)
+    body = encode_state(state)
     try:
         write_private_file(path, _HEADER + compute_digest(body) + body)
     except OSError as error:
@@ -38,4 +40,4 @@ def load_checkpoint(path: Path) -> ClusterState | None:
     body = data[len(_HEADER) + _DIGEST_BYTES :]
     if not data.startswith(_HEADER + compute_digest(body)):
         return None
-    return msgspec.msgpack.decode(body, type=ClusterState)
+    return decode_state(body)

@@ -4,8 +4,9 @@ A model has its own member indexes, gapless version numbers and promoted version
 running job. Its other jobs wait in the queue, where a trial is behind every job that may promote.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable
-from itertools import takewhile
+from itertools import chain, takewhile
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +39,7 @@ from fedauc.rounds.records import (
     VersionRecord,
     compute_digest,
 )
+from fedauc.rounds.spilled_list import SpilledList, create_spilled_field
 
 
 def add_accepted_updates(
@@ -50,6 +52,16 @@ def add_accepted_updates(
         if (held := newest.get(update.member_index)) and held.base_version < update.base_version:
             previous[update.member_index] = held
         newest[update.member_index] = update
+
+
+def _get_job_id(job: Job) -> int:
+    return job.job_id
+
+
+def _find_last_retrain(jobs: SpilledList[Job]) -> Job | None:
+    """Jobs that may promote start in the order of their IDs."""
+    results = (job for job in reversed(jobs) if job.state in ("finished", "failed"))
+    return next((job for job in results if not job.is_trial), None)
 
 
 class JobState(msgspec.Struct):
@@ -71,9 +83,9 @@ class ModelState(msgspec.Struct):
     inactive_members: set[str] = set()  # Those, and the revoked ones.
     chunk_indexes: dict[bytes, int] = {}
 
-    jobs: list[Job] = []  # Those that have started, in that order.
-    queue: dict[int, Job] = {}  # By job ID, as is the next.
-    unstarted_jobs: dict[int, Job] = {}  # Those that ended in the queue.
+    jobs: SpilledList[Job] = create_spilled_field(Job)  # Those that have started, in that order.
+    queue: dict[int, Job] = {}  # By job ID.
+    unstarted_jobs: SpilledList[Job] = create_spilled_field(Job)  # Those that ended in the queue.
     job_state: JobState = msgspec.field(default_factory=JobState)
 
     version: int = 0
@@ -106,11 +118,17 @@ class ModelState(msgspec.Struct):
 
     def get_job(self, job_id: int) -> Job:
         """The job must belong to this model."""
-        job = self.queue.get(job_id) or self.unstarted_jobs.get(job_id)
-        return job or next(job for job in reversed(self.jobs) if job.job_id == job_id)
+        if job := self.queue.get(job_id):
+            return job
+        for jobs in self.jobs, self.unstarted_jobs:  # Only an overtaken job is out of order.
+            is_newest = jobs and jobs[-1].job_id == job_id
+            index = len(jobs) - 1 if is_newest else bisect_left(jobs, job_id, key=_get_job_id)
+            if index < len(jobs) and jobs[index].job_id == job_id:
+                return jobs[index]
+        return next(job for job in chain(self.unstarted_jobs, self.jobs) if job.job_id == job_id)
 
     def list_jobs(self) -> list[Job]:
-        return [*self.jobs, *self.queue.values(), *self.unstarted_jobs.values()]
+        return [*self.jobs, *self.queue.values(), *self.unstarted_jobs]
 
     def list_finished_evaluations(self) -> list[Job]:
         return [job for job in self.jobs if job.evaluation]
@@ -122,12 +140,8 @@ class ModelState(msgspec.Struct):
 
     def create_summary(self) -> ModelSummary:
         running_job = self.get_running_job()
-        retrains = (
-            job
-            for job in self.list_jobs()
-            if job.state in ("finished", "failed") and not job.is_trial
-        )
-        retrain = max(retrains, key=lambda job: job.job_id, default=None)
+        retrains = (_find_last_retrain(jobs) for jobs in (self.jobs, self.unstarted_jobs))
+        retrain = max(filter(None, retrains), key=_get_job_id, default=None)
         ceilings = [
             self.roster[index].row_ceilings for index in self.list_active_members().values()
         ]
@@ -228,7 +242,7 @@ class ModelState(msgspec.Struct):
                 job = replace(
                     self.queue.pop(record.job_id), state=record.state, reason=record.reason
                 )
-                self.unstarted_jobs[job.job_id] = job
+                self.unstarted_jobs.append(job)
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)

@@ -2,7 +2,7 @@
 
 The cluster holds what all models share: certificates, revocations and the order of job IDs. Every
 other record changes exactly one `ModelState`. Large values stay in the log and are referenced by
-index, so the state does not grow with the number of versions.
+index, and ended jobs are in a `SpilledList`, so its memory grows with neither versions nor jobs.
 """
 
 import msgspec
@@ -35,6 +35,7 @@ from fedauc.rounds.records import (
     VersionCommitted,
     VersionPromoted,
 )
+from fedauc.rounds.spilled_list import SpilledList, create_spilled_field, decode_spilled_list
 
 
 class NotFoundError(FedaucError):
@@ -83,8 +84,9 @@ class ClusterState(msgspec.Struct):
     models: dict[str, ModelState] = msgspec.field(
         default_factory=lambda: {DEFAULT_MODEL: ModelState(DEFAULT_MODEL)}
     )
-    job_model_names: list[str] = []  # In the order of the job IDs, which count from 1.
-    audit_events: list[AuditEvent] = []
+    # In the order of the job IDs, which count from 1.
+    job_model_names: SpilledList[str] = create_spilled_field(str)
+    audit_events: SpilledList[AuditEvent] = create_spilled_field(AuditEvent)
     erasure: Erasure = Erasure()
     first_chunk_indexes: dict[int, int] = {}  # By ID, of each queued or running job.
 
@@ -239,3 +241,11 @@ class ClusterState(msgspec.Struct):
         for model in self.models.values():
             model.applied_index = self.applied_index
             model.revoke_members(revoked_members, distrusted_members)
+
+
+def encode_state(state: ClusterState) -> bytes:
+    return msgspec.msgpack.encode(state, enc_hook=SpilledList.encode_items)
+
+
+def decode_state(data: bytes) -> ClusterState:
+    return msgspec.msgpack.decode(data, type=ClusterState, dec_hook=decode_spilled_list)

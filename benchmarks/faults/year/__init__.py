@@ -1,0 +1,1 @@
+"""A year of operation on real processes, with a simulated wall clock."""
