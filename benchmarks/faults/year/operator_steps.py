@@ -25,6 +25,7 @@ DAY_COUNT, RETENTION_DAYS = 380, 90
 JOIN_DAY, LEAVE_DAY, REPLACEMENT_DAY = 40, 70, 100
 SAMPLE_DAYS, SAMPLE_COUNT = 40, 6  # The search's time grows with both.
 WARM_DAY = 190  # Memory is compared from this day on, when every cache is full.
+LAST_DAY_COUNT = 45
 MAX_MEMORY_GROWTH, MAX_DESCRIPTOR_GROWTH = 1.1, 1.5
 
 
@@ -139,7 +140,10 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
     assert Path("first.safetensors").read_bytes() == Path("last.safetensors").read_bytes()
 
     warm_usages = [usage for key, usage in usages.items() if key <= WARM_DAY]
-    first, last = {name: max(item[name] for item in warm_usages) for name in usages[0]}, usages[day]
+    first = {name: max(item[name] for item in warm_usages) for name in usages[0]}
+    # A leak raises the lowest value too, unlike the garbage of one job.
+    last_usages = [usage for key, usage in usages.items() if key > DAY_COUNT - LAST_DAY_COUNT]
+    last = {name: min(item[name] for item in last_usages) for name in first}
     for name, value in last.items():
         factor = MAX_MEMORY_GROWTH if name.endswith("megabytes") else MAX_DESCRIPTOR_GROWTH
         assert value <= factor * first[name], (name, [usage[name] for usage in usages.values()])
@@ -148,7 +152,8 @@ def run_year(consortium: Consortium, day_step: int) -> dict[str, object]:
         "promotion_count": sum(job["promotion"]["is_promoted"] for job in jobs),
         "renewal_day": renewal_days[0],
         f"peak_until_day_{WARM_DAY}": first,
-        "last_day": last,
+        f"minimum_of_last_{LAST_DAY_COUNT}_days": last,
+        "last_day": usages[day],
     }
 
 

@@ -17,7 +17,9 @@ from fedauc.rounds.state import ClusterState, decode_state, encode_state
 logger = logging.getLogger(__name__)
 
 # A field that the writer lacked would decode to its default, not to what the log determines.
-_SCHEMA = msgspec.json.schema(tuple[ClusterState, AuditEvent], schema_hook=lambda _: {"type": "array"})
+_SCHEMA = msgspec.json.schema(
+    tuple[ClusterState, AuditEvent], schema_hook=lambda _: {"type": "array"}
+)
 _SCHEMA_DIGEST = compute_digest(msgspec.json.encode(_SCHEMA))
 _HEADER = b"fedauc checkpoint %s %s\n" % (__version__.encode(), _SCHEMA_DIGEST.hex().encode())
 _DIGEST_BYTES = 32

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from fedauc.protocol.member_messages import HelperKey, RoundModel
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.role_messages import EpochId, Ping, Pong, RoleReply, RoleRequest
+from fedauc.rounds.timing import EpochWaits
 from fedauc.rounds.worker_messages import SetHelperKey
 
 logger = logging.getLogger(__name__)
@@ -53,7 +54,7 @@ class Epochs:
         self.deadline = math.inf  # When `advance_state` must be called next, at the latest.
         self.key_message: SetHelperKey | None = None  # Once the workers have it.
         self.repeated_model: RoundModel | None = None  # The caller sets it before `start_epoch`.
-        self.quorum_seconds = math.inf  # Of the newest round of an earlier epoch.
+        self.waits: EpochWaits | None = None  # Of the previous epoch.
         self._seed_holder_ids: dict[int, None] = {}  # In the order of their reports.
         self._environment = environment
         own_id = environment.replica_id

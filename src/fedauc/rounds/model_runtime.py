@@ -211,7 +211,7 @@ class ModelRuntime:
 
     def _close_leader(self) -> None:
         if self._leader:
-            self._epochs.quorum_seconds = self._leader.participation.get_quorum_seconds()
+            self._epochs.waits = self._leader.participation.get_waits()
             self._leader.close()
         self._leader = None
 
@@ -244,8 +244,7 @@ class ModelRuntime:
                 *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review
             )
         )
-        times = self.feed.get_disconnect_time, self._epochs.quorum_seconds
-        leader.participation.restore_times(*times)
+        leader.participation.restore_times(self.feed.get_disconnect_time, self._epochs.waits)
         if self._repetition:
             leader.participation.record_repetition(*self._repetition)
         leader.participation.add_subscribers(self.feed.list_subscribers())

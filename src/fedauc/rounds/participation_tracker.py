@@ -12,7 +12,7 @@ from fedauc.rounds.environment import Environment
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.quorum import MAX_NAMED_MEMBERS, Quorum, join_names
 from fedauc.rounds.records import JobStarted, RoundRepeated
-from fedauc.rounds.timing import RoundTimer
+from fedauc.rounds.timing import EpochWaits, RoundTimer
 from fedauc.rounds.worker_messages import SendDeferredModels
 from fedauc.screening.interface import Finding
 from fedauc.training.interface import TrainingError
@@ -35,6 +35,7 @@ class ParticipationTracker:
         self._has_reported = np.zeros_like(self._is_connected)
         self._progress_time = now  # Of the open round's start or its newest report.
         self._declines: dict[int, str] = {}
+        self._round_key = 0, 0
         self.refusals: dict[int, str] = {}  # Why an update of the open round was malformed.
         self.update_members()
         updates = [update for update in state.accepted.values() if update.job_id == job.job_id]
@@ -48,15 +49,19 @@ class ParticipationTracker:
         environment.broadcast_message(SendDeferredModels())
 
     def restore_times(
-        self, get_disconnect_time: Callable[[str], float], quorum_seconds: float
+        self, get_disconnect_time: Callable[[str], float], waits: EpochWaits | None
     ) -> None:
-        """Continue the waits of earlier epochs. `quorum_seconds` is from `get_quorum_seconds`."""
-        self._timer.newest_quorum_seconds = quorum_seconds
+        """Continue the waits of the job's earlier epochs, once the round is open."""
+        if waits:
+            self._timer.newest_quorum_seconds = waits.quorum_seconds
+        if waits and waits.round_key == self._round_key:
+            self._timer.restore_wait_times(waits.wait_times)
         for name, member_index in self._job.members.items():
             self._timer.record_disconnection(member_index, get_disconnect_time(name))
 
-    def get_quorum_seconds(self) -> float:
-        return self._timer.newest_quorum_seconds
+    def get_waits(self) -> EpochWaits:
+        wait_times = self._timer.list_wait_times(~self._has_reported)
+        return EpochWaits(self._timer.newest_quorum_seconds, self._round_key, wait_times)
 
     def update_members(self) -> None:
         active_members, members = self._state.list_active_members(), self._job.members
@@ -103,6 +108,7 @@ class ParticipationTracker:
     def open_round(self, is_waiting_round: bool, previous_findings: list[Finding]) -> None:
         self._is_excluded[:] = self._has_reported[:] = False
         self.refusals = {}
+        self._round_key = self._state.version, self._state.job_state.repetition_index
         for finding in previous_findings:
             self._is_excluded[finding.member_index] |= finding.action == "excluded"
         self._progress_time = self._get_time()

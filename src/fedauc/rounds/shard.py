@@ -88,9 +88,9 @@ class Shard:
         )
         self._send(arrivals)
 
-    def report_refusal(self, name: str, reason: str | None) -> None:
+    def report_refusal(self, name: str, reason: str | None, is_answered: bool = True) -> None:
         if name in self.job.members:
-            self._send(Refusal(self._round_id, self.job.members[name], reason))
+            self._send(Refusal(self._round_id, self.job.members[name], reason, is_answered))
 
     def _sum_scores(self, message: SumScores) -> None:
         self.is_open = False

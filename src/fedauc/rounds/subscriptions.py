@@ -108,6 +108,9 @@ class Subscriptions:
             self._hold_update(
                 link, HeldUpdate(*update_id, digest, message.helper_key, message.payload)
             )
+            key, shard = self._helper_key, self._get_shard()
+            if key and shard and message.helper_key not in (key.public_key, b""):
+                shard.report_refusal(link.name, None, is_answered=False)
         self._serve_link(link)
         # The key follows the receipt, so that the member does not repeat an answered update.
         if isinstance(message, Subscribe):

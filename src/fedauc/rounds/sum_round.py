@@ -59,7 +59,8 @@ class SumRound:
     def handle_message(self, worker_index: int, message: RoundMessage) -> None:
         participation = self._context.participation
         if isinstance(message, Refusal):  # An update expires after its round has ended.
-            participation.record_answers([message.member_index])
+            if message.is_answered:
+                participation.record_answers([message.member_index])
             if message.reason is None:
                 participation.record_model_request(message.member_index)
         if message.round_id != self._round_id:

@@ -10,6 +10,7 @@ An update counts only in the round of its base version, and the trainer selects 
   job it also waits for members to connect and to read their files. A member has
   `connect_timeout_seconds` to return after its disconnection or an election, but never more
   time than it could gain by reconnecting.
+- A new epoch opens a round again. A member that alone kept it open has two timeouts in all epochs.
 
 A member is *slow* if its last two answers took longer than a prompt round allows, or its only
 answer twice as long. It receives only the models of waiting rounds, so that it is idle when one
@@ -112,6 +113,17 @@ class RoundProgress:
     expected_gap_seconds: float = 0.0
     is_missing_from_attempt: Mask | None = None  # Set if the round repeats a closed attempt.
     attempt_time: float = -math.inf  # When that attempt ended. New epochs do not change it.
+    # Since when each member has been awaited, if an earlier epoch of the round had its quorum.
+    earlier_wait_times: Seconds | float = math.inf
+
+
+@dataclass(frozen=True)
+class EpochWaits:
+    """What the job's next epoch under the same leader continues from."""
+
+    quorum_seconds: float  # Of the newest round that has had a quorum.
+    round_key: tuple[int, int]  # The open round's base version, and the index of its repetition.
+    wait_times: Seconds  # See `RoundProgress.earlier_wait_times`.
 
 
 def compute_straggler_deadline(timeouts: RoundTimeouts, progress: RoundProgress) -> float:
@@ -156,6 +168,9 @@ def compute_round_deadline(
     if not progress.is_waiting_round:
         return deadline
     deadlines = compute_waiting_deadlines(timeouts, progress.open_time, times)
+    total_deadlines = progress.earlier_wait_times + 2 * timeouts.slow_member_seconds
+    has_rows = times.states >= MemberState.COMPUTING
+    deadlines = np.minimum(deadlines, np.where(has_rows, total_deadlines, math.inf))
     max_deadline = progress.open_time + 2 * timeouts.slow_member_seconds
     if (is_missing := progress.is_missing_from_attempt) is not None:
         # These may first finish the attempt's model, and no `Refusal` reports when they do.
@@ -202,6 +217,17 @@ class RoundTimer:
         self._progress.attempt_time = attempt_time
         self._progress.is_missing_from_attempt = np.ones_like(self._has_answered)
         self._progress.is_missing_from_attempt[member_indexes] = False
+
+    def list_wait_times(self, is_awaited: Mask) -> Seconds:
+        """Return the `earlier_wait_times` of this round's next epoch."""
+        progress, times = self._progress, self._times
+        is_late = is_awaited & (times.states == MemberState.COMPUTING)
+        start_times = np.maximum(times.model_times, progress.open_time)
+        start_times[~is_late | (progress.quorum_seconds == math.inf)] = math.inf
+        return np.where(is_awaited, np.minimum(start_times, progress.earlier_wait_times), math.inf)
+
+    def restore_wait_times(self, wait_times: Seconds) -> None:
+        self._progress.earlier_wait_times = wait_times
 
     def get_deferral_deadline(self) -> float:
         """Return when a round without a quorum must call `send_deferred_models`."""
