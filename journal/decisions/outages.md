@@ -8,6 +8,7 @@
 |---|---|
 | Refuse jobs if any replica is short of space | Rejected. One full disk is a tolerated fault, and would have stopped the daily job |
 | **Refuse them if no connected majority has its reserve** | Chosen. The leader also ends unfinished jobs at half of the reserve, because five running jobs can write more than any fixed reserve |
+| Count a disconnected replica as full at once | The first version. An independent model tester restarted one follower beside another's full disk, and every job failed. An absence now counts after a minute |
 | Predict a job's size | Rejected. It depends on early stopping, and other programs use the disk too |
 | A read-only mode for a full disk | Rejected. A linearizable read needs an election, which needs a write. A ballast of 8 MiB, as in CockroachDB, allows that write without a second mode |
 | `export --replica` and `--archive` | Added, because neither helps without a majority. Both replay the log with the replicas' own state machine |
@@ -30,3 +31,19 @@ Names omit `test_`.
 | `blocked_leader_is_replaced_if_all_followers_are_impaired` | After 20 s without a commit, an impaired follower campaigns whatever its successors. 45 s was tried first, and failed the property that elections end within 25 s. A leader with syncs of 12 s still stays. `replication/stalled_leader` |
 | `elections_end_if_the_successors_only_link_flaps` | From a replica's third handover in two minutes, each doubles the wait for its next, up to 80 s. `replication/handover_partitions` |
 | `handshake_that_is_lost_after_its_first_byte_ends_within_10_seconds` | The watchdog measures the silence since the last byte, and not since the request. A probe that the server answers within 1 s still has to precede each retry. `transport/lost_handshakes`. The reconnection storms were not measured again |
+| `repeated_round_with_a_silent_member_commits_between_epochs` (2), `waiting_round_waits_for_a_member_that_first_finishes_the_previous_epochs_update` | A member's wait belonged to the epoch. It now belongs to the round: an update with an earlier key restarts the timeout, and a member that alone kept the round open has two timeouts in all epochs of one leader. `rounds/reopened_rounds` |
+| `replicated_state_does_not_grow_with_the_job_count` | See below. `rounds/spilled_list` measures the state's objects, and no longer its encoding, which must hold every job |
+
+`first_round_outage` and both cases of `slow_reconnection` stay. Each gives the round's timer the same events as a passing test that requires the opposite decision.
+
+## The history of jobs
+
+The state kept each job and each audit event as objects.
+
+| Option | Outcome |
+|---|---|
+| Pages of ended jobs as log records | Rejected without a trial. Each submission looks for its request ID, and would read a segment's index for each page |
+| SQLite beside the checkpoint | Rejected without a trial. A restored or damaged copy would need its own checks against the log |
+| **A list whose older items are in files without names** | Chosen. No start reads them, and callers still see a sequence. The checkpoint holds all items, as before |
+
+`ListJobs`, the dashboard and a submission still decode the whole list, so their time and their temporary memory grow with it.

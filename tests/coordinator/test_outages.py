@@ -4,13 +4,14 @@ import os
 import socket
 import sys
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from fedauc.api import FedaucError
 from fedauc.coordinator import disk_guard
-from fedauc.coordinator.disk_guard import BALLAST_BYTES, BALLAST_NAME
+from fedauc.coordinator.disk_guard import BALLAST_BYTES, BALLAST_NAME, DiskLevel
 from fedauc.deployment.config import load_replica_config, save_config
 from tests.coordinator import runbook as runbook_module
 from tests.coordinator.runbook import ENDLESS_ROUND_COUNT, SMALL_JOB, open_runbook
@@ -68,6 +69,19 @@ def test_cluster_refuses_jobs_before_its_disks_fill_and_still_serves_reads(tmp_p
         set_free_space(runbook, range(3), NORMAL_MEGABYTES)
         wait_for_refusal(runbook, is_expected=False)
         runbook.run_job()
+
+
+def test_absent_replica_counts_against_the_majority_only_after_a_minute(monkeypatch):
+    monkeypatch.setattr(disk_guard, "time", clock := Mock(monotonic=Mock(return_value=0)))
+    peers = SimpleNamespace(peer_ids=[1, 2], handlers={})
+    guard = disk_guard.DiskGuard(SimpleNamespace(replica_id=0), Mock(), peers)
+    (handle_level,) = peers.handlers.values()
+    for now, is_short in (1, False), (59, False), (61, True):
+        clock.monotonic.return_value = now
+        handle_level(1, bytes([DiskLevel.CRITICAL]))
+        assert bool(guard._describe_shortage(DiskLevel.CRITICAL)) == is_short
+    handle_level(2, bytes([DiskLevel.NORMAL]))
+    guard.require_space()
 
 
 def test_ballast_is_deleted_only_from_a_full_disk_and_returns(tmp_path, monkeypatch):

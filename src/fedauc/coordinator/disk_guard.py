@@ -10,6 +10,7 @@ import enum
 import logging
 import os
 import shutil
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -24,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 BALLAST_NAME, BALLAST_BYTES = "ballast", 8 << 20
 RESERVE_SHARE, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES = 0.05, 32 << 20, 1 << 30  # Of the default.
+ABSENCE_SECONDS = 60.0  # A replica that is silent for less may only be restarting.
 REMEDY = "free space, or erase held-out tables with `fedauc erase`"
 
 
@@ -56,6 +58,7 @@ class DiskGuard:
     def __init__(self, config: ReplicaConfig, coordinator: Coordinator, peers: Peers) -> None:
         self._config, self._coordinator, self._peers = config, coordinator, peers
         self._levels = {config.replica_id: DiskLevel.NORMAL}  # The last one of each replica.
+        self._report_times = dict.fromkeys(peers.peer_ids, time.monotonic())
         self._warning = ""
         peers.handlers[Topic.DISK_LEVEL] = self._handle_level
 
@@ -91,15 +94,16 @@ class DiskGuard:
 
     def _handle_level(self, peer_id: int, data: bytes) -> None:
         self._levels[peer_id] = DiskLevel(data[0])
+        self._report_times[peer_id] = time.monotonic()
 
     def _describe_shortage(self, min_level: DiskLevel) -> str:
         """A replica that is down cannot store a job, whatever its disk."""
-        peers, own_id = self._peers, self._config.replica_id
-        live_ids = [key for key in peers.peer_ids if peers.get_connection(key, Topic.DISK_LEVEL)]
+        own_id, start_time = self._config.replica_id, time.monotonic() - ABSENCE_SECONDS
+        live_ids = [key for key, item in self._report_times.items() if item > start_time]
         short_ids = [
             key for key in sorted([own_id, *live_ids]) if self._levels.get(key, 0) >= min_level
         ]
-        majority = count_majority(len(peers.peer_ids) + 1)
+        majority = count_majority(len(self._report_times) + 1)
         if not short_ids or len(live_ids) + 1 - len(short_ids) >= majority:
             return ""
         return f"the disks of replicas {short_ids} are nearly full; {REMEDY}"
