@@ -51,6 +51,7 @@ class OverloadResult(NamedTuple):
     upload_ratio: float  # The updates that members sent, divided by those in the versions.
     min_participant_count: int
     failover_seconds: float  # After the job: from the leader's crash to its successor's election.
+    proposal_count: int = 0  # Of those that members received.
 
 
 def _send_message(end: FlowEnd, deliver: Callable[..., None], message: object) -> None:
@@ -151,7 +152,7 @@ class _LimitedMember(MemberHost):
             cluster.privacy_checker,
             Counter(),
         )
-        self.update_count = 0
+        self.update_count = self.proposal_count = 0
         self._ends: dict[int, FlowEnd] = {}
         self.session.is_sending = lambda replica_id: self._ends[replica_id].flow.queued_bytes > 0
         self._has_sent_values = False  # To the helper, so the next `Update` holds only their key.
@@ -160,6 +161,7 @@ class _LimitedMember(MemberHost):
 
     def handle_message(self, replica_id: int, message: ReplicaMessage) -> None:
         super().handle_message(replica_id, message)
+        self.proposal_count += isinstance(message, Proposal)
         if isinstance(message, Reply) and message.assignment:
             self.session.report_data(
                 DataReport(job_id=message.assignment.job_id, row_counts=(20, 50))
@@ -232,6 +234,7 @@ def run_overload_job(
         sum(member.update_count for member in members) / sum(counts),
         min(counts),
         scheduler.now - start_time - job_seconds,
+        sum(member.proposal_count for member in members),
     )
 
 

@@ -11,6 +11,8 @@ def test_job_keeps_its_leader_and_repeats_no_upload(seed, megabits_per_second):
     assert result.upload_ratio <= 1.2
     assert result.failover_seconds <= 3
     assert result.round_seconds > 60 / megabits_per_second  # The link does limit the job.
+    # Proposals would delay the commit of a round that is so long that the job seems stalled.
+    assert (result.proposal_count > 0) == (megabits_per_second > 1)
 
 
 def test_large_job_loses_members_and_time_without_flow_control(monkeypatch):
