@@ -26,6 +26,7 @@ test-fast: .venv/development.stamp
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint requirements-dev.txt --editable .
 	$(BIN)/python -c "from fedauc.trees.loading import load_kernels; load_kernels()"
+	$(BIN)/python -c "from fedauc.masking.shares import load_compiled_reducer; load_compiled_reducer()"
 	touch $@
 
 .venv/development.stamp: .venv/runtime.stamp requirements-dev.txt requirements-oracles.txt

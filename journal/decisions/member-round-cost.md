@@ -4,7 +4,27 @@
 share holders' links, and 10,000 members without worker hosts. The plan was to replace credit by paced models, and to compile the
 share holders' loops. **The first part of that plan was wrong, and the goal is missed.**
 
-ROOFLINE
+## Roofline
+
+µs of CPU time per member and round, from a sampler in the main thread of every process, on an idle machine of 32 vCPUs (AMD EPYC). Each cell is
+one job. *Before* is 84a5af00, and *after* has the frames and the compiled loop. card_window ran on simulated sites, with 111,000 values
+per class in a network round. The limits are for one whole core: 100 GFLOP/s, AES 5.4 GB/s, SHA-256 1.1 GB/s, and TLS with sockets 0.6 GB/s.
+
+| | mixed-1000: limit | Before | After | card_window, network: limit | Before | After | Boosting: limit | Before | After |
+|---|---|---|---|---|---|---|---|---|---|
+| Member: gradient or histograms | 71 | 1,362 | 1,439 | | 21,941 | 22,205 | | 10,055 | 10,171 |
+| Member: masking | 20 | 267 | 277 | 165 | 1,044 | 1,068 | 24 | 241 | 212 |
+| Member: frames, TLS, credit | 210 | 562 | 447 | 1,680 | 2,206 | 1,902 | 240 | 763 | 545 |
+| Member: digest, record, session, and the simulator's history | 96 | 581 | 443 | 810 | 1,826 | 1,443 | 118 | 733 | 526 |
+| Workers: shares | 160 | 456 | 268 | 1,300 | 4,539 | 1,646 | 190 | 873 | 523 |
+| Workers: frames, TLS, credit | 210 | 878 | 707 | 1,680 | 4,370 | 3,854 | 240 | 1,214 | 1,021 |
+| Workers: held-out and reference rows | | 531 | 490 | | 3,923 | 3,716 | | 2,615 | 198 |
+| Workers: digest, state machines, channel | 48 | 222 | 241 | 405 | 856 | 1,409 | 59 | 470 | 420 |
+| Main processes | 40 | 196 | 177 | | 2,061 | 2,087 | | 897 | 827 |
+| **Total** | | **5,055** | **4,489** | | **42,766** | **39,330** | | **17,861** | **14,443** |
+
+Learning is 43% of the time on mixed-1000, and 66% and 72% on card_window. So even free transport and masking could not reach a third.
+A vCPU of a busy machine has about half of a core's speed, which is a part of every ratio.
 
 ## Frames
 
@@ -57,6 +77,13 @@ Announcing an upload when the model arrives would cover every member. It needs t
 credit: after a change from 890 to 130 KB, all members would hold credit for six rounds. It was not built. `simulate` shows neither
 effect, because it delays a member's whole messages and not its credit.
 
+## Proposals on slow links
+
+`slow_links` had a handover with 1,000 members at 5 Mbit/s. Models now left while their version was replicated. On virtual links, that delays
+the commit from 2.1 s to 8-12 s, and the start of a broadcast stalls some connections for over 3 s. The round had lasted over 45 s, so `Health` took
+the job for stalled, and those members for cut off. Before, the commit had ended that state first. The leader now sends no proposal after a
+collection of over 20 s, where it saves nothing.
+
 ## The share holders' loop
 
 The float64 product was limited by its matrix: 16 vectors of 16,000 entries take 2 MB, and left the cache between two batches.
@@ -95,6 +122,7 @@ In a run with 2,500 members, 80% of that wait was for members that share a proce
 Links decide on separate machines. A member uploads 92 KB, so each holder's link needs 3.68 s per round. On virtual links, a collection
 took 3.86 s, and the first 4.30 s. Six rounds therefore take 24 s of collection and about 3 s of other phases, before the job's start.
 **25 s needs fewer coordinates, fewer rounds or worker hosts.** `simulate` cannot check this with limited links, because one process relays all connections.
+The deterministic simulator ran three rounds of 10,000 members at 1 Gbit/s, with every member in each, no election and no repeated upload.
 
 ## Not changed
 
@@ -103,6 +131,7 @@ took 3.86 s, and the first 4.30 s. Six rounds therefore take 24 s of collection 
 | XXH3 under the payload's SHA-256 | 135 | The digest in a member's record and in the log would no longer identify a payload against its sender |
 | Float32 between the float64 products of held-out scores | 130 | It changes the last bit of stored models' scores, and makes unequal scores of equal rows likelier |
 | Fewer array calls in a member's gradient | About 100 | The profile is flat: no function has 13%. A compiled network would be a second implementation |
+| Advance credit for every member, on one machine | 250 | Switched every 3 s within one job, it gave rounds of 395 ms against 388 |
 | Members' file polls | | They run every 10 s, not in every round |
 
 I also tried to fix the low link estimate behind a busy proxy, by accepting a lasting delay as the route's whenever the capacity is far below
