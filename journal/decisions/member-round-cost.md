@@ -16,7 +16,7 @@ per class in a network round. The limits are for one whole core: 100 GFLOP/s, AE
 | Member: masking | 20 | 267 | 277 | 165 | 1,044 | 1,068 | 24 | 241 | 212 |
 | Member: frames, TLS, credit | 210 | 562 | 447 | 1,680 | 2,206 | 1,902 | 240 | 763 | 545 |
 | Member: digest, record, session, and the simulator's history | 96 | 581 | 443 | 810 | 1,826 | 1,443 | 118 | 733 | 526 |
-| Workers: shares | 160 | 456 | 268 | 1,300 | 4,539 | 1,646 | 190 | 873 | 523 |
+| Workers: shares | 38 | 456 | 268 | 316 | 4,539 | 1,646 | 46 | 873 | 523 |
 | Workers: frames, TLS, credit | 210 | 878 | 707 | 1,680 | 4,370 | 3,854 | 240 | 1,214 | 1,021 |
 | Workers: held-out and reference rows | | 531 | 490 | | 3,923 | 3,716 | | 2,615 | 198 |
 | Workers: digest, state machines, channel | 48 | 222 | 241 | 405 | 856 | 1,409 | 59 | 470 | 420 |
@@ -98,8 +98,13 @@ The compiled loop reads them as int8, and works modulo 2^32. µs per share, in a
 | **Numba, four vectors on blocks of 4,096, with the weighted sum** | **15** | **85** |
 
 Loading Numba takes 0.65 s and 130 MiB. The fork server does it once for all workers, and only if there are at least three, so small
-machines and tests keep the float64 form. The boosting stage's workers no longer import Numba one by one. That took their scoring
-from 2,615 to 198 µs per member in rounds 3 to 12 of that stage.
+machines and tests keep the float64 form. The boosting stage's workers no longer import Numba one by one. That is probably why their scoring
+fell from 2,615 to 198 µs per member in rounds 3 to 12 of that stage.
+
+## Simulated members
+
+Members that share a process computed all their updates before any of them read its credit. They now yield to the event loop after each group of six.
+Switched every 3 s within one job on mixed-1000, that gave median rounds of 376 ms against 388, and 384 against 395. No deployment gains from it.
 
 ## Bytes: no safe reduction
 

@@ -19,8 +19,9 @@ class UpdateQueue:
         self._stages.append(stage)
 
     def _run_stages(self) -> None:
-        stages, self._stages = self._stages, []
-        for start in range(0, len(stages), GROUP_SIZE):
-            group = stages[start : start + GROUP_SIZE]
-            while group:
-                group = [successor for stage in group if (successor := stage())]
+        """Run one group, so that the event loop receives its credit before the next computes."""
+        group, self._stages = self._stages[:GROUP_SIZE], self._stages[GROUP_SIZE:]
+        if self._stages:
+            asyncio.get_running_loop().call_soon(self._run_stages)
+        while group:
+            group = [successor for stage in group if (successor := stage())]
