@@ -10,13 +10,11 @@ rounds. A command's time includes the start of its process. A Python call's time
 
 import argparse
 import asyncio
-import shutil
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from itertools import cycle
@@ -27,28 +25,36 @@ import pyarrow.parquet as pq
 import uvloop
 
 from benchmarks.local_deployment import LocalDeployment, run_deployment
+from benchmarks.speed.time_to_target import STAGE_AHEAD_SECONDS
 from fedauc import api
 from fedauc.data.synthetic.window.writing import write_window
 from fedauc.data.synthetic.writing import SyntheticSettings
+from fedauc.deployment.config import load_member_config
+from fedauc.member.data_loader import DataLoader
 from fedauc.protocol.job import load_job_spec
 from fedauc.simulation.sizing import compute_worker_count
 
 MEMBER_COUNT, MEMBER_ROW_COUNT, TABLE_ROW_COUNTS = 300, 300_000, (10_000, 200_000)
 WINDOW_FILE_COUNT, FILE_ROW_COUNT = 300, 700
+ROW_LIMITS = 8000, 30_000  # Of a mid-sized member.
 JOB = 'holdout = "data/holdout.parquet"\nrounds = 38\nboosting_rounds = 30\n'
 OPERATOR = "--operator deployment/operator"
 
 
+def print_time(name: str, seconds: float) -> None:
+    print(f"{name}: {seconds:.3g}", flush=True)
+
+
 class Benchmark:
     def __init__(self, directory: Path, scale: int) -> None:
-        self.directory, self.scale, self.seconds = directory, scale, dict[str, float]()
+        self.directory, self.scale = directory, scale
 
-    def time_command(self, name: str, arguments: str = "") -> None:
+    def time_command(self, name: str, arguments: str = "", note: str = "") -> None:
         """`name` is the start of the command line."""
         command = [sys.executable, "-m", "fedauc", *f"{name} {arguments}".split()]
         start_time = time.perf_counter()
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
-        self.seconds[name] = time.perf_counter() - start_time
+        print_time(name + note, time.perf_counter() - start_time)
         if result.returncode:
             raise RuntimeError(f"`{name}` failed: {result.stdout[-500:]}{result.stderr[-500:]}")
 
@@ -58,7 +64,7 @@ class Benchmark:
             start_time = time.perf_counter()
             call()
             durations.append(time.perf_counter() - start_time)
-        self.seconds[name] = statistics.median(durations)
+        print_time(name, statistics.median(durations))
 
     def write_inputs(self, seed: int) -> None:
         scale, directory = self.scale, self.directory
@@ -111,9 +117,8 @@ class Benchmark:
         model, table = api.load_model(path), pq.read_table(self.directory / "data/test.parquet")
         self.time_call("predict_table", partial(api.predict_table, model, table), 1)
         self.time_call("Predictor()", partial(api.Predictor, model, reason_count=3))
-        rows, size = table.slice(0, 1000 * self.scale).to_pylist(), self.scale
+        rows = table.slice(0, 1000 * self.scale).to_pylist()
         requests = [pa.Table.from_pylist(rows[start::1000]) for start in range(1000)]
-        assert len(requests[0]) == size
         for name, reason_count in ("score_table", 0), ("score_table, 3 reasons", 3):
             score_table = api.Predictor(model, reason_count=reason_count).score_table
             self.time_call(name, map(score_table, cycle(requests)).__next__, len(requests))
@@ -122,48 +127,51 @@ class Benchmark:
         self.time_command("job submit --no-wait", f"job.toml {OPERATOR}")
         self.time_command("job cancel", f"1 {OPERATOR}")
         self.time_command("job stage", f"job.toml {OPERATOR}")
-        self.time_command("job submit --json --no-wait", f"job.toml {OPERATOR}")
-        self.seconds["job submit, staged"] = self.seconds.pop("job submit --json --no-wait")
+        time.sleep(STAGE_AHEAD_SECONDS)
+        self.time_command("job submit --no-wait", f"job.toml {OPERATOR}", ", staged")
         with api.Cluster(self.directory / "deployment/operator") as cluster:
             job = cluster.wait_for_job(2)
             self.time_call("Cluster.get_model", partial(cluster.get_model, job.last_version))
-            api.save_model(
-                cluster.get_model(job.start_version + 1), self.directory / "first.safetensors"
-            )
+            model = cluster.get_model(job.start_version + 1)
+        api.save_model(model, self.directory / "first.safetensors")
         self.time_command("promote", f"{job.last_version} {OPERATOR}")
         self.time_command("export", f"--output model.safetensors {OPERATOR}")
         for name in "status", "members", "job list", "job status", "job report", "history", "audit":
             self.time_command(name, OPERATOR)
         self.time_command("member --check", "deployment/members/idle --data window")
+        self._time_window(model)
         self.time_command("allow", "deployment/members/idle --label takeover")
         self.time_command("revoke", "deployment idle")
         self.time_command("erase", f"--before {time.strftime('%FT%T%z')} {OPERATOR}")
+
+    def _time_window(self, model: api.TrainedModel) -> None:
+        config = load_member_config(self.directory / "deployment/members/idle")
+        config.data = str(self.directory / "window")
+        loader = DataLoader(config)
+        self.time_call("member, first reading", loader.prepare_partitions, 1)
+        load_rows = partial(loader.load_rows, 1, "label", model.feature_spec, ROW_LIMITS, 0)
+        self.time_call("member, joining a job", load_rows)
 
     async def _time_stopped_replica(self, deployment: LocalDeployment) -> None:
         version = await deployment.get_version()
         await deployment.kill_replica(2)
         await asyncio.to_thread(self.time_command, "verify", "deployment/replicas/2")
-        self.seconds["coordinator, restart"] = await deployment.measure_restart([2], version)
+        print_time("coordinator, restart", await deployment.measure_restart([2], version))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scales", type=int, nargs="+", default=[1, 10])
     parser.add_argument("--seed", type=int, default=39001)
-    arguments, results = parser.parse_args(), defaultdict[str, list[str]](list)
+    arguments = parser.parse_args()
     for scale in arguments.scales:
-        benchmark = Benchmark(Path(tempfile.mkdtemp()), scale)
-        try:
+        with tempfile.TemporaryDirectory() as directory:
+            print(f"scale {scale}, seconds")
+            benchmark = Benchmark(Path(directory), scale)
             benchmark.write_inputs(arguments.seed)
             benchmark.time_enrollment()
             uvloop.run(benchmark.time_cluster())
             benchmark.time_scoring()
-        finally:
-            shutil.rmtree(benchmark.directory)
-        for name, seconds in benchmark.seconds.items():
-            results[name].append(f"{seconds:.3g}")
-    for name, cells in results.items():
-        print(name, *cells, sep=" | ")
 
 
 if __name__ == "__main__":
