@@ -36,6 +36,7 @@ def list_job_requests(promote):
 PERMITTED_ROLES = [
     *((request, {"operator"}) for request in list_job_requests(promote=True)),
     *((request, {"operator", "analyst"}) for request in list_job_requests(promote=False)),
+    (api.ListChunks("default"), {"operator", "analyst"}),
     (api.PutChunk(b"chunk"), {"operator", "analyst"}),
     (api.SubmitEvaluation(EvaluationSettings(version=999), "attempt"), {"operator", "analyst"}),
     (api.GetEvaluation(1), EVERYONE),

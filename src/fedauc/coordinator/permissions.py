@@ -50,7 +50,9 @@ def _is_permitted(
     match sender.role, request:
         case "auditor", api.GetRecords() | api.ListAuditEvents():  # The log has held-out rows.
             return True
-        case "analyst", api.PutChunk() | api.Enroll([]):  # A submission sends its empty roster.
+        case "analyst", api.ListChunks() | api.PutChunk():
+            return True
+        case "analyst", api.Enroll([]):  # A submission sends its empty roster.
             return True
         case "analyst", (
             api.AnnounceJob(spec=spec)

@@ -312,6 +312,12 @@ class PutRenewals(Request, frozen=True):
     certificates: dict[str, bytes]
 
 
+class ListChunks(Request, frozen=True):
+    """Returns the digests of the chunks that a submission need not upload."""
+
+    model_name: str
+
+
 class PutChunk(Request, frozen=True):
     data: bytes
     model_name: str = DEFAULT_MODEL
@@ -329,10 +335,7 @@ class Baseline(msgspec.Struct, frozen=True):
 
 
 class AnnounceJob(Request, frozen=True):
-    """Lets members read their files while the tables are uploaded. It changes no stored state.
-
-    Returns the digests of the chunks that are stored for the job's model.
-    """
+    """Lets members read their files while the tables are uploaded. It changes no stored state."""
 
     attempt_id: Name
     spec: JobSpec
@@ -492,6 +495,7 @@ OperatorRequest = (
     | ListMembers
     | ListRenewals
     | PutRenewals
+    | ListChunks
     | PutChunk
     | AnnounceJob
     | PrepareJob
