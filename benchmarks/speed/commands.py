@@ -1,11 +1,11 @@
 """Times each command and Python call at its usual size and at ten times that size.
 
-    python -m benchmarks.speed.commands [--scales 1 10] [--seed 39001]
+    python -m benchmarks.speed.commands [--job-scale 10] [--file-scale 10] [--seed 39001]
 
-At scale 1, a `card_window` consortium has 300 members with 300,000 rows, a held-out and a test
-table of 210,000 rows each, and a member's window has 300 files. `score_table` gets one row. The
-scale multiplies each of these. The model is from one job of 8 network rounds and 30 boosting
-rounds. A command's time includes the start of its process. A Python call's time is a median.
+`--job-scale` multiplies the 300 members of a `card_window` consortium, their 300,000 rows, and the
+210,000 held-out rows. `--file-scale` multiplies the 210,000 scored rows, the 300 files of a
+member's window, and the one row of `score_table`. The model is from a job of 8 network rounds and
+30 boosting rounds. A command's time includes the start of its process.
 """
 
 import argparse
@@ -46,8 +46,8 @@ def print_time(name: str, seconds: float) -> None:
 
 
 class Benchmark:
-    def __init__(self, directory: Path, scale: int) -> None:
-        self.directory, self.scale = directory, scale
+    def __init__(self, directory: Path, job_scale: int, file_scale: int) -> None:
+        self.directory, self.job_scale, self.file_scale = directory, job_scale, file_scale
 
     def time_command(self, name: str, arguments: str = "", note: str = "") -> None:
         """`name` is the start of the command line."""
@@ -67,21 +67,24 @@ class Benchmark:
         print_time(name, statistics.median(durations))
 
     def write_inputs(self, seed: int) -> None:
-        scale, directory = self.scale, self.directory
-        row_counts = scale * TABLE_ROW_COUNTS[0], scale * TABLE_ROW_COUNTS[1]
+        scale, directory = self.job_scale, self.directory
+        holdout_counts, row_counts = (
+            (factor * TABLE_ROW_COUNTS[0], factor * TABLE_ROW_COUNTS[1])
+            for factor in (scale, self.file_scale)
+        )
         settings = SyntheticSettings(
             preset="card_window",
             member_count=scale * MEMBER_COUNT,
             row_count=scale * MEMBER_ROW_COUNT,
             fraud_rate=0.15,
-            holdout_row_counts=row_counts,
+            holdout_row_counts=holdout_counts,
             seed=seed,
         )
         self.time_call("synth", partial(write_window, directory / "data", settings, row_counts), 1)
         (directory / "job.toml").write_text(JOB)
         (directory / "window").mkdir()
         table = pq.read_table(directory / "data/test.parquet")
-        for index in range(scale * WINDOW_FILE_COUNT):
+        for index in range(self.file_scale * WINDOW_FILE_COUNT):
             rows = table.slice(index * FILE_ROW_COUNT, FILE_ROW_COUNT)
             pq.write_table(rows, directory / f"window/{index}.parquet")
         lines = [f"bank-{index},100,10000" for index in range(scale * MEMBER_COUNT)]
@@ -97,7 +100,7 @@ class Benchmark:
 
     async def time_cluster(self) -> None:
         spec = load_job_spec(self.directory / "job.toml")
-        worker_count = compute_worker_count(self.scale * MEMBER_COUNT)
+        worker_count = compute_worker_count(self.job_scale * MEMBER_COUNT)
         async with run_deployment(
             self.directory, self.directory / "data", spec, worker_count, ["idle"]
         ) as deployment:
@@ -117,7 +120,7 @@ class Benchmark:
         model, table = api.load_model(path), pq.read_table(self.directory / "data/test.parquet")
         self.time_call("predict_table", partial(api.predict_table, model, table), 1)
         self.time_call("Predictor()", partial(api.Predictor, model, reason_count=3))
-        rows = table.slice(0, 1000 * self.scale).to_pylist()
+        rows = table.slice(0, 1000 * self.file_scale).to_pylist()
         requests = [pa.Table.from_pylist(rows[start::1000]) for start in range(1000)]
         for name, reason_count in ("score_table", 0), ("score_table, 3 reasons", 3):
             score_table = api.Predictor(model, reason_count=reason_count).score_table
@@ -161,17 +164,16 @@ class Benchmark:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scales", type=int, nargs="+", default=[1, 10])
+    parser.add_argument("--job-scale", type=int, default=1)
+    parser.add_argument("--file-scale", type=int, default=1)
     parser.add_argument("--seed", type=int, default=39001)
     arguments = parser.parse_args()
-    for scale in arguments.scales:
-        with tempfile.TemporaryDirectory() as directory:
-            print(f"scale {scale}, seconds")
-            benchmark = Benchmark(Path(directory), scale)
-            benchmark.write_inputs(arguments.seed)
-            benchmark.time_enrollment()
-            uvloop.run(benchmark.time_cluster())
-            benchmark.time_scoring()
+    with tempfile.TemporaryDirectory() as directory:
+        benchmark = Benchmark(Path(directory), arguments.job_scale, arguments.file_scale)
+        benchmark.write_inputs(arguments.seed)
+        benchmark.time_enrollment()
+        uvloop.run(benchmark.time_cluster())
+        benchmark.time_scoring()
 
 
 if __name__ == "__main__":
