@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedauc.algorithms.factory import select_default_settings
 from fedauc.algorithms.model import ModelSettings
 from fedauc.coordinator.job_reports import JobReports
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.spec import CategoricalFeature, FeatureSpec, NumericFeature
 from fedauc.protocol.job import JobSpec
 from fedauc.screening.settings import ScreeningSettings
 from fedauc.training.settings import TrainingSettings
@@ -54,6 +55,7 @@ def test_margin_depends_on_the_reference_size(get_margin_text):
         ({"sum_noise": 2}, "sum_noise"),
         ({"learning_rate": 1}, "learning_rate"),
         ({"regularization": 0}, "regularization"),
+        ({"model": ModelSettings(unit_count=128)}, "[model]"),
         ({"model": ModelSettings(hidden_sizes=(8,))}, "[model]"),
         ({"model": ModelSettings(module="not_installed:create")}, "[model]"),
     ],
@@ -71,6 +73,18 @@ def test_no_margin_is_stated_without_ceilings(get_margin_text):
 def test_recall_margin_is_stated_only_where_it_was_measured(get_margin_text):
     assert "0.009 AUC and 40% of the recall" in get_margin_text({})
     assert "recall" not in get_margin_text({}, 250)
+
+
+@pytest.mark.parametrize("has_lookup_weights", [True, False])
+@pytest.mark.parametrize("fraud_ceiling", [50, 500_000])
+def test_default_job_with_merchants_has_both_margins(
+    get_margin_text, has_lookup_weights, fraud_ceiling
+):
+    merchants = CategoricalFeature("merchant_id", ("a",), bucket_count=4096)
+    spec = FeatureSpec((merchants,), has_lookup_weights=has_lookup_weights)
+    settings = {"model": select_default_settings(spec, 6 * fraud_ceiling)}
+    text = get_margin_text(settings, feature_spec=spec, row_ceilings=[(fraud_ceiling, 10**6)] * 6)
+    assert "0.009 AUC and 40% of the recall" in text
 
 
 def test_working_set_has_its_own_margin(get_margin_text):

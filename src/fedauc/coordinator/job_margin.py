@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import replace
 
-from fedauc.algorithms.factory import create_spec_model
-from fedauc.algorithms.hyperparameters import LARGE_JOB, select_hyperparameters
+from fedauc.algorithms.factory import MAX_DEFAULT_UNIT_COUNT, create_spec_model
+from fedauc.algorithms.hyperparameters import select_hyperparameters
 from fedauc.rounds.records import JobDescription
 from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
 from fedauc.training.settings import TrainingSettings
@@ -58,11 +59,8 @@ def _list_unmeasured_conditions(job: JobDescription) -> Iterator[str]:
     for name in FIXED_SETTINGS:
         if settings[name] != getattr(defaults, name):
             yield f"{name} is not the default"
-    if job.model_settings != defaults.model:
-        yield f"[model] is not the network of {defaults.model.unit_count} units"
-    if select_hyperparameters(job.model_settings, job.row_ceilings) is LARGE_JOB:
-        yield "the members' fraud ceilings select the steps of a large job"
-    if job.feature_spec.list_lookup_inputs():
-        yield "the table has a lookup column"
+    unit_counts = range(defaults.model.unit_count, MAX_DEFAULT_UNIT_COUNT + 1)
+    if job.model_settings not in (replace(defaults.model, unit_count=n) for n in unit_counts):
+        yield f"[model] is not the default network of {unit_counts[0]} to {unit_counts[-1]} units"
     if count := sum(job.row_ceilings[index] is None for index in job.members.values()):
         yield f"row ceilings are missing for {count:,} of the {len(job.members):,} members"
