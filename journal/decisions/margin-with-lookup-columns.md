@@ -39,6 +39,21 @@ The divisor is secret, so an offset cannot be made orthogonal to it. Large hones
 
 The padded attack is orthogonal to the public lookup weights. Honest members lost weight to this limit in 2 of 32 rounds, by at most 0.6%, and never on bank_pilot.
 
+## A bound on each weight
+
+On rules-40k, the grid then found the padded attack removing a third of the recall. The attackers had 1/16 of their weight, but that was enough: under the pair loss, a legitimate row's coefficient
+is at most about four times the mean, so 1% of the fraud mass lifted 0.25% of the legitimate rows by 4 to 8. Now no step raises a weight above 2.3 times (1 + its fraud step rows), with 3,750 such rows in all.
+A smaller reference has a higher bound. The pull's factor is also squared, so exceeding its limit gains nothing. The two changes were measured only together.
+
+| Network alone | Before | After |
+|---|---|---|
+| rules-40k, honest | .8331; .078 | |
+| rules-40k, `padded_lookup_injection` | .8201; .027 | .8288; .074 |
+| rules-40k, `lookup_injection@0.15`, below the limit on pull | | .8320; .076 |
+| cards-40k, honest | .9092; .217 | .9088; .232 |
+
+The bound keeps the padded attack's pull near its limit, so its members keep more weight. Its test now requires under 0.9 of their weight instead of 0.5, and the same AUC.
+
 **Not built.** The leader could scale the sum's mass on unconfirmed weights to a Good-Turing estimate from the step rows. But by calculation, a fifth of the targets have a fraud step row by chance, and would keep the whole offset.
 
 ## Counted values

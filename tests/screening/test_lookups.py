@@ -59,12 +59,15 @@ def test_honest_members_keep_their_weight_with_many_lookup_weights(honest_result
 
 
 @pytest.mark.parametrize(
-    "attack", ["lookup_noise@4", "lookup_injection", "padded_lookup_injection"]
+    ("attack", "max_weight"),
+    [("lookup_noise@4", 0.5), ("lookup_injection", 0.5), ("padded_lookup_injection", 0.9)],
 )
-def test_offsets_on_many_lookup_weights_stay_within_the_margin(table, honest_results, attack):
+def test_offsets_on_many_lookup_weights_stay_within_the_margin(
+    table, honest_results, attack, max_weight
+):
     results = run_job(table, [attack, "count_inflation"])
     assert results[-1].metrics.auc >= honest_results[-1].metrics.auc - 0.009
-    assert get_multipliers(results)[6:, HOSTILE_MEMBERS].mean() < 0.5
+    assert get_multipliers(results)[6:, HOSTILE_MEMBERS].mean() < max_weight
 
 
 def test_false_gradient_of_a_value_with_an_indicator_gives_a_bounded_weight():
@@ -73,3 +76,11 @@ def test_false_gradient_of_a_value_with_an_indicator_gives_a_bounded_weight():
     results = run_job(create_table(64, indicator_count=64), attacks, screening=screening)
     lookup_weights = np.frombuffer(results[-1].snapshot.weights, np.float32)[-64:]
     assert LOOKUP_SCALE * abs(lookup_weights).mean() < 0.8
+
+
+def test_weight_of_a_merchant_without_fraud_in_the_reference_is_bounded(table):
+    attacks, screening = ["lookup_injection", "count_inflation"], ScreeningSettings(enabled=False)
+    results = run_job(table, attacks, screening=screening)
+    lookup_weights = np.frombuffer(results[-1].snapshot.weights, np.float32)[-16_000:]
+    fraud_merchants = table.holdout_features[table.holdout_labels, -1] / LOOKUP_INPUT_UNIT
+    assert 2 < LOOKUP_SCALE * np.delete(lookup_weights, fraud_merchants.astype(int)).max() < 2.4

@@ -26,4 +26,5 @@ def compute_pull_factors(cohort: Cohort) -> Vector:
     limits = MAX_PULL * np.sqrt(1 + NOISY_ROW_COUNT / cohort.updates["batch_sizes"].clip(1))
     limits = cohort.combine_classes(limits)
     effects = (cohort.shares * pulls).sum(axis=1).clip(limits)
-    return np.where(select_restored((effects - limits) / SHARED_PULL), 1, limits / effects)
+    is_restored = select_restored((effects - limits) / SHARED_PULL)
+    return np.where(is_restored, 1, (limits / effects) ** 2)  # Exceeding the limit is useless.
