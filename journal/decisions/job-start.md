@@ -40,3 +40,36 @@ one round trip between replicas. By that trace, these save 0.27, up to 0.35 and 
 | Byte shuffling before compression | 2-8% larger |
 | 24-bit or 16-bit inputs | 21-26% or 46-48% smaller, but the recorded AUC and thresholds would no longer be those of `predict` |
 | Starting the job before the report rows are stored | A client that dies then leaves a job that cannot evaluate |
+
+## Tables with merchants
+
+On card_window, the client announced the job only after 3.8 s, and the largest member then needed several seconds for its 450,000 rows. I had
+expected the upload or the initial steps to dominate. A profile showed Python calls per distinct text instead: the table has 69,000 merchants, which also
+overflow the caches of 65,536 and 32,768 entries. CPU seconds here are under the profiler on a loaded machine, one run each. They rank the changes, and are no claim.
+
+| Change | Its own gain |
+|---|---|
+| Plain ASCII identifiers are hashed with NumPy, and matched with `map` over dictionaries | The largest member's matching: 4.9 to 0.5 s. The client's report filter: 3.1 to 1.3 s |
+| Report rows are removed in place | The same member: 2.0 to 0.4 s, mostly page faults |
+| `merge_spellings` without a `Counter` per text | 2.9 to 1.8 s |
+| One merge per column, where the fit, the typical values and the bucket counts each had one | 1.7 to 0.8 s |
+| A large member encodes on four threads; medians on threads; chunks beside the filter; reference rows before the announcement | Not timed alone |
+| Four threads in place of two for the client's hashes and filter | Slower: 6.6 and 7.3 s against 5.6 and 5.5. Not adopted |
+
+The first three and the member's threads were one commit (6917607a), after which a request had the same digest. `python -m benchmarks.speed.job_start`,
+three alternating runs on 32 idle cores; seconds to the first commit as median (range):
+
+| Job | Before | After |
+|---|---|---|
+| card_window on three simulated sites, a cluster's first job | 9.3 (9.1-12.6) | 7.7 (7.7-8.0) |
+| The same with a promoted model to compare with | 10.9 (10.7-11.0) | 8.5 (8.5-8.8) |
+| mixed-1000 on one machine, which has no such column | 2.7 (2.6-2.9) | 2.8 (2.8-2.8) |
+
+Finer buckets and initial steps for large jobs then added work: one run took 8.6 s, with the initial steps last. So the reference rows no longer wait for the
+announcement. [results.md](../../docs/results.md#the-start-of-a-job) has the current times.
+
+## The first boosting round
+
+Each process loaded the stage's compiled loops, for 0.9 CPU seconds, in the round that first needed them. A replica with three or more workers now does
+that after its start, and a member during the network's rounds. One compiled loop bins 100,000 rows of 89 columns in 0.18 s, against 0.42 to 0.52 s with NumPy.
+The bins depend only on the reference rows, so members could bin before the stage. That needs the columns in an earlier message, and was not built.

@@ -45,7 +45,7 @@ With that, and with several columns per matrix product, three reasons fell from 
 | Also no dictionary encoding for one row | 2.8 ms, within the noise; removed |
 
 With 5,000 rules, the fastest of 300 calls took 1.8 ms, and 3.1 ms with three reasons. The goal of 1 ms is missed. Most of the rest is
-about ten Arrow and NumPy calls per column, and avoiding them needs a second implementation of the encoding.
+about ten Arrow and NumPy calls per column, and avoiding them needs a second implementation of the encoding. [That was built later](command-times.md#one-row).
 
 ## A trained model
 A job on card_window gave 4,155 rules with 10,729 conditions. The load was about 70.
