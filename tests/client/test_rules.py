@@ -145,7 +145,7 @@ def test_reason_is_the_fall_of_the_whole_score(tmp_path, seed, rule_count):
             assert name is None or abs(falls[name][row] - effects[row]) < 1e-4
 
 
-def test_evaluation_and_alerts_use_the_rules(tmp_path):
+def test_evaluation_and_alerts_use_the_rules(tmp_path, monkeypatch):
     model, table = create_model(tmp_path, 0, 300)
     table, network = draw_table(1, 20_000), replace(model, ensemble=b"")
     labels = table["label"].to_numpy()
@@ -154,6 +154,8 @@ def test_evaluation_and_alerts_use_the_rules(tmp_path):
     difference = metrics.auc - compute_metrics(network_scores[labels], network_scores[~labels]).auc
     assert abs(difference) > 1e-3
     assert evaluate_model(model, table).all_rows.auc.value == pytest.approx(metrics.auc)
+    monkeypatch.setattr(pa, "cpu_count", lambda: 3)
+    assert evaluate_model(model, table, may_fork=True) == evaluate_model(model, table)
     comparison = compare_models(network, model, table).all_rows
     assert comparison.auc_difference.value == pytest.approx(difference)
 

@@ -21,11 +21,15 @@ from sklearn.metrics import roc_auc_score
 
 from fedauc.client.model_file import load_model
 from fedauc.data.holdout import read_holdout
+from fedauc.data.loading import count_member_rows
 from fedauc.data.spec import FeatureSettings
 from fedauc.data.synthetic.writing import SyntheticSettings, write_consortium
+from fedauc.deployment.roster import load_roster
 from fedauc.errors import FedaucError
-from fedauc.simulation import runner, watchdog
+from fedauc.simulation import local_members, runner, watchdog
+from fedauc.simulation.ceilings import compute_row_ceilings
 from fedauc.simulation.faults import ROLLBACK_VERSION_COUNT
+from fedauc.simulation.run_directory import CLUSTER_DIRECTORY
 from fedauc.simulation.scenario import ACTIONS_BY_TARGET
 from fedauc.simulation.settings import SimulationSettings
 from tests.support import wait_until
@@ -365,6 +369,18 @@ def test_replica_that_exits_after_the_job_fails_the_run(simulation, monkeypatch)
     monkeypatch.setattr(watchdog, "CHECK_SECONDS", 3)  # No short wait notices the exit by chance.
     problems = run_in_process(simulation, replica_count=3).list_problems()
     assert any("exited with status -9" in problem for problem in problems)
+
+
+def test_staged_job_of_members_that_were_counted_on_processes(simulation, monkeypatch):
+    monkeypatch.setattr(local_members, "MIN_FORKING_FILE_COUNT", 1)
+    monkeypatch.setattr(local_members, "FILES_PER_TASK", 5)
+    monkeypatch.setattr(local_members, "MAX_READER_COUNT", 2)
+    report = run_in_process(simulation, replica_count=1, stage_ahead_seconds=0.1)
+    assert report.list_problems() == [] and report.staging_seconds > 0.1
+    roster = load_roster(simulation.output_directory / CLUSTER_DIRECTORY / "deployment/operator")
+    assert [member.row_ceilings for member in roster.members.values()] == [
+        compute_row_ceilings(count_member_rows(path, "label")) for path in simulation.member_paths
+    ]
 
 
 def run_in_process(simulation, **options):
