@@ -1,6 +1,7 @@
 """Waits for a promotion to reach the local members, and records what their files then hold."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
@@ -21,10 +22,14 @@ class ModelFileInspector:
 
     async def wait_for_files(self, on_progress: Callable[[], None]) -> None:
         version = await self._client.get_promoted_version() or 0
-        for directory in self._member_directories.values():
-            while self._summarize_file(directory)[0] != version:
+        pending = deque(self._member_directories.values())
+        while pending:
+            if self._summarize_file(pending[0])[0] == version:
+                pending.popleft()
+                on_progress()
+            else:
+                pending.rotate(-1)  # On a slow link, any member may be the last by minutes.
                 await asyncio.sleep(POLL_SECONDS)
-            on_progress()
 
     async def record_files(self) -> None:
         """No promotion may be in progress."""
