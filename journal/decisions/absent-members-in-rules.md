@@ -30,4 +30,8 @@ So absence alone explains the loss, and exclusion is one kind of absence. The 12
 A feature gets no columns if the excess is significant, and refutes the ratio of e. The second condition keeps an informative feature such as the merchant, whose false counts would otherwise remove it cheaply.
 Neutralizing single values was not built: a bank with 0.05% of the rows has 12 step rows for its 16 BINs, so about half of them would stay.
 
+**Missing fraud rows do the same in reverse.** Without members that hold 30% of the fraud, `card_window --rows 900000 --members 100 --seed 2` lost .0189 of its report AUC. Its rules gained nothing, and the stage ended early.
+The same test now covers both classes. It removed two features there, and 20 rounds raised the test AUC from the network's .9310 to .9356. It removed none from instant_scams, cards-40k, rules-40k or bank_pilot.
+The test of the first version, `test_feature_is_not_used_if_members_lack_some_values_legitimate_rows`, became `..._rows_of_one_class`.
+
 **Left.** A member that leaves after the counting rounds is not covered. Neither is a member-specific column with at most 32 values, or the network's own use of such a column.

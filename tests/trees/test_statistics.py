@@ -70,15 +70,17 @@ def test_fraud_rate_of_bursts_is_not_used():
     assert len(list_fold_columns(run_rounds(bursts, FOLD_COUNT))) == 1
 
 
+@pytest.mark.parametrize("class_index", [0, 1])
 @pytest.mark.parametrize(("absent_value_count", "column_count"), [(0, 2), (20, 0)])
-def test_feature_is_not_used_if_members_lack_some_values_legitimate_rows(
-    absent_value_count, column_count
+def test_feature_is_not_used_if_members_lack_some_values_rows_of_one_class(
+    class_index, absent_value_count, column_count
 ):
-    """A tenth of the 200 values belong to absent banks, whose fraud rows another member has."""
-    fraud, legitimate = draw_classes(seed=0)
-    for rows in fraud, legitimate:
+    """An absent member has that class's rows of the first `absent_value_count` of 200 values."""
+    class_rows = draw_classes(seed=0)
+    for rows in class_rows:
         rows[:, 1] %= 200 * LOOKUP_INPUT_UNIT
-    is_present = legitimate[:, 1] >= absent_value_count * LOOKUP_INPUT_UNIT
+    is_present = class_rows[class_index][:, 1] >= absent_value_count * LOOKUP_INPUT_UNIT
     is_present[:STEP_ROW_COUNT] = True
-    rounds = run_rounds([fraud, legitimate[is_present]], FOLD_COUNT)
+    class_rows[class_index] = class_rows[class_index][is_present]
+    rounds = run_rounds(class_rows, FOLD_COUNT)
     assert len(rounds[-1].growth.increment.columns) == column_count

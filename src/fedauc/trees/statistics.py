@@ -41,7 +41,7 @@ LOG_RESOLUTION = 0.1
 MIN_GENERAL_SHARE = 0.7
 # The separation must also be significant, if this many rows of a value may be a single burst.
 MIN_STANDARD_ERRORS, MAX_CLUSTER_SIZE = 3.0, 30
-HIGH_RATE = 1.0  # A value above it has e times as much of the fraud as of the legitimate rows.
+EXTREME_RATE = 1.0  # Beyond it, a value has e times as much of one class as of the other.
 
 Array = NDArray[np.float64]
 
@@ -108,7 +108,7 @@ def create_statistic_columns(counts: Counts, step_rows: Sequence[FloatArray]) ->
         step_codes = [compute_codes(feature, rows) for rows in step_rows]
         np.subtract.at(sums[:, 0], (step_folds, step_codes[0]), 1)
         rates = _estimate_values(sums, deviations).rates
-        if _lacks_legitimate_rows(rates, sums, step_codes):
+        if any(_lacks_rows(index, rates, sums, step_codes) for index in range(2)):
             continue
         columns.append(_create_ordered_column(feature, estimates.frequencies, estimates.weights))
         columns.append(create_category_column(feature, estimates.ranks, is_ordered=False))
@@ -138,20 +138,22 @@ def _estimate_values(sums: Array, deviations: Array) -> ValueEstimates:
     )
 
 
-def _lacks_legitimate_rows(
-    rates: Array, sums: Array, step_codes: Sequence[NDArray[np.intp]]
+def _lacks_rows(
+    class_index: int, rates: Array, sums: Array, step_codes: Sequence[NDArray[np.intp]]
 ) -> bool:
-    """Return whether values have high rates only because the sums lack their legitimate rows.
+    """Return whether values have extreme rates only because the sums lack their rows of a class.
 
-    A card's BIN identifies its bank. If that bank is slow or excluded, an investigation unit still
-    has its fraud rows, so every later sum would confirm such a rate.
+    A card's BIN identifies its bank, whose fraud rows an investigation unit may hold. If one of the
+    two is slow or excluded, every later sum would confirm such a rate.
     See journal/decisions/absent-members-in-rules.md.
     """
-    fraud_share, step_share = ((rates[-1, codes] > HIGH_RATE).mean() for codes in step_codes)
-    counted_share = (sums[:, 1] * (rates[:-1] > HIGH_RATE)).sum() / max(sums[:, 1].sum(), 1)
-    max_share = max(counted_share, 0) + fraud_share / np.exp(HIGH_RATE)
+    is_extreme, counts = (rates if class_index else -rates) > EXTREME_RATE, sums[:, class_index]
+    shares = [is_extreme[-1, codes].mean() for codes in step_codes]
+    counted_share = (counts * is_extreme[:-1]).sum() / max(counts.sum(), 1)
+    max_share = max(counted_share, 0) + shares[1 - class_index] / np.exp(EXTREME_RATE)
     # The square root of a count has a standard error of 1/2.
-    step_root, max_root = np.sqrt(len(step_codes[1]) * np.array([step_share, max_share]))
+    row_count = len(step_codes[class_index])
+    step_root, max_root = np.sqrt(row_count * np.array([shares[class_index], max_share]))
     return bool(step_root > max_root + MIN_STANDARD_ERRORS / 2)
 
 
