@@ -47,3 +47,13 @@ The state kept each job and each audit event as objects.
 | **A list whose older items are in files without names** | Chosen. No start reads them, and callers still see a sequence. The checkpoint holds all items, as before |
 
 `ListJobs`, the dashboard and a submission still decode the whole list, so their time and their temporary memory grow with it.
+
+## The year
+
+`benchmarks/faults/year` shifts `time.time` in every process. OpenSSL keeps the real clock, so its check of the validity period is off there, and only fedauc's own checks apply.
+A job every 14 days took 147 CPU seconds, and a daily one 1,583.
+
+In the daily run, the largest replica had at most 182 MB until day 190, at least 190 MB in the last 45 days, and 195 MB at the end. That is not quite flat. `tracemalloc` over 70 further jobs
+found 1.5 kB per job in each main process, mostly the log's cached headers, which have a bound. The remaining growth was not traced. The workers and native memory were not examined.
+
+On three real disks of 100 MiB (tmpfs), an endless job failed with 16 MB free on each. After another program had taken every byte, all three replicas started, elected a leader, exported a version and erased.
