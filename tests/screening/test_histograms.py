@@ -169,3 +169,11 @@ def test_rare_excess_costs_no_weight_but_a_lasting_one_does():
     rare, lasting = (screen_rounds([(8, -8)], ["gradients"], period=n)[0] for n in (30, 1))
     assert rare.min() == 1
     assert lasting[5:, 0].mean() < 0.5
+
+
+def test_job_ends_with_its_best_rules_if_later_ones_do_harm(consortium, honest_results):
+    screening, start_version = ScreeningSettings(enabled=False), NETWORK_ROUND_COUNT + 16
+    results = run_stage(consortium, ["leaf_reversal@300"], start_version, screening=screening)
+    aucs = [result.snapshot.validation.auc for result in results]
+    assert aucs[-2] < max(aucs) - 0.05
+    assert results[-1].metrics.auc > honest_results[-1].metrics.auc - MARGINS[0].small_set

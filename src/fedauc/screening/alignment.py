@@ -52,6 +52,6 @@ def record_alignments(
     norms *= np.linalg.norm(others, axis=1)
     products = (contributions * others).sum(axis=1)
     cosines = np.divide(products, norms, out=np.zeros(len(norms)), where=norms > 0).clip(-1, 1)
-    evidence = cosines + smallness * (oppositions - TOLERATED_OPPOSITION).clip(0, 1)
+    evidence = cosines + (oppositions - TOLERATED_OPPOSITION).clip(0, 1)
     sums = np.rint(PENALTY_DECAY * penalties + PENALTY_PER_COSINE * evidence)
     penalties[:] = sums.clip(0, PENALTY_RANGE[1])

@@ -12,7 +12,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from fedauc.algorithms.comparison import compute_shares_below
+from fedauc.algorithms.comparison import compare_auc, compute_shares_below
 from fedauc.algorithms.model import Model
 from fedauc.masking.codec import MIN_GRADIENT_NORM
 from fedauc.masking.summaries import Summaries
@@ -61,6 +61,7 @@ class BoostingState(msgspec.Struct):
     score_tables: bytes
     network_validation: Validation  # Of the network's last version.
     rule_count: int = 0
+    best_increment_count: int = 0  # Of the version with the highest of `schedule.aucs`.
 
 
 class StageInputs(NamedTuple):
@@ -169,7 +170,7 @@ class BoostingTrainer:
         if not state.schedule.record_round(*outcome, ignores_plateau=has_measured_gain):
             return BoostingStep(screened, self._weights, self._increments, None)
         ensemble = finish_ensemble(
-            join_increments(self._increments),
+            self._select_rules(),
             self._rows.validation,
             self._validation.network_scores,
         )
@@ -189,6 +190,8 @@ class BoostingTrainer:
         validation = self._create_validation(step)
         if self._state.rule_count and screened.has_both_classes:
             self._state.schedule.aucs.append(validation.auc)
+            if validation.auc == max(self._state.schedule.aucs):
+                self._state.best_increment_count = len(self._increments)
         snapshot = Snapshot(
             weights=b"",
             broadcast=b"",
@@ -221,6 +224,18 @@ class BoostingTrainer:
 
     def _is_waiting_round(self) -> bool:
         return self._state.schedule.is_waiting_round() or self._planner.needs_late_members()
+
+    def _select_rules(self) -> Ensemble:
+        """Return all rules, or the best version's if later ones have clearly lowered the AUC."""
+        newest, aucs = join_increments(self._increments), self._state.schedule.aucs
+        if not aucs or max(aucs) - aucs[-1] <= REJECTED_AUC_LOSS:
+            return newest
+        best = join_increments(self._increments[: self._state.best_increment_count])
+        rows, network_scores = self._rows.validation or (), self._validation.network_scores
+        fraud, legitimate = map(best.compute_scores, rows, network_scores)
+        newest_fraud, newest_legitimate = map(newest.compute_scores, rows, network_scores)
+        gain = compare_auc((newest_fraud, newest_legitimate), (fraud, legitimate))
+        return best if gain.low > 0 else newest
 
     def _loses_recall(self, ensemble: Ensemble) -> bool:
         network_scores = self._validation.network_scores
