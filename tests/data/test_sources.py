@@ -73,12 +73,16 @@ def test_parquet_files_are_found_under_each_writers_name(tmp_path):
     assert count_member_rows(tmp_path, "label") == (4, 4)
 
 
+def get_refusal(marker, source=""):
+    """A Delta table is read through its log, and these tests write an invalid one."""
+    is_log_read = marker.startswith("_delta_log") and source != "links"
+    return "Delta log cannot be read" if is_log_read else "keeps the files of deleted rows"
+
+
 @pytest.mark.parametrize("name", ["_delta_log/0.json", "metadata/v1.metadata.json", ".hoodie/a"])
 def test_table_format_that_keeps_deleted_rows_is_refused(tmp_path, name):
     write_files(tmp_path, "0.parquet", name)
-    with pytest.raises(
-        DataError, match=r"keeps the files of deleted rows|Delta log cannot be read"
-    ):
+    with pytest.raises(DataError, match=get_refusal(name)):
         count_member_rows(tmp_path, "label")
 
 
@@ -126,9 +130,7 @@ def test_part_of_a_table_that_keeps_deleted_rows_is_refused(tmp_path, marker, so
     write_files(tmp_path / "table", "data/day=1/0.parquet", marker)
     (tmp_path / "links").mkdir()
     (tmp_path / "links/day=1").symlink_to(tmp_path / "table/data/day=1")
-    with pytest.raises(
-        DataError, match=r"keeps the files of deleted rows|Delta log cannot be read"
-    ):
+    with pytest.raises(DataError, match=get_refusal(marker, source)):
         count_member_rows(tmp_path / source, "label")
 
 
