@@ -50,3 +50,41 @@ count only if exactly that iterate commits, and no new rule at the leader is nee
 | `unchecked-proposal` | 3 of 144, by `update-base` |
 | `one-accepted-update` | 2 of 48 |
 
+## Roofline of a boosting round
+
+card_window with `benchmarks/three_sites.toml`, on one idle machine with 32 AMD EPYC cores for all roles. The job had 10 network and 52 boosting rounds, and two kills:
+
+    python -m benchmarks.faults.failover_cost DATA --job JOB --faults 26:kill:leader 52:kill:helper
+
+Both columns are single runs of one commit. "Before" has the line that sends `Propose` removed, and scores on the workers' event loops.
+The bounds are calculated as in [window-timing.md](window-timing.md). Measured values are medians, in milliseconds.
+
+| Part | Bound before | Measured before | Bound after | Measured after |
+|---|---|---|---|---|
+| From the model or proposal to the round's close: three trips of 110 ms, and 155 ms of uploads | 265 | 388 | 265 | 357 |
+| Screening and opening: three trips | 90 | 114 | 90 | 113 |
+| Step and snapshot | CPU | 64 | CPU | 64 |
+| Evaluation, after the snapshot | CPU | 27 | Overlapped | (27) |
+| Commit: two trips | 60 | 70 | Overlapped | (91) |
+| **Commit gap** | 415 | **664** | 355 | **551** |
+| The network stage's gap | | 1,499 | | 1,281 |
+
+**The goal of 400 ms is missed.** It leaves 45 ms above the bound for all computation, and the leader's step and snapshot alone take 64.
+The collection is 92 ms above its bound. Nine tenths of the updates leave within 160 ms of the proposal, but the last after 270 ms, because 300 members share the cores.
+The commit is 21 ms slower than before, probably because it now shares the leader's link and the cores with the round.
+
+| Remaining wait | Gain | Why it stays |
+|---|---|---|
+| The helper's products return to the leader before the screening | 30 ms | The screener would close rounds, and could then remove the noise from single members' products |
+| The screener's levels pass to the helper, and its sum to the leader | 30 ms | The helper may open a sum only under the screener's levels |
+| The snapshot's validation and encoding precede the proposal | At most 27 ms | The broadcast needs most of the snapshot. Not built |
+| Workers' messages are batched for 8 ms at the helper and at the leader | About 8 ms | The main processes' work would grow with the member count |
+
+## Followers do not share the evaluation
+
+The evaluation ends 27 ms after the snapshot in the boosting stage, and 32 ms after it in the network stage. With the commit, it ends 237 and 630 ms before the round closes.
+So a faster one would gain nothing. A follower's share would also add a round trip of 60 ms, the scores' bytes on the leader's link, and a fourth role that can fail.
+
+It would help only a replica with one worker, which `simulate` selects for up to 64 members. There, on a loaded machine, a network round of 969 ms waited about 500 ms for the
+evaluation and the commit, before the evaluation overlapped the snapshot. More workers divide that time without a new role.
+
