@@ -13,8 +13,10 @@ import asyncio
 import statistics
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor
 from contextlib import ExitStack
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -47,15 +49,17 @@ def enroll_model(cluster: LocalCluster, files: dict[str, Path], directory: Path)
     enroll_applicants(cluster.deployment_directory, applicants)
 
 
-def time_jobs(operator_directory: Path, specs: list[JobSpec]) -> float:
-    def run_job(spec: JobSpec) -> None:
-        with Cluster(operator_directory) as client:
-            client.wait_for_job(client.submit_job(spec).job_id)
+def run_job(operator_directory: Path, spec: JobSpec) -> None:
+    with Cluster(operator_directory) as client:
+        client.wait_for_job(client.submit_job(spec).job_id)
 
+
+def time_jobs(operators: Executor, operator_directory: Path, specs: list[JobSpec]) -> float:
     start_time = time.monotonic()
-    with ThreadPoolExecutor(len(specs)) as executor:
-        list(executor.map(run_job, specs))
-    return time.monotonic() - start_time
+    list(operators.map(partial(run_job, operator_directory), specs))
+    seconds = time.monotonic() - start_time
+    print(f"{len(specs)} at once: {seconds:.2f} s", flush=True)
+    return seconds
 
 
 async def compare_runs(arguments: argparse.Namespace, root: Path, stack: ExitStack) -> bool:
@@ -81,13 +85,12 @@ async def compare_runs(arguments: argparse.Namespace, root: Path, stack: ExitSta
         return max(status.log.term for status in (await cluster.wait_until_healthy(0)).values())
 
     first_term, seconds = await get_term(), {1: [], len(specs): []}
-    await asyncio.to_thread(time_jobs, cluster.operator_directory, specs)
+    operators = stack.enter_context(ProcessPoolExecutor(len(specs), get_context("spawn")))
+    run_jobs = partial(asyncio.to_thread, time_jobs, operators, cluster.operator_directory)
+    await run_jobs(specs)
     for count in [*seconds] * arguments.repeats:
-        call = asyncio.to_thread(time_jobs, cluster.operator_directory, specs[:count])
-        seconds[count].append(await call)
+        seconds[count].append(await run_jobs(specs[:count]))
     election_count = await get_term() - first_term
-    for count, values in seconds.items():
-        print(f"{count} at once:", *(f"{value:.2f}" for value in values), "s")
     ratio = statistics.median(seconds[len(specs)]) / statistics.median(seconds[1])
     print(f"ratio {ratio:.2f}, {election_count} elections")
     return ratio <= arguments.limit and not election_count

@@ -77,6 +77,19 @@ def test_crashed_leader_is_replaced_without_a_timeout(seed):
     assert cluster.find_leader()
 
 
+def test_new_leader_does_not_wait_for_its_crashed_predecessor():
+    """Otherwise its first round would wait a whole timeout for that replica as the screener."""
+    cluster = ScriptedCluster(3)
+    old_leader_id, *follower_ids = cluster.list_leader_first()
+    cluster.stop_replica(old_leader_id)
+    cluster.scheduler.run_until(cluster.find_leader, "an election", step_seconds=0.01)
+    cluster.scheduler.run_for(0.1)
+    leader = cluster.find_leader()
+    follower_ids.remove(leader.replica_id)
+    assert leader.node.is_peer_responsive(follower_ids[0])
+    assert not leader.node.is_peer_responsive(old_leader_id)
+
+
 def test_one_closed_connection_causes_no_election():
     cluster = ScriptedCluster(3)
     leader_id, follower_id, _ = cluster.list_leader_first()
