@@ -88,3 +88,47 @@ So a faster one would gain nothing. A follower's share would also add a round tr
 It would help only a replica with one worker, which `simulate` selects for up to 64 members. There, on a loaded machine, a network round of 969 ms waited about 500 ms for the
 evaluation and the commit, before the evaluation overlapped the snapshot. More workers divide that time without a new role.
 
+## The loss of the leader or the helper
+
+Each cell is one kill on the simulated sites, with the seconds that it added to three rounds.
+
+| Job | Code | Leader | Helper |
+|---|---|---|---|
+| card_window, boosting | Without proposals | 1.94 | 1.17 |
+| | With them | 2.00 | 1.35 |
+| | 69124bee, whose followers have loaded Numba | 2.03 | 1.25 |
+| mixed-1000, network; rounds of 1.25 s | 69124bee | 2.37 | 2.71 |
+
+All three rows have two changes that I did not measure alone. A member uses the helper's route again under a new key, where it had sent everything to the leader.
+A new epoch's workers apply the committed rules to their held-out rows during its first round.
+
+**Wrong guess.** I blamed the new leader's 1.36 s of preparation, which included Numba's import. Without the import, the preparation took 0.85 s and the collection 0.51 s longer.
+In all four kills of the leader, that round closed 1.93 to 1.97 s after the new leader had started it. A new leader counted its dead predecessor as responsive for the failure
+detector's timeout plus 0.4 s, which is 2 s while a link is overloaded, and so waited for it as the screener. It now counts a follower only from its first response in the term.
+No election timeout changed.
+
+**Not explained.** After the helper's kill, mixed-1000 collected for 1.76 s, against 0.70 s in other rounds. Those rounds are also slow: the last member got its model 0.44 s
+after the first, and sent its update at once. So delivery, not the commit, is that job's critical path, and I have no run of it without proposals.
+
+## Concurrent jobs
+
+`python -m benchmarks.speed.concurrent_jobs` gives each model its own consortium on one cluster. With 9 members per model and two rounds, on a loaded machine, a submission
+took 3.9 s alone, and three at once took 8.7, 9.0 and 14.5 s. A job's start makes the other submissions stale, and the leader discarded their initial snapshots before
+it noticed that. It now keeps them, and the slowest took 11.4 s, against 4.5 s alone. The three jobs' initial steps still share one process.
+
+## Verification
+
+| Workload | Schedules | Violations |
+|---|---|---|
+| `system` | 900 | 0 |
+| `boosting` | 420 | 1, below |
+| `training`, `generation-jobs` | 300 each | 0 |
+| `models` | 320 | 0 |
+| `generation-models` | 200 | 0 |
+
+The first 600 `system` schedules had 49,876 updates on proposals, and 199 whose proposal had been replaced when their computation ended.
+
+The violation does not involve a proposal. With the simulator's `min_sum_rows = 1`, the plan omitted two distrusted terms of 7 and 31 rows, which left a class with one group of 6.
+The simulator's privacy check counts the omitted rows, and so expected 32. I changed neither.
+
+Five rounds of 200 members on links of 5 Mbit/s committed in one term. I did not repeat the whole `slow_links` benchmark.

@@ -115,7 +115,6 @@ def test_removal_of_crash_vectors_is_detected():
         ("stored-proposal", "contradicts the digest", 0),
         ("published-proposal", "contradicts the digest", 0),
         ("proposal-of-old-epoch", "update-base", 37),
-        ("unchecked-proposal", "update-base", 96),
         ("one-accepted-update", "last two updates", 15),
         ("no-fsync", "durable copies", 0),
         ("acknowledge-before-fsync", "durable copies", 0),
@@ -152,7 +151,8 @@ def test_mutation_is_detected(name, expected_message, first_seed):
 
     Few random schedules detect `no-crash-vectors` and `truncate-at-damage`, so
     tests/replication/test_recovery.py also has a scripted schedule for each.
-    tests/replication/test_generation_rules.py has one for each of `GENERATION_MUTATIONS`.
+    tests/replication/test_generation_rules.py has one for each of `GENERATION_MUTATIONS`, and
+    tests/rounds/test_proposals.py for `unchecked-proposal`.
     """
     mutation = MUTATIONS[name]
     with mutation.patch_method():

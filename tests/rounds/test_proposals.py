@@ -1,8 +1,11 @@
 """Members compute on a version before it commits, and no such update outlives its epoch."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from fedauc.rounds.role_messages import OpenScores
+from testing.deterministic.mutations import MUTATIONS
 from tests.rounds.harness import System
 
 ALL_MEMBERS = list(range(6))
@@ -63,15 +66,18 @@ def test_update_on_a_lost_proposal_is_computed_again(system):
     assert system.list_participants() == [ALL_MEMBERS] * 2
 
 
-def test_computation_that_outlasts_its_epoch_is_not_sent(system):
+@pytest.mark.parametrize("is_mutated", [False, True])
+def test_computation_that_outlasts_its_epoch_is_not_sent(system, is_mutated):
     member = system.members[0]
     iterate, update = member.session.get_task(), member.compute_update()
     restart_leader(system)
     system.send_updates(ALL_MEMBERS[1:])
     system.run_until_idle(60)
     assert member.session.model.version == iterate.version
-    member.session.submit_update(iterate, update)
-    assert len(member.updates) == 1 and member.session.get_task() == member.session.model
+    with MUTATIONS["unchecked-proposal"].patch_method() if is_mutated else nullcontext():
+        member.session.submit_update(iterate, update)
+    assert len(member.updates) == 1 + is_mutated
+    assert is_mutated or member.session.get_task() == member.session.model
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
