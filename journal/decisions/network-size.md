@@ -1,5 +1,7 @@
 # The network's size follows the fraud count
 
+[The network stage of a large job](large-jobs.md) measured the sizes again, without lookup weights.
+
 ## Problem
 
 The default network has 40 units, which were tuned on 40,000 fraud rows. A month of card payments has a million.
