@@ -352,3 +352,47 @@ three replicas and once with five. There was **no violation**.
   jobs, so no round completed in it. The outage is therefore 20 s. Two more rehearsals were stopped unchecked.
 - Not covered: power loss (SIGKILL keeps unsynced writes), partitions of replicas, network delay, clock jumps, full disks
   and the default model's size.
+
+## After proposals, erasure, evaluations, staging and S3 sources
+
+An independent model tester ran real replicas and ten recorded members on one busy machine, behind proxies on loopback. Each campaign repeats a day:
+a cold or warm job, staged or not, then new files and two concurrent evaluations. Erasures come at random times. The faults are kills, pauses, partitions, delays, wiped and rolled-back
+logs, and wiped members. Random faults rarely hit an uncommitted proposal, so a member also kills or pauses the leader when one arrives.
+
+| Commit | Setting | Faults | Versions | Applied updates; on proposals | Abandoned proposals; their updates | Evaluations | Violations |
+|---|---|---|---|---|---|---|---|
+| 15713059 | Counted values, full quorum | 58 | 252 | 2,640; 1,904 | 4; 28 | 12 | **1** |
+| aff4bf1a | Worker hosts | 111 | 141 | 1,564; 822 | 23; 208 | 18 | **2** |
+| 8020c5ae | Five replicas | 80 | 138 | 1,470; 877 | 21; 144 | 16 | 0 |
+| 69124bee | Counted values, worker hosts | 78 | 287 | 2,875; 2,105 | 10; 89 | 16 | 0 |
+| b8995c15 | Full quorum, worker hosts | 67 | 136 | 1,540; 867 | 12; 110 | 18 | 0 |
+| 38d5e7f1 | Three replicas | 76 | 111 | 1,205; 667 | 15; 96 | 12 | 0 |
+
+The three violations are the first bug below. The checker compares the clients' records with the logs:
+
+- The digest chain, at most once, the member quorum, receipts, monotonic and linearizable reads, and model files.
+- Every applied update and every adopted model has the committed broadcast and increments. After a replaced increment, a member's cached scores equal new ones (412 comparisons).
+- Each sum equals the members' weighted updates, along one random direction.
+- An evaluation's AUC is within 0.0002 of scikit-learn's (at most 0.00005 here), on rows that did not train the version.
+- After the last erasure, no file has a chunk's record, and `verify` passes.
+
+It detected 11 kinds of falsified history in each of three trials. The twelfth, one sum scaled by 1.1, was detected in one of them: the rounding noise often exceeds that.
+Scaling every sum of one run was detected in 93 of 136 versions, and 49% to 74% of the single terms were large enough to detect a duplicate.
+
+| Bug | Found by | Outcome |
+|---|---|---|
+| A member that lost `trained/` in a job and rejoined counted its trained rows in an evaluation of an earlier version of that job. The AUC was 0.73 instead of about 0.84 | The campaign | Fixed in e06ee288 |
+| With nearly constant columns, an evaluation's AUC was off by 0.004, and with 96 rows by 0.0002 | Unusual tables | The result has `max_auc_error` |
+| With one nearly full disk, the restart of another follower failed the running job and the queue | The manual's table | Fixed in e99ab567, and tried again |
+| A second `simulate` into one directory failed on the replica's `ballast` | An earlier release's case | Fixed |
+| A member that misses the three counting rounds loses its merchants. With four equal members, the AUC fell from 0.830 to 0.811, and on that member's rows from 0.827 to 0.754 | A pause, and a delay of 0.9 s | Open. Lookup weights gave 0.808 and 0.779 with that delay, and `straggler_timeout_seconds = 3` gave 0.820 and 0.789 |
+| A short warm start from counted values has neither rules nor lookup weights: 0.73 against 0.81 for a short cold start. `job check` shows lookup weights that a job omits | Use | Open. That model was not promoted |
+
+Scripted runs found nothing else. They covered eleven changes between `job stage` and `job submit`, a kill of all replicas during an erasure, damaged tombstones, a restore from a copy,
+offline exports, 40 jobs in a random queue order, two models under failovers, and S3 and Delta sources with deletes and an outage.
+
+Of an earlier release's 122 cases, 98 ran: 72 passed, 8 showed their symptom, and 18 gave no verdict. Of those 26, 24 had the same result at 84a5af00, one expects a refusal
+that the queue has replaced, and one found the `ballast` bug. The 24 were not adapted to the current commands, so they check nothing.
+
+- Mistake: a rehearsal also deleted `voter.json` in a wipe, which needs `fedauc reconfigure`, and so stalled. It is not counted.
+- Not covered: hostile members, power loss, clock jumps, a file system that really fills, the score pool's contents, and more than ten members.

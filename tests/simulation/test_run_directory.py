@@ -3,6 +3,7 @@ from contextlib import suppress
 
 import pytest
 
+from fedauc.coordinator.disk_guard import BALLAST_NAME
 from fedauc.data.errors import DataError
 from fedauc.errors import FedaucError
 from fedauc.simulation.run_directory import RunDirectoryError, claim_run_directory
@@ -146,3 +147,11 @@ def test_invalid_input_keeps_the_previous_outputs(tmp_path, replica_count, files
     with pytest.raises(FedaucError, match=message):
         run_simulation(settings)
     assert read_files(tmp_path / "run") == expected
+
+
+def test_ballast_of_a_simulated_replica_is_replaced(tmp_path):
+    with claim_run_directory(tmp_path):
+        (directory := tmp_path / "cluster/deployment/replicas/0").mkdir(parents=True)
+        (directory / BALLAST_NAME).touch()
+    write_run(tmp_path)
+    assert not directory.exists()

@@ -35,7 +35,7 @@ _OPERATOR_PATTERNS = (
 )
 _REPLICA_PATTERNS = (
     *_CREDENTIAL_PATTERNS,
-    *("replica.toml", "dashboard-password", "checkpoint", "voter.json"),
+    *("replica.toml", "dashboard-password", "checkpoint", "voter.json", "ballast"),
     *("log/metadata", "log/metadata.[0-9]", "log/temporary"),
     *(f"log/{16 * '[0-9]'}.{suffix}" for suffix in ("segment", "index")),
 )
