@@ -388,7 +388,7 @@ Scaling every sum of one run was detected in 93 of 136 versions, and 49% to 74% 
 | A member that misses the three counting rounds loses its merchants. With four equal members, the AUC fell from 0.830 to 0.811, and on that member's rows from 0.827 to 0.754 | A pause, and a delay of 0.9 s | Open. Lookup weights gave 0.808 and 0.779 with that delay, and `straggler_timeout_seconds = 3` gave 0.820 and 0.789 |
 | A short warm start from counted values has neither rules nor lookup weights: 0.73 against 0.81 for a short cold start. `job check` shows lookup weights that a job omits | Use | Open. That model was not promoted |
 
-Scripted runs found nothing else. They covered eleven changes between `job stage` and `job submit`, a kill of all replicas during an erasure, damaged tombstones, a restore from a copy,
+Scripted runs found nothing else. They covered nine changes between `job stage` and `job submit`, a kill of all replicas during an erasure, damaged tombstones, a restore from a copy,
 offline exports, 40 jobs in a random queue order, two models under failovers, and S3 and Delta sources with deletes and an outage.
 
 Of an earlier release's 122 cases, 98 ran: 72 passed, 8 showed their symptom, and 18 gave no verdict. Of those 26, 24 had the same result at 84a5af00, one expects a refusal
