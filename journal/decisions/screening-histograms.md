@@ -122,3 +122,21 @@ The limit along the proposed values makes it expensive to confirm them all in th
 
 The fourth row delays a stage's second level by a round, which failed `test_copies_of_a_column_do_not_make_the_steps_overshoot`. It also failed `test_strong_noise_does_not_harm_the_network[30]`.
 That test depends on its seed: of five seeds, one fails before the change, one with the fourth row, and two with the last.
+
+## What the grid found
+
+These are losses of AUC and recall against an all-honest job, on the seed 80401, before and after each change.
+
+| Table and hostile set | Before | Change | After |
+|---|---|---|---|
+| rules-40k, small, `padded_lookup_injection` and `false_split` | .0037; .039 | [A bound on each lookup weight](margin-with-lookup-columns.md) | .0038; .002 |
+| card_window-900k, large and absent | .0189; .086 | [The test for missing fraud rows](absent-members-in-rules.md) | .0129; .039 |
+| card_window-900k, small, `leaf_reversal@5` | **.0124; .101** | The two below | .0019; .013 |
+
+Before its change, the second row's set also cost .0168 with `shared_noise`; that run was not repeated.
+
+In the last row, the hostile members with over 5% of a class gave no evidence by opposing the proposed values. After 50 rounds their offset exceeded the remaining gain, the AUC fell from .945 to .931, and the job
+ended with the network alone. Now opposition counts for every member, and a stage can end with its best version's rules. In a fork of 36 rounds, the first change alone lowered the hostile weight from .83 to .45.
+
+**Open.** With the same table, `ipm` members with a tenth of the legitimate rows were excluded, and 14 honest members were named from round 69 on. I did not trace it; it resembles the feedback above, beyond the credit.
+On card_window, `input_injection` made the network stage lower 44% of the honest weight, and the boosting stage inherited that. Letting such weights recover would release the attackers too, and was not tried.
