@@ -26,6 +26,20 @@ per class in a network round. The limits are for one whole core: 100 GFLOP/s, AE
 Learning is 43% of the time on mixed-1000, and 66% and 72% on card_window. So even free transport and masking could not reach a third.
 A vCPU of a busy machine has about half of a core's speed, which is a part of every ratio.
 
+## Result
+
+mixed-1000 with `--rounds 20`, seeds 41 to 43, alternating on that kind of machine, without the sampler. 6bac81a5 also has proposals and staging.
+
+| | CPU ms per member and round | To target, s | Round, ms | Rounds to target |
+|---|---|---|---|---|
+| 84a5af00 | 5.44, 5.50, 5.57 | 8.0, 6.3, 6.6 | 388, 375, 396 | 12, 9, 9 |
+| 6bac81a5 | 5.15, 4.88, 5.03 | 7.4, 6.7, 6.3 | 436, 380, 400 | 10, 10, 9 |
+| 6bac81a5, staged | | 4.1, 4.7, 3.9 | 379, 365, 365 | 9, 10, 8 |
+| Flower, with 300 sampled clients | | 6.6, 7.2, 6.2 | 395, 433, 402 | 11, 12, 11 |
+
+The CPU time fell by 9%, and a round is no shorter. On one machine it uses 40% of the cores: the leader's step, snapshot and preparation run in sequence,
+and the members' work is hidden behind them. Flower's clock includes 2.0 to 2.1 s in which its clients read their files, and a staged job's does not.
+
 ## Frames
 
 A prototype had attributed half of a worker's transport time to credit accounting. Most of that was the cost of its *frames*: each report
@@ -82,7 +96,11 @@ effect, because it delays a member's whole messages and not its credit.
 `slow_links` had a handover with 1,000 members at 5 Mbit/s. Models now left while their version was replicated. On virtual links, that delays
 the commit from 2.1 s to 8-12 s, and the start of a broadcast stalls some connections for over 3 s. The round had lasted over 45 s, so `Health` took
 the job for stalled, and those members for cut off. Before, the commit had ended that state first. The leader now sends no proposal after a
-collection of over 20 s, where it saves nothing.
+collection of over 20 s, where it saves little.
+
+The next run reported stale model files. The promoted model needs about three minutes at that rate, and `simulate` watched the members in a fixed order,
+so it saw no progress while the first one waited. Any member's file now counts. Two further jobs then had no election, and second rounds of 158 and 161 s.
+That is more than twice the 60 s at 10 Mbit/s, and I did not trace why.
 
 ## The share holders' loop
 
