@@ -98,14 +98,18 @@ Each cell is one kill on the simulated sites, with the seconds that it added to 
 | | With them | 2.00 | 1.35 |
 | | 69124bee, whose followers have loaded Numba | 2.03 | 1.25 |
 | mixed-1000, network; rounds of 1.25 s | 69124bee | 2.37 | 2.71 |
+| The same; rounds of 1.47 s | 38d5e7f1, with the change below | 4.29 | 1.57 |
 
-All three rows have two changes that I did not measure alone. A member uses the helper's route again under a new key, where it had sent everything to the leader.
+All rows have two changes that I did not measure alone. A member uses the helper's route again under a new key, where it had sent everything to the leader.
 A new epoch's workers apply the committed rules to their held-out rows during its first round.
 
 **Wrong guess.** I blamed the new leader's 1.36 s of preparation, which included Numba's import. Without the import, the preparation took 0.85 s and the collection 0.51 s longer.
-In all four kills of the leader, that round closed 1.93 to 1.97 s after the new leader had started it. A new leader counted its dead predecessor as responsive for the failure
-detector's timeout plus 0.4 s, which is 2 s while a link is overloaded, and so waited for it as the screener. It now counts a follower only from its first response in the term.
+In the first four kills of the leader, that round closed 1.93 to 1.97 s after the new leader had started it. A new leader counted its dead predecessor as responsive for the failure
+detector's timeout plus 0.4 s, which is 2 s while a link is overloaded, and so would wait for it as the screener. It now counts a follower only from its first response in the term.
 No election timeout changed.
+
+**That change has no measured gain.** I inferred the cause from the timings, and did not run card_window again. On mixed-1000, the gap across the kill was 3.41 s, against 3.30 s.
+The next round then collected for 3.08 s. The killed replica restarted at that time, with 1,000 handshakes on the same machine, but I did not confirm that cause.
 
 **Not explained.** After the helper's kill, mixed-1000 collected for 1.76 s, against 0.70 s in other rounds. Those rounds are also slow: the last member got its model 0.44 s
 after the first, and sent its update at once. So delivery, not the commit, is that job's critical path, and I have no run of it without proposals.
@@ -115,6 +119,10 @@ after the first, and sent its update at once. So delivery, not the commit, is th
 `python -m benchmarks.speed.concurrent_jobs` gives each model its own consortium on one cluster. With 9 members per model and two rounds, on a loaded machine, a submission
 took 3.9 s alone, and three at once took 8.7, 9.0 and 14.5 s. A job's start makes the other submissions stale, and the leader discarded their initial snapshots before
 it noticed that. It now keeps them, and the slowest took 11.4 s, against 4.5 s alone. The three jobs' initial steps still share one process.
+
+At 38d5e7f1 on an idle machine, with 300 members per model and 15 rounds, one job took 11.03 and 11.65 s, and three took 27.96 s (33.18 s in the warm-up). The run's time limit
+ended a second measurement of three. **The ratio is 2.5, against a goal of 1.5.** The run used 7 of 32 cores on average. I suspect the leader's main process, whose threads
+run all models' initial steps, preparations, steps and snapshots under one GIL. A process per model would test that, and was not built.
 
 ## Verification
 
