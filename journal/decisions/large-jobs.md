@@ -69,7 +69,8 @@ Whole default jobs, with boosting, on one further seed:
 
 **On cards-1200k, the boosting stage diverged after four of five networks with these or similar constants, and after none of three earlier ones.** Its validation AUC fell from .912 to .871
 within eight rounds. The cause is unknown. Since 6bac81a5, a stage ends with its best rules. Three seeds then gave .9077, .9113 and .9115, against .9133 to .9139 with the earlier constants.
-So whole jobs gain only on card_window, the one table here with over 384 terms.
+So whole jobs gain only on card_window, the one table here with over 384 terms. The constants, and the limit of 64 units, therefore apply only to models of 385 to 768 terms.
+The other tables of this entry have their "Before" figures.
 
 Two warm starts from card_window's network, with either set of constants, both gave .9330. With `reference_fraction = 0`, instant_scams rose from .8623 to .8906,
 and cards-1200k fell from .8894 to .8872. No hostile member was measured here.

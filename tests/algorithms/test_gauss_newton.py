@@ -22,7 +22,7 @@ class DenseProblem:
             unit_count=4, head_size=2, negative_head_size=2, hidden_sizes=hidden_sizes
         )
         self.model = model = create_model(settings, 3, (0, 1), lookup_inputs)
-        self.hyperparameters = select_hyperparameters(settings)
+        self.hyperparameters = select_hyperparameters(model)
         generator = np.random.default_rng(0)
         rows = generator.standard_normal((ROW_COUNT, 3), np.float32) * np.float32(input_scales)
         row_weights = generator.random(ROW_COUNT, np.float32) / ROW_COUNT

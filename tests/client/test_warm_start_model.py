@@ -39,8 +39,8 @@ def test_absent_or_equal_model_table_gives_the_parents(tmp_path, model_table, un
     [
         ("", 0, 40),
         ("", 300_000, 40),
-        ("", 750_000, 52),
-        ("", 10**8, 64),
+        ("", 750_000, 68),
+        ("", 10**8, 96),
         ("[model]\nunit_count = 40", 10**8, 40),
         ("[model]\nhead_count = 3", 10**8, 40),
     ],
@@ -59,3 +59,8 @@ def test_warm_start_and_wide_table_do_not_grow(tmp_path):
     assert resolve_model(spec, parent, FEATURE_SPEC, 10**8).model.unit_count == 4
     features = tuple(NumericFeature(f"x{index}", (0.0, 1.0), (0.0, 1.0)) for index in range(1500))
     assert resolve_model(spec, None, FeatureSpec(features), 10**8).model.unit_count == 40
+
+
+def test_table_with_many_terms_grows_less():
+    features = (CategoricalFeature("shop", tuple(map(str, range(500)))),)
+    assert resolve_model(JobSpec(), None, FeatureSpec(features), 10**8).model.unit_count == 64

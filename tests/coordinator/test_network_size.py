@@ -17,4 +17,4 @@ def test_operator_without_a_roster_gets_the_network_of_the_logged_ceilings(tmp_p
             spec = JobSpec(holdout=str(tmp_path / "data" / "holdout.parquet"), rounds=1)
             client.wait_for_job(client.submit_job(spec).job_id)
             unit_counts = [client.get_model(index).model_settings.unit_count for index in (1, 2)]
-    assert unit_counts == [64, 64]
+    assert unit_counts == [96, 96]

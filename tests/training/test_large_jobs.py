@@ -5,7 +5,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedauc.algorithms.hyperparameters import LARGE_JOB_FRAUD_CEILING
+from fedauc.algorithms.factory import create_model
+from fedauc.algorithms.hyperparameters import (
+    LARGE_JOB,
+    LARGE_JOB_FRAUD_CEILING,
+    select_hyperparameters,
+)
 from fedauc.algorithms.model import ModelSettings
 from fedauc.algorithms.objectives import has_tail_loss
 from fedauc.training import term_selection
@@ -18,6 +23,11 @@ SETTINGS = TrainingSettings(
     model=ModelSettings(unit_count=8, head_count=1, head_size=4), boosting_rounds=0
 )
 MEMBER_COUNT = 10
+
+
+@pytest.fixture
+def count_thirty_terms_as_many(monkeypatch):
+    monkeypatch.setattr("fedauc.algorithms.hyperparameters.LARGE_JOB_TERM_COUNTS", range(20, 40))
 
 
 def create_declared_consortium(fraud_row_count):
@@ -33,6 +43,13 @@ def create_declared_consortium(fraud_row_count):
     )
 
 
+@pytest.mark.parametrize(("term_count", "is_large"), [(384, 0), (385, 1), (768, 1), (769, 0)])
+def test_only_a_model_with_many_terms_gets_the_large_values(term_count, is_large):
+    model, ceilings = create_model(ModelSettings(), term_count), [(LARGE_JOB_FRAUD_CEILING, 0)]
+    assert (select_hyperparameters(model, ceilings) is LARGE_JOB) == is_large
+
+
+@pytest.mark.usefixtures("count_thirty_terms_as_many")
 @pytest.mark.parametrize(
     ("fraud_ceiling", "has_working_set"),
     [(LARGE_JOB_FRAUD_CEILING - MEMBER_COUNT, True), (LARGE_JOB_FRAUD_CEILING, False)],
@@ -43,6 +60,7 @@ def test_large_job_trains_twice_the_terms_at_once(monkeypatch, fraud_ceiling, ha
     assert (decode_broadcast(job.snapshots[0].broadcast).terms is not None) == has_working_set
 
 
+@pytest.mark.usefixtures("count_thirty_terms_as_many")
 def test_large_job_needs_fewer_rounds_for_the_same_auc(monkeypatch):
     consortium = create_declared_consortium(LARGE_JOB_FRAUD_CEILING)
     results = list(run_rounds(consortium, SETTINGS))

@@ -21,7 +21,7 @@ def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
     if conditions := list(_list_unmeasured_conditions(job)):
         return f"No margin applies against hostile members, because {', and '.join(conditions)}."
     model = create_spec_model(job.model_settings, job.feature_spec)
-    hyperparameters = select_hyperparameters(job.model_settings, job.row_ceilings)
+    hyperparameters = select_hyperparameters(model, job.row_ceilings)
     is_wide = get_wide_network(model, hyperparameters) is not None
     prefix = f"With {reference_fraud_row_count:,} reference fraud rows"
     prefix += " and a working set" * is_wide
