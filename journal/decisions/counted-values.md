@@ -1,0 +1,45 @@
+# Large jobs learn merchants from counts
+
+## Problem
+
+`card_window` missed its target of .9452; .413. Lookup weights were 62% of a network round's upload, which limited its 300,000 merchants to 32,768 buckets.
+
+## Options
+
+Cells are the test AUC and the recall at 0.1% false positives, in process. **Each is one run on the test rows, so these tables and seeds 11 to 14 are tuning data.**
+They predate the changes in [large-jobs.md](large-jobs.md).
+
+| `card_window`, seed 11 | Network | 30 boosting rounds | 70 rounds |
+|---|---|---|---|
+| Lookup weights, 32,768 buckets | .9421; .372 | .9452; .394 | .9458; .398 and .401 (seeds 12 and 13) |
+| No lookup weights, the same buckets | .9315; .286 | .9432; .376 | .9451; .396 |
+| Lookup weights, and counts of 262,144 buckets | .9412; .364 | .9452; .402 | |
+| **No lookup weights, 262,144 buckets** | .9318; .286 | .9456; .401 | .9473; .414. Seed 12: .9467; .421 |
+| The same after 16 network rounds | .9289; .269 | .9434; .384 | .9453; .404 |
+
+The screen lowered honest members in the second, third and last rows, which confounds them. Without the screen, round 20 had .9438; .386 with 131,072 merchant buckets,
+.9443; .392 with 262,144, and .9447; .398 with a million. A million do not fit in an update. Eight times the buckets for the other columns gained nothing.
+So counted buckets follow Chao's estimate of each column's values.
+
+**Small jobs keep their lookup weights,** because the noise hides their counts. Without the weights, `bank_pilot` fell from .9354; .244 to .9335; .204, and a day of `cards` with
+5,000 fraud rows from .9073; .197 to .8975; .125. `instant_scams` had .9354 with the weights at round 80, .9360 without, and .9384 with more buckets. I first credited the buckets, but those two
+networks already differed by .0025. The limit of 150,000 lies between these sizes; the crossover was not measured.
+
+## Costs
+
+A counting round uploads about 2.6 MB per member, and the columns' increment has 1.3 MB. A job that discards its rules knows no rare merchant. Finer buckets show more precisely whether
+a known value had fraud, and the privacy fits were not repeated. A member that misses the counting rounds loses its merchants; those rounds should wait for it.
+
+## Larger steps, not adopted
+
+Round 80, without the screen:
+
+| | `card_window` | `instant_scams` | `rules-40k` |
+|---|---|---|---|
+| The defaults | .9475; .416 (with the screen) | .9372; .291 | .8586; .121 |
+| 512 splits, four per probe | .9474; .423 | .9378; .289 | .8562; .116 |
+| The same with leaf rates of .4 and .9 | .9476; .427 | .9368; .291 | .8537; .111 |
+
+The last row reaches `card_window`'s recall about 20 rounds earlier, but harms small tables. It would have to follow the fraud count, and the margins would need new measurements.
+The final blend of .9 costs `card_window` .003 recall, and gains `instant_scams` .0004 AUC. Averaging the last versions, network weights of .55 and 1, a heavier tail, a smaller prior
+and twice the sampled rows gained nothing. Requests of 8,000 coordinates lost .0003.
