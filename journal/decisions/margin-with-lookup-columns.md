@@ -61,3 +61,9 @@ The bound keeps the padded attack's pull near its limit, so its members keep mor
 A large job has [no lookup weights](counted-values.md). `merchant_substitution` gives its fraud rows random merchants, which also acts on the counts. On a tenth of card_window it cost .0009 and .008 after 40 boosting rounds.
 
 `test_offsets_on_many_lookup_weights_stay_within_the_margin` was the expected failure. It now passes in tests/screening/test_lookups.py, with two more attacks.
+
+## The pull screen lowered honest members of small consortia
+
+With about 100 reference fraud rows and eight honest members, it lowered a random member to as little as 0.03 in a fifth to a half of the rounds. That denied a warm start its promotion in 7 of 44 runs of
+`test_changes_of_all_tables_pass_with_a_cold_start_and_one_manual_promotion`, against 0 of 22 before the screen. The likely cause is the members' privacy noise, which the limit ignores.
+The screen now needs 600 step fraud rows, and a smaller reference gets no margin with lookup weights. That is a threshold, not a cure: the limit should include the noise along the pull vector.

@@ -12,6 +12,9 @@ from fedauc.screening.budget import select_restored
 from fedauc.screening.cohort import Cohort, Vector
 from fedauc.screening.interface import PULL_INDEX
 
+# Fewer reference fraud rows confirm almost no weight, so honest members' noise would exceed the
+# limit. The first count is for a stated margin, and the second for the step rows among those.
+MIN_REFERENCE_FRAUD_COUNT, MIN_STEP_FRAUD_COUNT = 900, 600
 MAX_PULL = 0.15  # The mean of the rows' unconfirmed lookup terms, in units of the score.
 NOISY_ROW_COUNT = 128  # A batch of this size has as much again by chance.
 SHARED_PULL = 0.01  # All updates together may add this to the sum's pull beyond their limits.
