@@ -25,6 +25,11 @@ So counted buckets follow Chao's estimate of each column's values.
 5,000 fraud rows from .9073; .197 to .8975; .125. `instant_scams` had .9354 with the weights at round 80, .9360 without, and .9384 with more buckets. I first credited the buckets, but those two
 networks already differed by .0025. The limit of 150,000 lies between these sizes; the crossover was not measured.
 
+## Result
+
+[docs/boosting.md](../../docs/boosting.md#quality) has whole jobs of b48a779d, which exceed pooled LightGBM on all five seeds. They include the new network constants, screens and queue of children,
+whose shares were not separated. No three-site run has measured the time to the target since.
+
 ## Costs
 
 A counting round uploads about 2.6 MB per member, and the columns' increment has 1.3 MB. A job that discards its rules knows no rare merchant. Finer buckets show more precisely whether
