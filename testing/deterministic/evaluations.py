@@ -57,6 +57,7 @@ class EvaluationWorkload(SystemWorkload):
     def _check_result(self, record: EvaluationCommitted, layout: Layout) -> bool:
         """Return whether a member was excluded, as after a second payload with other counts."""
         histograms, result = np.zeros((2, layout.bin_count), np.int64), record.result
+        assert result is not None
         for update in record.updates:
             counted = result.members[update.member_index].row_counts
             counts = count_member_rows(layout, update.member_index, update.row_counts)

@@ -12,9 +12,10 @@ import pytest
 from fedauc.api import Cluster, FedaucError, JobSpec
 from fedauc.client.connection import ClusterConnection, RequestError
 from fedauc.client.generation_connection import GenerationConnection
-from fedauc.data.spec import FeatureSpec, NumericFeature
+from fedauc.data.spec import FeatureSettings, FeatureSpec, NumericFeature
 from fedauc.deployment.config import load_operator_config
 from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.profile import ProfileTask
 from fedauc.pki.certificates import Credentials
 from fedauc.pki.identity import Enrollment
 from fedauc.protocol import generation_messages
@@ -23,6 +24,7 @@ from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 
 SPEC = FeatureSpec((NumericFeature("amount", (0.0, 1.0), (0.0, 1.0)),))
+PROFILE = ProfileTask(label="a", id_column="b", training_fraction=0.9, features=FeatureSettings())
 EVERYONE = {"operator", "analyst", "auditor"}
 
 
@@ -39,6 +41,8 @@ PERMITTED_ROLES = [
     (api.PutChunk(b"chunk"), {"operator", "analyst"}),
     (api.SubmitEvaluation(EvaluationSettings(version=999), "attempt"), {"operator", "analyst"}),
     (api.GetEvaluation(1), EVERYONE),
+    (api.SubmitProfile(PROFILE, JobSpec(model_name="absent"), "attempt"), {"operator", "analyst"}),
+    (api.GetProfile(1), EVERYONE),
     (api.SubmitStagedJob("default", "attempt", "request"), {"operator", "analyst"}),
     (api.GetStagedJob("default"), EVERYONE),
     (api.CancelJob(1), {"operator"}),

@@ -88,7 +88,7 @@ def export_model(
     elif model_file is None and operator is not None:
         with open_cluster(operator) as cluster:
             model = cluster.get_model(version, model_name)
-            jobs = [job for job in cluster.list_jobs(model_name) if not job.evaluated_version]
+            jobs = [job for job in cluster.list_jobs(model_name) if job.is_training]
             job = max(jobs, key=lambda job: (job.has_started, job.start_index))
         if version is None and (note := _explain_older_version(job, model.version)):
             typer.echo(f"note: {note}", err=True)

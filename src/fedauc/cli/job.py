@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from fedauc.client.cluster import Cluster
     from fedauc.protocol.operator_messages import JobStatus
 
-EXIT_CODES = {"queued": 0, "running": 0, "finished": 0, "failed": 3, "cancelled": 4}
+EXIT_CODES = {"queued": 0, "running": 0, "measuring": 0, "finished": 0, "failed": 3, "cancelled": 4}
 
 app = typer.Typer(help="Submit and follow training jobs.", no_args_is_help=True)
 
@@ -142,7 +142,7 @@ def show_job_report(
 
     with open_cluster(operator) as cluster:
         report = cluster.get_job_report(select_job_id(cluster, job_id, model, request_id))
-        if report.job.evaluated_version:
+        if not report.job.is_training:
             _print_status(cluster, cluster.get_job_status(report.job.job_id), is_json_output)
             return
     if is_json_output:
@@ -227,8 +227,8 @@ def _print_status(cluster: "Cluster", status: "JobStatus", is_json_output: bool)
 
         (print_json if is_json_output else print_evaluation)(cluster.get_evaluation(job.job_id))
         return
-    if job.last_version > job.start_version:
-        summary = cluster.get_version_summary(job.job_id, job.last_version)
+    if job.last_reported_version > job.start_version:
+        summary = cluster.get_version_summary(job.job_id, job.last_reported_version)
     report = cluster.get_job_report(job.job_id)
     if is_json_output:
         problems = [member for member in report.members if member.needs_attention]

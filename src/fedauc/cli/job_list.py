@@ -16,7 +16,9 @@ def print_job_list(jobs: list[Job]) -> None:
             f"{datetime.fromtimestamp(job.submitted_at, UTC):%Y-%m-%d %H:%M}",
             job.state,
             *_list_figures(job),
-            "members" if job.evaluated_version else job.table_digests.get("holdout", "")[:6],
+            "members"
+            if job.has_drawn_rows or not job.is_training
+            else job.table_digests.get("holdout", "")[:6],
             job.reason or _describe_outcome(job),
         ]
         for job in jobs
@@ -35,11 +37,13 @@ def _list_figures(job: Job) -> list[str]:
     if job.last_version == job.start_version:
         return [""] * 3
     versions = f"{job.start_version + 1}-{job.last_version}"
+    if job.holdout_auc is None:
+        return [versions, "", ""]
     return [versions, f"{job.holdout_auc:.4f}", f"{job.holdout_recall:.3f}"]
 
 
 def _describe_outcome(job: Job) -> str:
-    if job.is_trial and not job.evaluated_version:
+    if job.is_trial and job.is_training:
         return "trial"
     return job.promotion.outcome if job.promotion else ""
 

@@ -38,7 +38,7 @@ def select_job_id(
         conditions = {"ID": job_id, "model": model_name, "request ID": request_id}
         texts = [f"{name} {value!r}" for name, value in conditions.items() if value is not None]
         raise FedaucError(f"no job has been submitted{' with ' * bool(texts)}{' and '.join(texts)}")
-    jobs = [job for job in jobs if not job.evaluated_version] or jobs
+    jobs = [job for job in jobs if job.is_training] or jobs
     jobs = [job for job in jobs if job.model_name == DEFAULT_MODEL] or jobs
     if prefers_started:
         return max(jobs, key=lambda job: (job.has_started, job.start_index)).job_id

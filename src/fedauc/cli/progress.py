@@ -86,7 +86,7 @@ def describe_job(status: JobStatus) -> list[str]:
     model = "" if job.model_name == DEFAULT_MODEL else f" of model {job.model_name}"
     line = f"job {job.job_id} ({job.name}){model} {job.state}"
     total = "" if job.may_stop_early else f" of {job.round_count}"
-    if not job.evaluated_version:
+    if job.is_training:
         line += f", {job.last_version - job.start_version}{total} rounds"
     if job.last_version > job.start_version:
         line += f", newest version {job.last_version}"
@@ -110,9 +110,10 @@ def describe_promotion(job: Job) -> list[str]:
 
 
 def describe_version(summary: VersionSummary) -> str:
+    rows = " on drawn rows" * summary.has_drawn_rows
     rules = f"  rules {summary.rule_count:,}" if summary.stage == "boosting" else ""
     return (
-        f"version {summary.version}  AUC {summary.metrics.auc:.4f}  "
+        f"version {summary.version}  AUC {summary.metrics.auc:.4f}{rows}  "
         f"members {summary.participant_count}/{summary.member_count}  pool {summary.pool_size:,}"
         + rules
     )

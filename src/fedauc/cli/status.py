@@ -32,8 +32,8 @@ def show_status(operator: OperatorDirectory, is_json_output: JsonOutput = False)
         try:
             models = cluster.list_models() if has_leader else []
             job_status = cluster.get_job_status() if has_leader and cluster.list_jobs() else None
-            if job_status and (job := job_status.job).last_version > job.start_version:
-                newest = cluster.get_version_summary(job.job_id, job.last_version)
+            if job_status and (job := job_status.job).last_reported_version > job.start_version:
+                newest = cluster.get_version_summary(job.job_id, job.last_reported_version)
         except UnavailableError as error:
             job_error = f"the newest job's records cannot be read: {error}"
     if is_json_output:

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
 from datetime import UTC, datetime
+from functools import partial
 from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -197,7 +198,7 @@ class AsyncCluster:
             job = progress.status.job
             job_id = job.job_id
             after_version = max(after_version, job.start_version) + len(progress.versions)
-            if after_version >= job.last_version and (job.has_ended or not wait):
+            if after_version >= job.last_reported_version and (job.has_ended or not wait):
                 return
 
     async def get_job_report(self, job_id: int | None = None) -> JobReport:
@@ -285,6 +286,12 @@ class AsyncCluster:
     ) -> Result:
         """Start again if a version is promoted meanwhile, because the request depends on it."""
         from fedauc.client.job_upload import JobUpload
+        from fedauc.client.member_holdout import draw_holdout, run_profile_job
+
+        if spec.holdout_source == "members" and not spec.holdout:
+            await enrollment
+            async with draw_holdout(spec, partial(run_profile_job, self._call_leader)) as drawn:
+                return await self._upload_job(drawn, enrollment, promoted_version, send_job)
 
         while True:
             models = await self._get_job_models(spec, promoted_version)

@@ -11,12 +11,17 @@ from fedauc.screening.margin import MARGINS, WORKING_SET_MARGINS, get_margin
 from fedauc.training.settings import TrainingSettings
 from fedauc.training.term_selection import get_wide_network
 
+MEMBER_HOLDOUT_MARGIN = (
+    "No margin applies against hostile members, because the job has no trusted rows."
+)
 MIN_BATCH_ROW_COUNT = 24_000
 # The margins were measured only with the defaults of these settings.
 FIXED_SETTINGS = "learning_rate", "regularization", "min_sum_rows", "max_score_age", "pool_capacity"
 
 
 def describe_margin(job: JobDescription, reference_fraud_row_count: int) -> str:
+    if job.settings.get("holdout_source") == "members":
+        return MEMBER_HOLDOUT_MARGIN
     if conditions := list(_list_unmeasured_conditions(job)):
         return f"No margin applies against hostile members, because {', and '.join(conditions)}."
     model = create_spec_model(job.model_settings, job.feature_spec)

@@ -84,7 +84,7 @@ class _JobReader:
             table_findings=description.table_findings + self.outcomes.list_table_findings(),
             reference_fraud_row_count=self.reference_fraud_row_count,
             margin=margin,
-            boosting=self.boosting.outcome,
+            boosting=None if job.has_drawn_rows else self.boosting.outcome,
             promoted_version=None,
             manual_promotions=[],
             members=_limit_data_findings(outcomes),

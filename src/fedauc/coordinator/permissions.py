@@ -17,6 +17,7 @@ _READS = (
     | api.GetModel
     | api.GetJobReport
     | api.GetEvaluation
+    | api.GetProfile
     | api.GetPromotedVersion
     | api.GetStagedJob
     | api.GetErasure
@@ -61,7 +62,7 @@ def _is_permitted(
             return not spec.promote
         case "analyst", api.SubmitStagedJob():  # Only the key that staged a job can submit it.
             return True
-        case "analyst", api.SubmitEvaluation():
+        case "analyst", api.SubmitEvaluation() | api.SubmitProfile():
             return True
         case "analyst", api.CancelJob(job_id):
             author = get_job(job_id).author

@@ -28,6 +28,11 @@ def create_member_rule(rule: SplitRule) -> SplitRule:
     return replace(rule, columns=(), id_column=id_column, constant_columns=(), constant_hash=0)
 
 
+def mark_reserved_rows(batch: Batch, rule: SplitRule) -> Mask:
+    hashes = hash_rows(batch, rule, batch.cells.column_names)
+    return ~mark_reference_rows(hashes, rule.reference_fraction)  # A row without a key has hash 0.
+
+
 class ReservedRowFilter:
     """Removes the reserved rows of one file. A row without a key may be reserved, so it is too."""
 

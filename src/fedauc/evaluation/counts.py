@@ -48,15 +48,20 @@ def compute_sample_steps(row_counts: NDArray[np.int64]) -> NDArray[np.int64]:
     return np.maximum(-(-row_counts // MAX_COUNTED_ROWS), 1)
 
 
+def limit_rows(
+    row_counts: tuple[int, int], row_ceilings: tuple[int, int] | None, min_class_rows: int
+) -> NDArray[np.int64]:
+    """A class above its ceiling is sampled, and one below `min_class_rows` is withheld."""
+    counts = np.minimum(row_counts, row_ceilings or row_counts)
+    return np.asarray(counts * (counts >= min_class_rows))
+
+
 def count_rows(
     layout: Layout, rows: ScoredRows, row_ceilings: tuple[int, int] | None, min_class_rows: int = 1
 ) -> CountUpdate:
-    """A class above its ceiling is sampled, and one below `min_class_rows` is withheld."""
     counts = CountVectors(layout, np.zeros((2, layout.length), np.int32))
     classes = np.flatnonzero(rows.labels), np.flatnonzero(~rows.labels)
-    row_counts = np.array([len(indexes) for indexes in classes])
-    row_counts = row_counts.clip(max=row_ceilings) if row_ceilings else row_counts
-    row_counts *= row_counts >= min_class_rows
+    row_counts = limit_rows((len(classes[0]), len(classes[1])), row_ceilings, min_class_rows)
     for class_index, size in enumerate(row_counts // compute_sample_steps(row_counts)):
         indexes = classes[class_index]
         if size < len(indexes):
@@ -69,11 +74,15 @@ def count_rows(
             amounts = rows.amounts[indexes]
             sums = [amounts[bins >= first].sum() for first in (*layout.first_alert_bins, 0)]
             counts.amounts[0] = list(map(_split_limbs, sums))
+    return create_update(counts.values, row_counts)
+
+
+def create_update(counts: NDArray[np.int32], row_counts: NDArray[np.int64]) -> CountUpdate:
     positive, negative = row_counts.tolist()
     return CountUpdate(
         (positive, negative),
         (min(positive, MAX_BATCH_ROWS), min(negative, MAX_BATCH_ROWS)),
-        counts.values.view(np.float32),
+        counts.reshape(2, -1).view(np.float32),
         # The payload's format requires one score per class. This one is a constant.
         (np.zeros(min(positive, 1), np.int16), np.zeros(min(negative, 1), np.int16)),
     )

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedauc.algorithms.metrics import Metrics, compute_metrics
 from fedauc.algorithms.thresholds import ALERT_RATE
 from fedauc.evaluation.counts import join_limbs
 from fedauc.evaluation.layout import CountVectors, Layout
@@ -20,6 +21,7 @@ from fedauc.evaluation.result import (
 
 HOSTILE_SHARE = 0.05  # Of the members.
 MAX_USAGE_RATIO, MIN_EXCESS_ROWS, MIN_EXCESS_SHARE = 5, 10, 0.01
+MAX_ESTIMATED_ROWS = 1 << 21  # Per class.
 
 Counts = NDArray[np.int64]
 
@@ -63,6 +65,17 @@ def compute_figures(layout: Layout, histograms: Counts) -> Figures:
             for threshold, alerts in zip(layout.thresholds, alert_counts, strict=True)
         ],
     )
+
+
+def estimate_metrics(layout: Layout, histograms: Counts) -> Metrics:
+    """Return a version's record, with its thresholds. A bin's rows are spread evenly over it."""
+    edges = np.frombuffer(layout.edges, np.float32)
+    edges, classes = np.concatenate([edges[:1], edges, edges[-1:]]), []
+    for counts in histograms.clip(0):
+        size = min(counts.sum(), MAX_ESTIMATED_ROWS)
+        ranks = (np.arange(size) + 0.5) * counts.sum() / size
+        classes.append(np.interp(ranks, np.append(0, counts.cumsum()), edges).astype(np.float32))
+    return compute_metrics(classes[0], classes[1])
 
 
 def add_weighted_recalls(figures: Figures, sums: CountVectors, is_opened: CountVectors) -> Figures:

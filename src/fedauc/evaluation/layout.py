@@ -30,6 +30,10 @@ class EvaluationSettings(msgspec.Struct, frozen=True, kw_only=True):
     segment_column: Text | None = None
     segment_values: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_SEGMENT_COUNT)] = ()
     weight_column: Text | None = None  # The amount of a fraud row.
+    # Set if `version` is the last of that job, and the evaluation counts the reserved rows. The one
+    # segment then has the same rows with the scores of `baseline_version`, if that is comparable.
+    measured_job_id: int | None = None
+    baseline_version: int | None = None
 
     def list_columns(self) -> list[str]:
         return list(filter(None, [self.segment_column, self.weight_column]))
@@ -97,8 +101,9 @@ def create_layout(settings: EvaluationSettings, metrics: Metrics) -> Layout:
     return Layout(settings, np.unique(np.array(edges, np.float32)).tobytes(), metrics.thresholds)
 
 
-class EvaluationTask(msgspec.Struct, frozen=True):
+class EvaluationTask(msgspec.Struct, frozen=True, tag=True):
     """The broadcast of an evaluation's only round."""
 
     layout: Layout
-    model: bytes  # An encoded `StoredModel`.
+    model: bytes  # An encoded `StoredModel`, as is the next.
+    baseline: bytes = b""

@@ -45,13 +45,24 @@ def create_vectors(layout: Layout, generator: np.random.Generator) -> Vectors:
     vector_count = RANGE_VECTOR_COUNT + SCORE_SET_COUNT + SEGMENT_SET_COUNT
     matrix = np.zeros((vector_count, layout.length), np.int8)
     ranges, scores, segments = np.split(matrix, [RANGE_VECTOR_COUNT, -SEGMENT_SET_COUNT])
-    ranges[:] = generator.integers(-2, 2, ranges.shape) * generator.choice([-1, 1], ranges.shape)
+    ranges[:] = _draw_range_vectors(layout.length, generator)
     histograms = CountVectors(layout, scores).histograms
     histograms[:] = _draw_sets(histograms.shape, generator)
     histograms[0] = 1
     cells = CountVectors(layout, segments).segments
     cells[:] = _draw_sets(cells.shape, generator)
     return Vectors(matrix.tobytes(), [1.0] * vector_count, RANGE_VECTOR_COUNT)
+
+
+def create_profile_vectors(shape: tuple[int, int], generator: np.random.Generator) -> Vectors:
+    """Each of the `shape[0]` histograms is tested by the set of all its bins, and by one other."""
+    count, indexes = shape[0], np.arange(shape[0])
+    sets = np.zeros((2, count, *shape), np.int8)
+    sets[0, indexes, indexes] = 1
+    sets[1, indexes, indexes] = generator.permutation(_draw_sets(shape, generator))
+    ranges = _draw_range_vectors(count * shape[1], generator).astype(np.int8)
+    vector_count = RANGE_VECTOR_COUNT + 2 * count
+    return Vectors(ranges.tobytes() + sets.tobytes(), [1.0] * vector_count, RANGE_VECTOR_COUNT)
 
 
 def plan_counts(
@@ -90,6 +101,11 @@ def screen_counts(
     is_valid = (counts >= 0) & (counts <= totals * (1 + TOLERANCE))
     is_valid &= counts[..., :1] >= totals * (1 - TOLERANCE)
     return np.asarray(is_valid.all(axis=(1, 2)) / FULL_LEVEL), b""
+
+
+def _draw_range_vectors(length: int, generator: np.random.Generator) -> NDArray[np.int64]:
+    shape = RANGE_VECTOR_COUNT, length
+    return np.asarray(generator.integers(-2, 2, shape) * generator.choice([-1, 1], shape))
 
 
 def _draw_sets(shape: tuple[int, ...], generator: np.random.Generator) -> NDArray[np.int64]:

@@ -42,19 +42,22 @@ class Consent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     id_column: str | None = None
     allowed_findings: list[str] = []  # Each is `kind` or `kind:column`.
 
-    def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
-        """Return the optional columns that the member must withhold from the job."""
+    def check_keys(self, label: str, id_column: str | None) -> None:
         if not self.allows_label(label):
             pinned = repr(self.label) if self.label else f"none in its {CONSENT_FILE}"
             raise ConsentError(
                 f"no consent to the label {label!r}; this member pinned {pinned}, and its "
                 "owner can add another with `fedauc allow --label`"
             )
-        if not self.allows_id_column(spec.id_column):
+        if not self.allows_id_column(id_column):
             raise ConsentError(
-                f"no consent to id_column {spec.id_column!r}; this member pinned "
+                f"no consent to id_column {id_column!r}; this member pinned "
                 f"{self.id_column!r}, and its owner can add another with `fedauc allow --column`"
             )
+
+    def check_job(self, label: str, spec: FeatureSpec) -> list[str]:
+        """Return the optional columns that the member must withhold from the job."""
+        self.check_keys(label, spec.id_column)
         columns = self.list_refused_columns(spec.column_names + _list_key_columns(spec))
         if required := _exclude_names(columns, spec.optional_columns):
             raise ConsentError(

@@ -15,6 +15,7 @@ from fedauc.data.batch import Batch
 from fedauc.data.distinct_ids import convert_to_hashes, convert_to_keys
 from fedauc.data.errors import DataError
 from fedauc.data.labels import LabelReader
+from fedauc.data.member_rule import mark_reserved_rows
 from fedauc.data.ranges import check_ranges
 from fedauc.data.report_filter import hash_inputs
 from fedauc.data.row_hashes import exclude_columns
@@ -26,9 +27,11 @@ from fedauc.data.tables import open_table, report_read_errors
 from fedauc.data.value_matching import KeyRules, ValueMatcher
 from fedauc.deployment.config import MemberConfig
 from fedauc.evaluation.counts import CountUpdate, ScoredRows, count_rows
-from fedauc.evaluation.layout import EvaluationSettings, EvaluationTask
+from fedauc.evaluation.layout import CountVectors, EvaluationSettings, EvaluationTask, Layout
+from fedauc.evaluation.profile import ColumnSummary, ProfileTask
 from fedauc.member.consent import CONSENT_FILE, ConsentError, check_job_settings, load_consent
-from fedauc.member.trained_rows import load_trained_rows
+from fedauc.member.profile import profile_rows
+from fedauc.member.trained_rows import TrainedRows, load_trained_rows
 from fedauc.protocol.promoted_model import decode_stored_model
 from fedauc.training.interface import MemberPlan
 from fedauc.wire import decode_strictly
@@ -41,17 +44,41 @@ class CountedRows(NamedTuple):
     update: CountUpdate
     columns: list[str]
     checksum: str  # Of the checksums of the files that were read.
+    summaries: tuple[ColumnSummary, ...] = ()
 
 
-def count_untrained_rows(
+def count_member_rows(
     config: MemberConfig, source: str, plan: MemberPlan, broadcast: bytes
 ) -> CountedRows:
-    """Pins no consent, and changes no file. One unreadable new file fails the whole call."""
-    task = decode_strictly(broadcast, EvaluationTask)
-    settings = task.layout.settings
-    model = TrainedModel(**msgspec.structs.asdict(decode_stored_model(task.model)))
+    """Pins no consent, and changes no file. One unreadable file that it needs fails the call."""
     check_job_settings(plan.settings, config)
-    trained = load_trained_rows(config.state_directory, model.version, plan.trained_job_id or 0)
+    task: EvaluationTask | ProfileTask = decode_strictly(broadcast, EvaluationTask | ProfileTask)  # type: ignore[arg-type]
+    if isinstance(task, ProfileTask):
+        update, columns, summaries = profile_rows(config, source, task, plan.row_ceilings)
+        return CountedRows(update, columns, "", summaries)
+    counted = _count_scores(config, source, plan, task.layout, task.model)
+    if task.baseline:
+        baseline = _count_scores(config, source, plan, task.layout, task.baseline)
+        if baseline.checksum != counted.checksum:
+            raise DataError("the files changed while they were read", source)
+        own, other = (
+            CountVectors(task.layout, item.update.gradients.view(np.int32))
+            for item in (counted, baseline)
+        )
+        own.segments[:, 0], own.segment_totals[:, 0] = (
+            other.histograms,
+            other.histograms.sum(axis=1),
+        )
+    return counted
+
+
+def _count_scores(
+    config: MemberConfig, source: str, plan: MemberPlan, layout: Layout, encoded_model: bytes
+) -> CountedRows:
+    model = TrainedModel(**msgspec.structs.asdict(decode_stored_model(encoded_model)))
+    settings, trained = layout.settings, TrainedRows(set(), b"")
+    if not settings.measured_job_id:
+        trained = load_trained_rows(config.state_directory, model.version, plan.trained_job_id or 0)
     reader = _RowReader(config, model, settings)
     if not (files := list_source_files(source).files):
         raise create_empty_source_error(source)
@@ -70,7 +97,7 @@ def count_untrained_rows(
     rows, hashes = _join_rows(parts)
     if model.feature_spec.id_column:
         rows = rows.take_rows(_select_distinct_rows(hashes, rows.labels))
-    update = count_rows(task.layout, rows, plan.row_ceilings, config.min_class_rows)
+    update = count_rows(layout, rows, plan.row_ceilings, config.min_class_rows)
     return CountedRows(update, reader.columns, xxh3_128_hexdigest("".join(new_files).encode()))
 
 
@@ -105,6 +132,9 @@ class _RowReader:
         label_reader = LabelReader(self._model.label, spec.labels)
         for batch in table.read_batches(self._selection) if table.row_count != 0 else ():
             batch, labels = label_reader.select_rows(batch)
+            if self._settings.measured_job_id and spec.member_rule:
+                indexes = np.flatnonzero(mark_reserved_rows(batch, spec.member_rule))
+                batch, labels = batch.take_rows(indexes), labels[indexes]
             if not len(batch):
                 continue
             check_ranges(batch, spec.ranges)

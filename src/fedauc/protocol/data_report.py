@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from fedauc import __version__
+from fedauc.evaluation.profile import Summaries
 from fedauc.protocol.message import Message, Number
 
 MAX_FINDING_COUNT = 32
@@ -34,4 +35,5 @@ class DataReport(Message, frozen=True, kw_only=True):
         msgspec.field(default_factory=list)
     )
     has_new_data: bool = False  # The member had a previous job, with other data.
+    columns: Summaries = ()  # Only in the first job of a profile.
     software_version: Annotated[str, msgspec.Meta(max_length=40)] = __version__

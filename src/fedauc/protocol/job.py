@@ -26,6 +26,8 @@ ModelName = Annotated[str, msgspec.Meta(pattern=MODEL_NAME_PATTERN)]
 Fraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
+MEMBER_TRAINING_FRACTION = 0.9  # The default with `holdout_source = "members"`.
+
 _REMOVED_KEYS = {
     *("local_steps", "max_update_age", "final_update_age", "receipt_delay_seconds"),
     *(f"screening.{key}" for key in ("influence", "collusion", "work_audit", "scaling_audit")),
@@ -43,6 +45,7 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     model_name: ModelName = DEFAULT_MODEL
     label: Name = "label"
     holdout: str | None = None
+    holdout_source: Literal["table", "members"] = "table"  # With "members", no row is central.
     reference: str | None = None  # A table of trusted rows, in place of a share of `holdout`.
     id_column: Name | None = None  # The transaction ID, in every table. It is never a feature.
     has_immutable_rows: bool = False  # Declares that a held-out row's values never change.
@@ -66,6 +69,24 @@ class JobSpec(TrainingSettings, frozen=True, kw_only=True):
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0, le=30 * 86_400)] = 6 * 3600.0
 
     def __post_init__(self) -> None:
+        if self.holdout_source == "members":
+            if not self.id_column:
+                raise ValueError(
+                    'holdout_source = "members" needs id_column, by which members reserve rows'
+                )
+            if (
+                self.reference
+                or self.split_column
+                or self.time_column
+                or self.reference_fraction == 0
+            ):
+                raise ValueError(
+                    'holdout_source = "members" allows no reference, split_column or time_column, '
+                    "and needs a reference_fraction above 0"
+                )
+            msgspec.structs.force_setattr(self, "has_member_rows", True)
+            if self.reference_fraction is None:
+                msgspec.structs.force_setattr(self, "reference_fraction", MEMBER_TRAINING_FRACTION)
         if self.has_member_rows and self.reference_fraction is None:
             msgspec.structs.force_setattr(self, "reference_fraction", MEMBER_ROWS_FRACTION)
 
@@ -121,6 +142,10 @@ def validate_job_spec(spec: JobSpec) -> JobSpec:
             return os.fspath(value)
         raise TypeError(f"a value has the unsupported type {type(value).__name__}")
 
+    if spec.holdout_source == "members" and spec.holdout:
+        raise JobFileError(
+            'holdout_source = "members" allows no `holdout` table; remove one of them'
+        )
     try:
         return convert_settings(msgspec.to_builtins(spec, enc_hook=convert_value), type(spec))
     except (msgspec.ValidationError, TypeError) as error:

@@ -13,6 +13,7 @@ from fedauc.algorithms.comparison import Estimate
 from fedauc.algorithms.metrics import Metrics
 from fedauc.data.spec import FeatureSpec
 from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.profile import ProfileTask
 from fedauc.evaluation.result import EvaluationSummary
 from fedauc.pki.allowlist import Allowlist, KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
@@ -29,7 +30,8 @@ MAX_RETENTION_DAYS = 36_500
 MAX_RENEWAL_COUNT = 1000  # Per submission.
 MAX_CONTROL_MESSAGE_BYTES = 32 << 20
 
-JobStateName = Literal["queued", "running", "finished", "failed", "cancelled"]
+# A job without central rows is "measuring" from its last version until its evaluation has ended.
+JobStateName = Literal["queued", "running", "measuring", "finished", "failed", "cancelled"]
 Outcome = Literal["ok", "error", "unavailable", "stale"]
 
 
@@ -99,8 +101,11 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     is_trial: bool = False  # The job file has `promote = false`.
     large_holders: dict[str, float] = {}  # Their shares of the fraud rows. Set when the job ends.
     revoked_members: list[str] = []  # Those that were revoked, or left the model, during the job.
-    evaluated_version: int | None = None  # Set if the job is an evaluation, which is a trial.
-    evaluation: EvaluationSummary | None = None  # Set when that job finishes.
+    evaluated_version: int | None = None  # Of an evaluation, or 0 in a profile. Both are trials.
+    measured_job_id: int | None = None  # See `EvaluationSettings`.
+    evaluation: EvaluationSummary | None = None  # Set when an evaluation finishes.
+    has_drawn_rows: bool = False  # Its `holdout_source` is "members".
+    metrics_index: int = 0  # The log index of the evaluation that measured such a job.
 
     @property
     def has_started(self) -> bool:
@@ -108,7 +113,16 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def has_ended(self) -> bool:
-        return self.state not in ("queued", "running")
+        return self.state not in ("queued", "running", "measuring")
+
+    @property
+    def is_training(self) -> bool:
+        return self.evaluated_version is None
+
+    @property
+    def last_reported_version(self) -> int:
+        """A job's last version is reported once it has its metrics."""
+        return self.last_version - (self.state == "measuring")
 
 
 class JobStatus(msgspec.Struct, frozen=True):
@@ -159,6 +173,9 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     screener: int | None = None
     stage: Stage = "network"  # Of the round that produced it.
     rule_count: int = 0
+    has_drawn_rows: bool = (
+        False  # If True, `metrics` are those of drawn rows, and only show a trend.
+    )
 
     @property
     def is_screened_by_helper(self) -> bool:
@@ -375,6 +392,24 @@ class SubmitEvaluation(ConditionalRequest, frozen=True):
     model_name: str = DEFAULT_MODEL
 
 
+class SubmitProfile(ConditionalRequest, frozen=True):
+    """Returns the queued `Job`."""
+
+    task: ProfileTask
+    spec: JobSpec  # Of the training job that needs the profile.
+    attempt_id: Name
+
+    @property
+    def model_name(self) -> str:
+        return self.spec.model_name
+
+
+class GetProfile(Request, frozen=True):
+    """Returns `Profile`."""
+
+    job_id: int
+
+
 class GetEvaluation(Request, frozen=True):
     """Returns `EvaluationResult`."""
 
@@ -501,6 +536,8 @@ OperatorRequest = (
     | SubmitStagedJob
     | SubmitEvaluation
     | GetEvaluation
+    | SubmitProfile
+    | GetProfile
     | CancelJob
     | ListJobs
     | ListModels

@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fedauc.algorithms.metrics import Metrics
 from fedauc.data.released_split import get_split
 from fedauc.data.spec import FeatureSpec
 from fedauc.data.split import resolve_reference_fraction
@@ -86,11 +87,20 @@ class Archive:
 
     def read_evaluation(self, job: Job) -> EvaluationResult:
         if job.evaluation is None:
-            kind = (
-                f"an evaluation that is {job.state}" if job.evaluated_version else "no evaluation"
-            )
+            kind = f"an evaluation that is {job.state}" if not job.is_training else "no evaluation"
             raise NotFoundError(f"job {job.job_id} is {kind}, so it has no result")
-        return self._read_typed_record(job.last_index, EvaluationCommitted).result
+        result = self.read_counts(job.last_index).result
+        assert result is not None
+        return result
+
+    def read_counts(self, index: int) -> EvaluationCommitted:
+        return self._read_typed_record(index, EvaluationCommitted)
+
+    def read_member_metrics(self, record: VersionRecord) -> Metrics | None:
+        """Return those that replace the metrics of drawn rows."""
+        job = self.get_job(record.job_id)
+        is_measured = job.metrics_index and record.version == job.last_version
+        return self.read_counts(job.metrics_index).metrics if is_measured else None
 
     def read_queued_job(self, job: Job) -> JobQueued:
         return self._read_typed_record(job.submit_index, JobQueued)
@@ -180,6 +190,11 @@ class Archive:
         if isinstance(record, VersionCommitted):
             increments = self.read_increments(version, record.snapshot)
             weights, ensemble = assemble_model(record.snapshot, increments)
+        metrics = record.metrics
+        if summary.has_drawn_rows:  # Their thresholds would be wrong.
+            metrics = self.read_member_metrics(record) or replace(
+                metrics, thresholds=[], calibration=None
+            )
         return StoredModel(
             version,
             job.settings["name"],
@@ -187,20 +202,22 @@ class Archive:
             _restore_split(job, bool(summary.promotion and summary.promotion.has_member_rows)),
             job.model_settings,
             weights,
-            record.metrics,
+            metrics,
             ensemble,
         )
 
     def summarize_version(self, record: VersionRecord, digest: bytes) -> VersionSummary:
         roster, snapshot, masking = self._state.roster, record.snapshot, record.masking
         rule_count = record.snapshot.rule_count if isinstance(record, VersionCommitted) else None
+        metrics = self.read_member_metrics(record)
         return VersionSummary(
             version=record.version,
             job_id=record.job_id,
             digest=digest.hex(),
             leader=record.leader,
             created_at=record.created_at,
-            metrics=record.metrics,
+            metrics=metrics or record.metrics,
+            has_drawn_rows=self.get_job(record.job_id).has_drawn_rows and metrics is None,
             member_count=record.member_count,
             participant_count=len(record.updates),
             late_update_count=sum(u.base_version < record.version - 1 for u in record.updates),

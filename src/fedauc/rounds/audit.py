@@ -36,7 +36,9 @@ def create_audit_event(
             action = "submit" if record.settings.get("promote", True) else "submit trial"
             subjects = [f"job {record.job_id}", f"model {record.model_name}"]
             time = record.submitted_at
-            if record.evaluation:
+            if record.profile:
+                action = "profile"
+            elif record.evaluation:
                 action, subjects = "evaluate", [*subjects, f"version {record.evaluation.version}"]
         case JobAborted(state="cancelled"):
             action, subjects = "cancel", [f"job {record.job_id}"]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from fedauc.evaluation.profile import ColumnSummary, merge_summaries
 from fedauc.protocol.data_report import DataFinding, DataReport
 from fedauc.protocol.job_report import MemberOutcome, MemberStatus, ScreeningFinding
 from fedauc.rounds.member_evidence import FindingKey, get_finding_key, list_majority_findings
@@ -123,6 +124,17 @@ class MemberOutcomes:
 
     def add_abort(self, record: JobAborted) -> None:
         self._overdue_members = set(record.missing_members)
+
+    def merge_column_summaries(self) -> tuple[ColumnSummary, ...]:
+        """A member's weight is its row count, up to its ceilings."""
+        return merge_summaries(
+            (
+                sum(map(min, report.row_counts, member.row_ceilings or report.row_counts)),
+                report.columns,
+            )
+            for member in self._members.values()
+            if (report := member.report)
+        )
 
     def list_table_findings(self) -> list[DataFinding]:
         reports = [member.report for member in self._members.values() if member.report]

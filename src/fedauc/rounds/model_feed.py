@@ -12,8 +12,8 @@ from fedauc.protocol.promoted_model import PromotedModel, compute_model_digest, 
 from fedauc.protocol.stored_model import create_member_spec
 from fedauc.replication.interface import EntryUnavailableError
 from fedauc.rounds.archive import MAX_READ_BYTES, Archive
+from fedauc.rounds.count_leader import CountLeader
 from fedauc.rounds.environment import Environment
-from fedauc.rounds.evaluation_leader import EvaluationLeader
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.model_state import ModelState
 from fedauc.rounds.records import (
@@ -116,7 +116,7 @@ class ModelFeed:
         self._staged = updates
         self._environment.broadcast_message(StageUpdates(updates))
 
-    def publish_state(self, leader: JobLeader | EvaluationLeader | None) -> None:
+    def publish_state(self, leader: JobLeader | CountLeader | None) -> None:
         """Send what only the leader's workers hold, to those that lack it."""
         environment, workers = self._environment, self._workers
         if indexes := [index for index, worker in workers.items() if not worker.has_publication]:
@@ -210,7 +210,7 @@ class ModelFeed:
     def _create_publication(
         self,
         accepted: list[UpdateRecord] | None,
-        leader: JobLeader | EvaluationLeader | None,
+        leader: JobLeader | CountLeader | None,
         has_parent: bool,
     ) -> Publish:
         state = self._state
@@ -219,5 +219,5 @@ class ModelFeed:
             accepted,
             leader.participation.list_deferred_members() if leader else set(),
             state.list_newly_ended_jobs(),
-            tuple(state.evaluated.values()) if not has_parent or state.jobs[-1].evaluation else (),
+            () if has_parent and state.jobs[-1].is_training else tuple(state.evaluated.values()),
         )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedauc.protocol.data_report import DataReport
 from fedauc.protocol.member_messages import Decline, HelperUpload, Schema, Update
+from fedauc.rounds.evaluation_submission import NO_FEATURES
 from fedauc.rounds.helper import HelperShard
 from fedauc.rounds.holdout_shard import HoldoutRequest, HoldoutShard
 from fedauc.rounds.member_link import MemberLink
@@ -66,7 +67,11 @@ class ModelIngest:
 
     def create_schema(self) -> Schema:
         job = self._shard.job if self._shard else None
-        return Schema(job.job_id, job.label, job.feature_spec) if job else Schema()
+        return (
+            Schema(job.job_id, job.label, job.feature_spec)
+            if job and job.feature_spec != NO_FEATURES
+            else Schema()
+        )
 
     def handle_member_message(
         self, link: MemberLink, message: HelperUpload | DataReport | Decline | Update

@@ -19,9 +19,11 @@ from fedauc.protocol.member_messages import Decline
 from fedauc.protocol.operator_messages import AnnounceJob, Job, JobStatus
 from fedauc.replication.interface import EntryUnavailableError, ReplicatedLog
 from fedauc.rounds.archive import Archive
+from fedauc.rounds.count_leader import CountLeader
 from fedauc.rounds.environment import Environment
 from fedauc.rounds.epochs import Epochs
-from fedauc.rounds.evaluation_leader import EvaluationLeader
+from fedauc.rounds.evaluation_leader import EvaluationLeader, ProfileLeader
+from fedauc.rounds.evaluation_submission import create_measurement_record
 from fedauc.rounds.leader import JobLeader
 from fedauc.rounds.model_feed import ModelFeed
 from fedauc.rounds.model_state import ModelState
@@ -37,6 +39,7 @@ from fedauc.rounds.records import (
 )
 from fedauc.rounds.report_collector import ReportCollector
 from fedauc.rounds.role_messages import RoleFailure, RoleReply, RoleResult
+from fedauc.rounds.state import ClusterState
 from fedauc.rounds.submission import QueuedStart, create_announcement
 from fedauc.rounds.worker_directory import WorkerDirectory
 from fedauc.rounds.worker_messages import Failure, MemberReport, Presence, RoundMessage
@@ -56,6 +59,7 @@ AbortState = Literal["failed", "cancelled"]
 class Proposer(Protocol):
     """The part of `Coordinator` that a runtime uses."""
 
+    state: ClusterState
     serving_term: int
     round_ids: Iterator[int]  # Shared, so that no two models have the same round or epoch ID.
 
@@ -86,7 +90,7 @@ class ModelRuntime:
         # When the job's start or newest version was applied. None if it predates this process.
         self._advance_time: float | None = None
         self._barrier_index = 0  # Rounds wait until this index is applied.
-        self._leader: JobLeader | EvaluationLeader | None = None
+        self._leader: JobLeader | CountLeader | None = None
         self._start: QueuedStart | None = None
         self._epochs = Epochs(environment, 0)
         self._is_epoch_unused = False  # Started for an announced job, and has had no `JobLeader`.
@@ -101,6 +105,8 @@ class ModelRuntime:
     def get_job_status(self, job: Job) -> JobStatus:
         if self._leader and job.state == "running":
             return self._leader.get_status(job)
+        if job.state == "measuring":
+            return JobStatus(job, "the members measure its last version on their reserved rows")
         if job.state == "queued":
             blocker = self.state.get_running_job() or self.state.get_next_job() or job
             if blocker.job_id != job.job_id:
@@ -204,6 +210,8 @@ class ModelRuntime:
             self.stop_rounds()
         elif is_ready and job:
             self._run_rounds(job)
+        elif is_ready and (unmeasured := self.state.find_unmeasured_job()):
+            self._queue_measurement(unmeasured)
         elif is_ready and next_job:
             self._start_queued_job(next_job)
         elif self._is_epoch_unused:
@@ -214,6 +222,14 @@ class ModelRuntime:
             self._epochs.quorum_seconds = self._leader.participation.get_quorum_seconds()
             self._leader.close()
         self._leader = None
+
+    def _queue_measurement(self, job: Job) -> None:
+        if not self._proposer.has_pending_change():
+            job_id, now = self._proposer.state.next_job_id, self._environment.get_wall_time()
+            self._proposer.propose_record(
+                create_measurement_record(job, job_id, self.state, self.archive, now)
+            )
+            self.stop_rounds()
 
     def _start_queued_job(self, job: Job) -> None:
         if self._start is None or self._start.job_id != job.job_id:
@@ -232,14 +248,16 @@ class ModelRuntime:
         self._epochs.start_epoch((self._proposer.serving_term, next(self._proposer.round_ids)))
         self._is_epoch_unused = True
 
-    def _create_leader(self, job: Job) -> JobLeader | EvaluationLeader:
+    def _create_leader(self, job: Job) -> JobLeader | CountLeader:
         if not (self._is_epoch_unused and self._epochs.job_id == job.job_id):
             self._start_epoch(job.job_id)
         self._is_epoch_unused = False
         inputs = self._environment, self.state, self.archive, self._epochs, self._proposer.round_ids
         leader = (
-            EvaluationLeader(*inputs, self._propose_record)
-            if job.evaluated_version
+            (EvaluationLeader if job.evaluated_version else ProfileLeader)(
+                *inputs, self._propose_record
+            )
+            if not job.is_training
             else JobLeader(
                 *inputs, self._propose_record, self.feed.stage_updates, self._prepare_review
             )

@@ -113,12 +113,18 @@ class ModelState(msgspec.Struct):
         return [*self.jobs, *self.queue.values(), *self.unstarted_jobs.values()]
 
     def list_finished_evaluations(self) -> list[Job]:
-        return [job for job in self.jobs if job.evaluation]
+        return [job for job in self.jobs if job.evaluation and not job.measured_job_id]
+
+    def find_unmeasured_job(self) -> Job | None:
+        """Return the newest job, if it needs an evaluation that is not queued yet."""
+        job = self.jobs[-1] if self.jobs and self.jobs[-1].state == "measuring" else None
+        is_queued = job and any(item.measured_job_id == job.job_id for item in self.queue.values())
+        return None if is_queued else job
 
     def list_newly_ended_jobs(self) -> list[int]:
         """Return the IDs of the jobs that ended at the newest version."""
         jobs = takewhile(lambda job: job.last_version == self.version, reversed(self.jobs))
-        return [job.job_id for job in jobs if job.has_ended]
+        return [job.job_id for job in jobs if job.state != "running"]
 
     def create_summary(self) -> ModelSummary:
         running_job = self.get_running_job()
@@ -136,7 +142,7 @@ class ModelState(msgspec.Struct):
             len(ceilings),
             self.version,
             self.promoted_version or None,
-            next((job.job_id for job in reversed(self.jobs) if not job.evaluated_version), None),
+            next((job.job_id for job in reversed(self.jobs) if job.is_training), None),
             running_job.job_id if running_job else None,
             [job.job_id for job in self.list_queued_jobs()],
             bool(
@@ -219,7 +225,9 @@ class ModelState(msgspec.Struct):
             case EvaluationCommitted():
                 self._require_running_job(record.job_id)
                 self.evaluated.update({update.member_index: update for update in record.updates})
-                self._end_job(state="finished", evaluation=summarize_result(record.result))
+                summary = summarize_result(record.result) if record.result else None
+                self._end_job(state="finished", evaluation=summary)
+                self._end_measured_job(self.jobs[-1], record)
             case RoundRepeated():
                 self._require_running_job(record.attempt.job_id)
                 job_state.repetition_index = self.applied_index
@@ -229,9 +237,38 @@ class ModelState(msgspec.Struct):
                     self.queue.pop(record.job_id), state=record.state, reason=record.reason
                 )
                 self.unstarted_jobs[job.job_id] = job
+                self._end_measured_job(job, None)
             case JobAborted():
                 self._require_running_job(record.job_id)
                 self._end_job(state=record.state, reason=record.reason)
+                self._end_measured_job(self.jobs[-1], None)
+
+    def _end_measured_job(self, evaluation: Job, record: EvaluationCommitted | None) -> None:
+        if not evaluation.measured_job_id:
+            return
+        index = self.jobs.index(job := self.get_job(evaluation.measured_job_id))
+        job = replace(job, state=evaluation.state, last_index=self.applied_index)
+        if not (record and record.metrics and (promotion := record.promotion)):
+            reason = f"its evaluation, job {evaluation.job_id}, ended: {evaluation.reason}"
+            self.jobs[index] = replace(job, reason=reason)
+            return
+        if job.is_trial:
+            promotion = replace(
+                promotion,
+                is_promoted=False,
+                reason=f"the job has promote = false; {promotion.reason}",
+            )
+        elif self.promotion_index > job.submit_index:
+            promotion = Promotion(False, f"version {self.promoted_version} was promoted meanwhile")
+        if promotion.is_promoted:
+            self.promoted_version, self.promotion_index = job.last_version, self.applied_index
+        self.jobs[index] = replace(
+            job,
+            promotion=promotion,
+            holdout_auc=record.metrics.auc,
+            holdout_recall=record.metrics.recall_at_0_1_percent,
+            metrics_index=self.applied_index,
+        )
 
     def _is_next_job(self, job_id: int) -> bool:
         return self.queue[job_id] is self.get_next_job()
@@ -269,6 +306,8 @@ class ModelState(msgspec.Struct):
             round_deadline_seconds=record.settings.get("round_deadline_seconds", 0.0),
             is_trial=not record.settings.get("promote", True),
             evaluated_version=record.evaluation.version if record.evaluation else None,
+            measured_job_id=record.evaluation.measured_job_id if record.evaluation else None,
+            has_drawn_rows=record.settings.get("holdout_source") == "members",
             ignored_columns=record.feature_spec.ignored_columns,
         )
 
@@ -300,11 +339,14 @@ class ModelState(msgspec.Struct):
             holdout_recall=record.metrics.recall_at_0_1_percent,
             is_new_data_expected=2 * len(job_state.members_with_new_data) > record.member_count,
         )
+        if self.jobs[-1].has_drawn_rows:
+            self._update_job(holdout_auc=None, holdout_recall=None)
         if record.snapshot.is_final:
             self._finish_job(record)
 
     def _finish_job(self, record: VersionRecord) -> None:
-        promotion = record.promotion
+        is_measuring = self.jobs[-1].has_drawn_rows
+        promotion = None if is_measuring else record.promotion
         # A trial keeps its comparison, because the jobs that overtake it usually promote.
         was_overtaken = self.jobs[-1].is_trial and self._was_promoted_in_queue()
         if (
@@ -313,7 +355,7 @@ class ModelState(msgspec.Struct):
             and self._is_overridden(promotion, record.format_version)
         ):
             promotion = Promotion(False, self._describe_override())
-        self._end_job(state="finished", promotion=promotion)
+        self._end_job(state="measuring" if is_measuring else "finished", promotion=promotion)
         if promotion and promotion.is_promoted:
             self.promoted_version, self.promotion_index = record.version, self.applied_index
         for member_index, update in self.accepted.items():

@@ -17,6 +17,7 @@ from fedauc.algorithms.model import ModelSettings
 from fedauc.data.spec import FeatureSpec
 from fedauc.errors import FedaucError
 from fedauc.evaluation.layout import EvaluationSettings
+from fedauc.evaluation.profile import Profile, ProfileTask
 from fedauc.evaluation.result import EvaluationResult
 from fedauc.pki.allowlist import KeyChange
 from fedauc.pki.identity import DEFAULT_MODEL, Enrollment
@@ -109,6 +110,7 @@ class JobDescription(BaseRecord, frozen=True, kw_only=True):
     table_digests: dict[str, str] = {}
     table_findings: list[DataFinding] = []
     evaluation: EvaluationSettings | None = None  # Set if the job evaluates, and does not train.
+    profile: ProfileTask | None = None  # Set beside an `evaluation` of version 0.
     probe_index: int = 0  # Of the `ChunkStored` with its probe rows, or 0 if the record has them.
 
     @property
@@ -191,13 +193,16 @@ class RoundRepeated(BaseRecord, frozen=True):
 
 
 class EvaluationCommitted(BaseRecord, frozen=True):
-    """Finishes an evaluation, and accepts its updates. It is no version."""
+    """Finishes an evaluation or a profile, and accepts its updates. It is no version."""
 
     job_id: int
     leader: int
     updates: list[UpdateRecord]
     masking: Masking
-    result: EvaluationResult
+    result: EvaluationResult | None = None
+    profile: Profile | None = None
+    metrics: Metrics | None = None  # This and the next finish the `measured_job_id` too.
+    promotion: Promotion | None = None
 
 
 class ArchivedVersion(_VersionHeader, frozen=True, kw_only=True):

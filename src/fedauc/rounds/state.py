@@ -108,7 +108,7 @@ class ClusterState(msgspec.Struct):
             raise NotFoundError(f"job {job_id} does not exist; the jobs are 1 to {count}")
         if job_id is None:
             jobs = map(self.get_job, range(count, 0, -1))
-            return next(job for job in jobs if not job.evaluated_version)
+            return next((job for job in jobs if job.is_training), self.get_job(count))
         return self.models[self.job_model_names[job_id - 1]].get_job(job_id)
 
     def list_jobs(self, model_name: str | None = None) -> list[Job]:

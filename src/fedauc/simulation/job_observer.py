@@ -32,7 +32,7 @@ class JobObserver:
 
     async def follow_job(self, on_change: Callable[[Progress], None]) -> None:
         """Return when the job has ended. A later call continues after the last version."""
-        while self.status.job.state == "running" or len(self.versions) < self._count_versions():
+        while not self.status.job.has_ended or len(self.versions) < self._count_versions():
             job = self.status.job
             after_version = job.start_version + len(self.versions)
             progress = await self._client.get_progress(job.job_id, after_version, wait=True)

@@ -58,7 +58,8 @@ def _create_job_spec(settings: SimulationSettings, min_rounds: int) -> JobSpec:
     spec = load_job_spec(settings.job_path) if settings.job_path else JobSpec()
     if isinstance(spec.warm_start_version, int):
         raise SimulationError("warm_start_version needs an earlier job; a simulation has none")
-    holdout = spec.holdout or str(find_holdout(settings.data_directory))
+    has_table = spec.holdout or spec.holdout_source == "members"
+    holdout = spec.holdout if has_table else str(find_holdout(settings.data_directory))
     return msgspec.structs.replace(
         spec,
         holdout=holdout,
@@ -77,6 +78,8 @@ def _check_input(replica_count: int, member_names: list[str], spec: JobSpec) -> 
         raise SimulationError(f"{len(member_names):,} members; the limit is {MAX_MEMBER_COUNT:,}")
     for name in member_names:
         validate_name(name)
+    if spec.holdout_source == "members":
+        return
     feature_spec = check_job(spec).feature_spec
     if spec.model.module:
         create_spec_model(spec.model, feature_spec)

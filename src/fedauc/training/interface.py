@@ -52,6 +52,7 @@ class TrainingPlan(msgspec.Struct, frozen=True):
     previous_row_counts: dict[int, tuple[int, int]] = {}
     optional_inputs: tuple[OptionalInputs, ...] = ()
     feature_inputs: tuple[FeatureInputs, ...] = ()  # Without them, rules read each input alone.
+    has_drawn_rows: bool = False  # See `CoordinatorRows.drawn`.
     trained_job_ids: list[int] | None = None  # By member index; see `MemberPlan.trained_job_id`.
 
 

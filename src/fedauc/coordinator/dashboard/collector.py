@@ -160,7 +160,7 @@ class Collector:
             for replica_id, status in zip(replica_ids, statuses, strict=True)
         ]
         jobs = list(self._source.list_jobs())
-        candidates = [job for job in jobs[::-1] if requested_job or not job.evaluated_version]
+        candidates = [job for job in jobs[::-1] if requested_job or job.is_training]
         job = next((job for job in candidates if requested_job in (None, str(job.job_id))), None)
         models = {
             model.name: self._create_model_view(model, jobs, statuses)

@@ -74,11 +74,12 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
 
 def select_versions(job: Job) -> list[int]:
     """Return the versions to plot. The stride is a power of two, so a cache of them stays valid."""
-    version_count = job.last_version - job.start_version
+    last_version = job.last_reported_version
+    version_count = last_version - job.start_version
     if not version_count:
         return []
     stride = 1 << ((version_count - 1) // MAX_POINT_COUNT).bit_length()
-    return [*range(job.start_version + 1, job.last_version, stride), job.last_version]
+    return [*range(job.start_version + 1, last_version, stride), last_version]
 
 
 def list_promoted_versions(
@@ -99,7 +100,7 @@ def list_evaluation_points(jobs: Sequence[Job]) -> list[EvaluationPoint]:
     """Return each day's last evaluation, in the order of the days."""
     points = {}
     for job in jobs:
-        if job.evaluation and job.evaluated_version:
+        if job.evaluation and job.evaluated_version and not job.measured_job_id:
             day = int(job.evaluation.created_at // SECONDS_PER_DAY)
             points[day] = EvaluationPoint(day, job.evaluated_version, job.evaluation)
     return [points[day] for day in sorted(points)[-MAX_POINT_COUNT:]]

@@ -20,6 +20,8 @@ def list_evaluation_faults(
     required = math.ceil(spec.quorum_fraction * len(active_indexes) - ROUNDING_TOLERANCE)
     if len(updates.keys() & active_indexes) < max(1, required):
         yield f"has updates of {len(updates)} members; {required} are required"
+    if result is None:  # A profile.
+        return
     counted = {member.name: member.row_counts for member in result.members}
     for index, member in members.items():
         declared = updates[index].row_counts if index in updates else (0, 0)

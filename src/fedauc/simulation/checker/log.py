@@ -4,7 +4,7 @@ import hashlib
 import math
 import zlib
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
@@ -110,7 +110,7 @@ class LogChecker:
             case EvaluationCommitted() if job and record.job_id == self._job_id:
                 self._check_evaluation(job, record)
             case VersionCommitted() if (
-                job and record.job_id == self._job_id and not job.evaluated_version
+                job and record.job_id == self._job_id and job.evaluated_version is None
             ):
                 self._check_version(job, record, hashlib.sha256(entry).digest())
                 crc32 = self.increments.check_version(record)
@@ -265,8 +265,14 @@ class LogChecker:
             sent.is_logged = sent.is_evaluated = True
         members = {index: self._roster[name] for index, name in job.member_names.items()}
         faults = list(list_evaluation_faults(record, job.spec, members, job.active_members))
-        if record.result.version != job.evaluated_version or record.result.version > self._version:
-            faults.append(f"has a result of version {record.result.version}")
+        version = record.result.version if record.result else 0
+        if version != job.evaluated_version or version > self._version:
+            faults.append(f"has a result of version {version}")
+        elif record.metrics and record.promotion and record.result:
+            self.versions[version] = replace(self.versions[version], holdout_auc=record.metrics.auc)
+            self.promotions.add_measurement(
+                self._index, version, record.result.auc or 0, record.promotion
+            )
         for fault in faults:
             self._violations.add_violation("evaluation", f"job {record.job_id} {fault}")
         self._publish_model(None)

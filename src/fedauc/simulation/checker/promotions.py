@@ -12,7 +12,7 @@ from fedauc.simulation.checker.events import (
 from fedauc.simulation.checker.records import JobSpec, ManualPromotion, Promotion, VersionCommitted
 from fedauc.simulation.checker.violations import Violations
 
-AUC_TOLERANCE = 0.002
+AUC_TOLERANCE, MAX_AUC_LOSS = 0.002, 0.01
 
 
 class PromotionChecker:
@@ -24,6 +24,9 @@ class PromotionChecker:
         self._weights_crc32s = {0: 0}  # By version, as are the labels.
         self._labels: dict[int, str] = {}
         self._attempt_ids: set[str] = set()
+        self._unmeasured: dict[
+            int, tuple[bool, int]
+        ] = {}  # Each version's `promote` and submission.
 
     def add_manual_promotion(self, log_index: int, promotion: ManualPromotion) -> None:
         if promotion.version not in self._labels:
@@ -45,6 +48,9 @@ class PromotionChecker:
         self._weights_crc32s[record.version] = crc32
         self._labels[record.version] = spec.label
         promotion, (promoted_index, promoted_version) = record.promotion, self._promotions[-1]
+        if spec.holdout_source == "members":  # `add_measurement` decides.
+            self._unmeasured[record.version] = spec.promote, job_start_index
+            return
         # An operator's promotion since the job's submission overrides the job's decision.
         if (
             promotion
@@ -56,6 +62,22 @@ class PromotionChecker:
                 detail = f"version {record.version} is promoted, but {problem}"
                 self._violations.add_violation("promotion-evidence", detail)
             self._promotions.append((log_index, record.version))
+
+    def add_measurement(
+        self, log_index: int, version: int, auc: float, promotion: Promotion
+    ) -> None:
+        may_promote, job_start_index = self._unmeasured[version]
+        promoted_index, promoted_version = self._promotions[-1]
+        if promotion.is_promoted and may_promote and promoted_index < job_start_index:
+            is_compared = (promotion.baseline_version or 0) == promoted_version
+            if not is_compared or (
+                promoted_version and auc < (promotion.baseline_auc or 2) - MAX_AUC_LOSS
+            ):
+                detail = (
+                    f"version {version} is promoted, but does not match version {promoted_version}"
+                )
+                self._violations.add_violation("promotion-evidence", detail)
+            self._promotions.append((log_index, version))
 
     def check_events(self, events: Iterable[PromotionEvent]) -> None:
         written_indexes: dict[str, int] = {}  # By member, across its restarts.

@@ -69,6 +69,7 @@ class JobSpec(msgspec.Struct):
     negative_batch_rows: int
     max_score_age: int
     pool_capacity: int
+    holdout_source: str = "table"
     model_name: str = DEFAULT_MODEL
 
 
@@ -95,6 +96,7 @@ class Promotion(msgspec.Struct):
     is_promoted: bool
     baseline_version: int | None
     auc_difference: Estimate | None
+    baseline_auc: float | None = None
 
 
 class ManualPromotion(msgspec.Struct):
@@ -138,6 +140,7 @@ class JobQueued(BaseRecord):
 
 class EvaluationSettings(msgspec.Struct):
     version: int
+    measured_job_id: int | None = None
 
 
 class JobStarted(BaseRecord):
@@ -170,7 +173,9 @@ class EvaluationCommitted(BaseRecord):
     leader: int
     updates: list[Update]
     masking: Masking
-    result: EvaluationResult
+    result: EvaluationResult | None
+    metrics: Metrics | None
+    promotion: Promotion | None
 
 
 class VersionCommitted(BaseRecord):

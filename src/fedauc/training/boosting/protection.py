@@ -82,6 +82,9 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         plan = msgspec.structs.replace(plan, optional_inputs=())  # No rule reads them.
         super().__init__(plan, step_rows, np.zeros(0, np.bool_), state)
         self._row_limits, self._step_row_counts = row_limits, np.array(list(map(len, step_rows)))
+        self._has_drawn_rows = plan.has_drawn_rows
+        if plan.has_drawn_rows:  # They get a negligible share of each mean.
+            self._step_row_counts = np.full(2, 1e-6)
 
     def count_sampled_rows(self) -> NDArray[np.float64]:
         """Return the rows of each class that the newest sum's members have in memory."""
@@ -168,7 +171,8 @@ class BoostingPlanner(SumPlanner[PreparedHistograms]):
         self, step_rows: Sequence[ScoredRows], histograms: NDArray[np.float64]
     ) -> NDArray[np.float64]:
         """Limit the pool's normalized histograms by the step rows' scores of the same version."""
-        if not (self._settings.screening.enabled and self._settings.screening.scores):
+        screening = self._settings.screening
+        if self._has_drawn_rows or not (screening.enabled and screening.scores):
             return histograms
         fraud, legitimate = (rows.scores for rows in step_rows)
         fraud = hide_scores(fraud, _compute_max_scores(step_rows)[0], np.random.default_rng(0))

@@ -59,7 +59,7 @@ class BoostingState(msgspec.Struct):
     schedule: BoostingSchedule
     planner: PlannerState
     score_tables: bytes
-    network_validation: Validation  # Of the network's last version.
+    network_validation: Validation | None  # Of the network's last version.
     rule_count: int = 0
 
 
@@ -90,16 +90,17 @@ class BoostingTrainer:
         increments: Increments,
     ) -> None:
         plan, model, rows, row_limits = inputs
-        assert rows.step and rows.validation
+        step_rows = rows.step or rows.drawn
+        assert step_rows
         load_kernels()  # In a task, so that the workers find the compiled code in Numba's cache.
         self._plan, self._rows, self._version, self._state = plan, rows, version, state
         self._broadcast, self._increments = broadcast, increments
         self._weights = get_network_weights(increments)
-        self._planner = BoostingPlanner(plan, rows.step, row_limits, state.planner)
+        self._planner = BoostingPlanner(plan, step_rows, row_limits, state.planner)
         self._tables = ScoreTables(plan.settings, state.score_tables, pool)
         self._tables.pool.evict_entries(version)
-        self._step = IncrementalScores(model, rows.step, increments, is_training=True)
-        self._validation = IncrementalScores(model, rows.validation, increments)
+        self._step = IncrementalScores(model, step_rows, increments, is_training=True)
+        self._validation = IncrementalScores(model, rows.validation or (), increments)
         self._probe = IncrementalScores(model, [rows.probe], increments)
 
     def create_first_snapshot(self, network_snapshot: Snapshot) -> Snapshot:
@@ -164,8 +165,9 @@ class BoostingTrainer:
         state.rule_count += len(new_rules.values)
         outcome = screened.has_both_classes, planned.has_same_members, is_gaining
         # Hostile or absent members can give the sums a gain that harms the model.
-        min_auc = state.network_validation.auc - REJECTED_AUC_LOSS
-        has_measured_gain &= all(auc >= min_auc for auc in state.schedule.aucs[-1:])
+        if state.network_validation and state.schedule.aucs:
+            min_auc = state.network_validation.auc - REJECTED_AUC_LOSS
+            has_measured_gain &= state.schedule.aucs[-1] >= min_auc
         if not state.schedule.record_round(*outcome, ignores_plateau=has_measured_gain):
             return BoostingStep(screened, self._weights, self._increments, None)
         ensemble = finish_ensemble(
@@ -173,7 +175,9 @@ class BoostingTrainer:
             self._rows.validation,
             self._validation.network_scores,
         )
-        state.rule_count = 0 if self._loses_recall(ensemble) else len(ensemble.values)
+        state.rule_count = (
+            0 if self._rows.validation and self._loses_recall(ensemble) else len(ensemble.values)
+        )
         if not state.rule_count:
             return BoostingStep(screened, self._weights, (), b"")
         increments = split_model(self._weights, ensemble)
@@ -187,7 +191,7 @@ class BoostingTrainer:
             scores.add_increments(self._increments[-1:])
         self._plan_round(screened.decision.excluded_members.tolist())
         validation = self._create_validation(step)
-        if self._state.rule_count and screened.has_both_classes:
+        if validation and self._state.rule_count and screened.has_both_classes:
             self._state.schedule.aucs.append(validation.auc)
         snapshot = Snapshot(
             weights=b"",
@@ -274,8 +278,9 @@ class BoostingTrainer:
             increment_count=len(self._increments),
         )
 
-    def _create_validation(self, step: BoostingStep) -> Validation:
-        validation = self._state.network_validation
+    def _create_validation(self, step: BoostingStep) -> Validation | None:
+        if (validation := self._state.network_validation) is None:
+            return None
         return msgspec.structs.replace(
             validation,
             auc=float(compute_shares_below(*self._validation.get_scores()).mean()),
@@ -293,10 +298,11 @@ def start_boosting(
 ) -> tuple[BoostingTrainer, Snapshot]:
     """`snapshot` would end a job without boosting. Also return the one that replaces it."""
     plan, _, rows, _ = inputs
-    assert rows.step and snapshot.validation
+    step_rows = rows.step or rows.drawn
+    assert step_rows
     growth = start_growth(
         plan.feature_inputs or list_plain_inputs(plan.input_width, plan.lookup_inputs),
-        rows.step,
+        step_rows,
         plan.settings.seed,
     )
     network_state = decode_trainer_state(snapshot.state)

@@ -12,7 +12,7 @@ function renderTiles({ status, newest, promoted_version: promotedVersion }) {
   const { metrics } = newest;
   const elapsedSeconds = (newest.created_at - job.started_at).toFixed(1);
   const tiles = [
-    ["Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
+    [newest.has_drawn_rows ? "AUC on drawn rows" : "Held-out AUC", metrics.auc.toFixed(4), `partial AUC ${metrics.partial_auc.toFixed(4)}`],
     ["Recall at 0.1% false positives", formatPercent(metrics.recall_at_0_1_percent), `average precision ${metrics.average_precision.toFixed(3)}`],
     ["Version", String(newest.version), promotedVersion ? `version ${promotedVersion} is promoted` : "no version is promoted"],
     ["Rounds", formatCount(newest.version - job.start_version), `of at most ${formatCount(job.round_count)}, in ${elapsedSeconds} s`],
@@ -138,7 +138,7 @@ function renderView(view) {
   setContent("title", title);
   setContent("state", job ? createStateBadge(job.state) : "");
   setContent("updated", `${embeddedView ? "Report of" : "Updated"} ${formatTime(view.generated_at)}`);
-  document.getElementById("newest-link").hidden = view.jobs.find((item) => !item.evaluated_version)?.job_id === job?.job_id;
+  document.getElementById("newest-link").hidden = view.jobs.find((item) => item.evaluated_version === null)?.job_id === job?.job_id;
   for (const element of document.querySelectorAll(".requires-job")) element.hidden = !job;
   for (const render of [
     renderClusterAlerts, renderJobAlerts, renderTiles, renderCharts, renderEvaluations,
