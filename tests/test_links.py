@@ -61,5 +61,5 @@ def test_missing_files_and_anchors_are_reported(tmp_path):
 
 def test_pages_that_the_source_names_exist():
     texts = (path.read_text(encoding="utf-8") for path in (ROOT / "src").rglob("*.py"))
-    names = {name for text in texts for name in re.findall(r"(?:docs|journal)/[\w-]+\.md", text)}
+    names = {name for text in texts for name in re.findall(r"(?:docs|journal)/[\w/-]+\.md", text)}
     assert [name for name in names if not (ROOT / name).exists()] == []

@@ -22,7 +22,8 @@ from fedauc.client.cluster import Cluster
 from fedauc.simulation.checker import events
 
 POLL_SECONDS = 0.2
-DETECTION_SECONDS = 5.5  # The 4.5 s of docs/worker-hosts.md, and time for the workers to exit.
+# The 4.5 s of docs/operators/worker-hosts.md, and time for the workers to exit.
+DETECTION_SECONDS = 5.5
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 

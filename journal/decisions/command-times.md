@@ -1,7 +1,7 @@
 # The time of every command
 
 **Problem.** Only jobs had benchmarks, so `enroll --roster` became five times slower unnoticed. `benchmarks/speed/commands.py` now times the commands and
-Python calls at two sizes, and [results.md](../../docs/results.md#commands-and-python-calls) has its table. The figures here are single runs on a loaded machine.
+Python calls at two sizes, and [results.md](../../docs/benchmarks/results.md#commands-and-python-calls) has its table. The figures here are single runs on a loaded machine.
 
 ## Enrollment
 

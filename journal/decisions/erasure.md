@@ -4,7 +4,7 @@
 failed `verify`. A job's record also held up to 512 reference rows.
 
 **Decision.** A record names one log index. Every chunk up to it becomes a tombstone with the length and digest of its data
-([docs/erasure.md](../../docs/erasure.md)). The probe rows moved into a chunk.
+([docs/operators/erasure.md](../../docs/operators/erasure.md)). The probe rows moved into a chunk.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -230,7 +230,7 @@ Five replica machines of 8 cores ran both a five- and a three-replica deployment
 ### The repeat at commit 7e52858
 
 The same runs, once each after the last change to the source, had **no violation**: 110 faults and 767 recomputed
-versions. `member_guards`, `full_disk` and `storage_faults` passed too. docs/results.md has the figures.
+versions. `member_guards`, `full_disk` and `storage_faults` passed too. docs/benchmarks/results.md has the figures.
 
 - Each deployment skipped one fault of a follower, which came 9 s after sector damage and found no target.
 - Cutting off a site with its members for 6 s cost 15 s, against 6 and 12 s in the first run. The cause was not
@@ -262,7 +262,7 @@ campaigns. It fixed no product code.
 |---|---|---|
 | A member named model A in its subscription, and then received B late from the previous leader. The new leader's rollback to A omitted the data, so the file stayed at B | Reading. The 1,000 schedules run before the fix missed it | The member keeps its recent models |
 | Commits resumed after 10.1 and 11.0 s, against a bound of 10 s, when a leader lost its majority through one-way faults. Each election step used the timeout that load had lengthened | Seeds 801627 and 803327, of 4,000 | Campaigns use the base timeout. The first seed takes 7.3 s. The second now draws other faults, so the evidence is 0 of 8,000 |
-| 50 of 1,000 members that announce 4 MiB, send 5 kB/s with old timestamps and reconnect each second lengthen a collection from 0.43 s to 3.1-4.2 s | A virtual 1 Gbit/s link. Three patterns were tried, so this is no bound | Not fixed; docs/flow-control.md states it |
+| 50 of 1,000 members that announce 4 MiB, send 5 kB/s with old timestamps and reconnect each second lengthen a collection from 0.43 s to 3.1-4.2 s | A virtual 1 Gbit/s link. Three patterns were tried, so this is no bound | Not fixed; docs/design/flow-control.md states it |
 | `fault_campaign.py` scheduled faults of worker hosts, but started none | Reading | It has `--worker-hosts` |
 
 Of the tests that this release replaced, eight changes were less strict. Running the old forms on the new code
@@ -271,7 +271,7 @@ automatic promotion.
 
 ### The run at commit c417d47
 
-It ran once. The history, disk and promotion checks found **no violation**; docs/results.md has the figures.
+It ran once. The history, disk and promotion checks found **no violation**; docs/benchmarks/results.md has the figures.
 
 A sixth job then lost power on every member machine. Model files and row counts were intact, but all 2,000 data
 digests changed. `data-history.json` was replaced without fsync, so it came back truncated, without the checks'

@@ -53,7 +53,7 @@ Members that are rightly screened out and hold a quarter of the fraud rows now w
 |---|---|
 | `test_first_model_whose_alerts_need_an_optional_column_is_not_promoted`, `test_sampling_error_of_one_round_does_not_prevent_a_promotion` | Fixed; in `tests/rounds` |
 | `test_sliding_window_with_a_strong_periodic_column_is_accepted` | The prediction that it would pass was wrong. The control refuses some two-day tables, because the promoted model's alert rate really changes 3 times. A table of the whole period passes. `test_strong_periodic_column_is_refused_only_if_it_triples_the_alert_rate` asserts both |
-| `test_first_table_whose_legitimate_rows_include_fraud_is_not_promoted`, `test_small_table_with_unreported_fraud_is_refused`, `test_table_that_lacks_a_quarter_of_a_columns_range_is_refused` | Detection rates of `promotion_faults --only`, in docs/jobs.md |
+| `test_first_table_whose_legitimate_rows_include_fraud_is_not_promoted`, `test_small_table_with_unreported_fraud_is_refused`, `test_table_that_lacks_a_quarter_of_a_columns_range_is_refused` | Detection rates of `promotion_faults --only`, in docs/operators/jobs.md |
 | `test_false_scores_cannot_tip_a_comparison_of_the_members_auc` | Open |
 
 Deleted with their rules: `test_copied_rows.py`, `test_promotion_sampling_error.py`, and the tests of filtered tables, drifting counters and large gains.

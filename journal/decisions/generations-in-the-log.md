@@ -4,7 +4,7 @@
 failures of the log showed restores that lost entries or stopped a majority, and each fix had caused a new one. A follower that resumed from a
 memory snapshot stayed behind for all 30 simulated seconds with a healthy status (3 of 3 seeds). Replicas could not be added or moved.
 
-**Decision.** The authority declares the voters ([docs/replication.md](../../docs/replication.md#generations)). Installation IDs, overrides, term
+**Decision.** The authority declares the voters ([docs/design/replication.md](../../docs/design/replication.md#generations)). Installation IDs, overrides, term
 jumps and the comparison of histories in votes are deleted. Crash vectors stay. `replication/` grew from 4,385 to about 5,700 lines, so the
 guess that the replacement would be smaller was wrong: it also copies logs, plans records and writes an archive.
 
@@ -77,7 +77,7 @@ Names omit `test_`. New tests are in tests/replication unless a directory is nam
 | `replicated_state_does_not_grow_with_the_job_count` | Open. The state grows by 444 bytes per job, or 3 MB a year at 20 jobs a day |
 | Four other cases of `handover_stalls`, the outdated replica of `partial_partitions`, and two repairs of `log_format_2` | Open. They cost availability only |
 
-[docs/guarantees.md](../../docs/guarantees.md#what-no-protocol-can-do) has the arguments for "impossible".
+[docs/reference/guarantees.md](../../docs/reference/guarantees.md#what-no-protocol-can-do) has the arguments for "impossible".
 
 Of the 13 regression scripts for 0.4.0's log on real processes, nine pass unchanged. `recover_discards_running_log` passes with the new steps. `committed_tail_discarded` passes once it accepts the role
 `candidate`, which a leader has while its unreadable last entry may be a record. `unreadable_revocation_file` no longer applies, because replicas write no such file.

@@ -66,7 +66,7 @@ three alternating runs on 32 idle cores; seconds to the first commit as median (
 | mixed-1000 on one machine, which has no such column | 2.7 (2.6-2.9) | 2.8 (2.8-2.8) |
 
 Finer buckets and initial steps for large jobs then added work: one run took 8.6 s, with the initial steps last. So the reference rows no longer wait for the
-announcement. [results.md](../../docs/results.md#the-start-of-a-job) has the current times.
+announcement. [results.md](../../docs/benchmarks/results.md#the-start-of-a-job) has the current times.
 
 ## The first boosting round
 

@@ -10,7 +10,7 @@ so two operators could revoke each other, and a confirmation could precede the w
 ## Decision
 
 The log holds an entry per name. A key's first certificate lists the tokens of the name's earlier keys and revocations, and is admitted
-only if it lists every revocation and the current key. [docs/certificates.md](../../docs/certificates.md) has the rules.
+only if it lists every revocation and the current key. [docs/operators/certificates.md](../../docs/operators/certificates.md) has the rules.
 Replicas are not in the allowlist, because a replica must judge its peers before it has a log. Their generation names their keys.
 
 | Option | Result |
@@ -55,7 +55,7 @@ That does not cover another operator's revocation, which names no key. A signing
 | A request must list the name's revocations | Closes every case. Rejected, because every request after a revocation would need a second exchange, and 0.4.0's procedure would fail |
 | **Refuse a request if the name is revoked and the roster lacks its first key, unless `--new-key` declares it** | Chosen. A current roster never needs the option |
 
-One case stays, and is in docs/known-issues.md: a later key that never connected, and that no roster has reported. No file tells its request from a new one.
+One case stays, and is in docs/reference/known-issues.md: a later key that never connected, and that no roster has reported. No file tells its request from a new one.
 `tests/pki/test_allowlist.py` checks on 200 random histories that the changes restore every refusal from any earlier list. Both expected failures are now
 in `tests/deployment/test_key_selection.py`, with their names.
 

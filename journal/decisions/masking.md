@@ -5,7 +5,7 @@
 In 0.1.0 the leader saw every gradient. A fit of rows to payloads recovered about 95% of any batch of
 up to 64 rows from round 0: 22-40% of all fraud rows, and rows of 691 of 1,000 members. Rounds that
 stayed open for 2 s wrote those payloads to every replica's disk. The new network is no safer: 1,287 of
-1,380 rows from one round. docs/masking.md has the protocol that replaced this.
+1,380 rows from one round. docs/design/masking.md has the protocol that replaced this.
 
 ## Options measured on prototypes
 

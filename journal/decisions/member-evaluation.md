@@ -21,7 +21,7 @@ Options without numbers were rejected without a run.
 
 ## Measurements
 
-[The docs](../../docs/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .89, for one day under ceilings of 45 days.
+[The docs](../../docs/operators/evaluation.md#error-and-hostile-members) have the hostile members' effect. Its worst case is an AUC change of .89, for one day under ceilings of 45 days.
 Forty seeds of the deterministic simulator had 65 evaluations and 185 elections, and no violation.
 
 An independent model tester found errors of at most 6e-5 under failover, overlapping exports, CSV, Delta and absent members. It found two misses of the goal of 2e-4, both from ties

@@ -20,7 +20,7 @@ two workers each, all on one 8-core machine. With the picows transport:
 
 This is one run of `benchmarks/faults/member_guards.py` with 300 honest members and two workers, all on 8 cores of
 a busy virtual machine. Memory is resident set size, without the kernel's socket buffers. It is proportional to
-the number of such members, so [revoke](../../docs/deployment.md) them.
+the number of such members, so [revoke](../../docs/operators/deployment.md) them.
 
 **The worst case was not a flood.** Oversized, malformed and flooding messages close their connection and
 free their memory. A message that is within the limit and never finished does not: each connection can

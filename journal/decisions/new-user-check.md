@@ -1,6 +1,6 @@
 # A new user's walkthrough
 
-A fresh clone, a plain `PATH` and 2 cores of a busy machine; the README, docs/deployment.md on loopback,
+A fresh clone, a plain `PATH` and 2 cores of a busy machine; the README, docs/operators/deployment.md on loopback,
 and both examples. The systemd steps and the dashboard were not tried.
 
 | Step | Result |

@@ -57,7 +57,7 @@ An earlier experiment (`compare.py` there, on commit d64745d3) had real values i
 ### Hostile members
 
 The prototype's report says that no margin applies. Attacks ran only on `bank_pilot`, with one hostile member of 12 that declares its ceilings. None attacked the profile or the final evaluation,
-where [false scores](../../docs/evaluation.md#error-and-hostile-members) could decide a promotion.
+where [false scores](../../docs/operators/evaluation.md#error-and-hostile-members) could decide a promotion.
 
 | Hostile member | Attack | The network | With rules |
 |---|---|---|---|

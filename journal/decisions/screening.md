@@ -3,7 +3,7 @@
 This entry describes the screens of commit 89c556e. [reference-screen.md](reference-screen.md) replaced them.
 
 Goal: with 5% hostile members, a final AUC within 0.005 of the all-honest run, at a cost of at most
-0.001 to an honest run. Its docs/threat-model.md has the final figures. This entry has the path there.
+0.001 to an honest run. Its docs/design/threat-model.md has the final figures. This entry has the path there.
 
 Unless stated otherwise, a figure is one seed (1 or 2) of `benchmarks/quality/attack_grid.py` with
 `pairwise`, on data seed 0. It is the AUC loss against the run without the hostile members, in the

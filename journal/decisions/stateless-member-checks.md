@@ -26,7 +26,7 @@ Earlier jobs no longer decide whether a file trains. They only tell new findings
 - `month.member_checks --seed 32`: 30 clean days leave nothing out, and give four new findings after a member's first job.
 - `month.member_checks --incidents`, seed 33, and seed 34 with `--flat`: both incidents are named on their first day. The second run has one false `unchanged`, at a branch with almost no fraud.
 
-docs/member-checks.md has the detection rates. The same benchmark on 0.4.0, with ten seeds and 30 fraud rows a day, shows what was given up:
+docs/members/member-checks.md has the detection rates. The same benchmark on 0.4.0, with ten seeds and 30 fraud rows a day, shows what was given up:
 
 | Mistake | 0.4.0 | Now |
 |---|---|---|

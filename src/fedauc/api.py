@@ -1,4 +1,4 @@
-"""The public Python API. docs/jobs.md has an example."""
+"""The public Python API. docs/operators/jobs.md has an example."""
 
 from typing import TYPE_CHECKING
 

@@ -2,7 +2,7 @@
 
 An instruction is a MessagePack map that changes what its receiver computes, reveals or stores. A
 field that the receiver does not know is harmless only if it is nil, or if the map's
-`ignorable_fields` lists its dotted name. docs/protocol.md has the rules for adding a field.
+`ignorable_fields` lists its dotted name. docs/reference/protocol.md says how to add a field.
 """
 
 from collections.abc import Iterator, Sequence

@@ -15,7 +15,7 @@ from fedauc.simulation.local_cluster import reserve_port
 from tests.coordinator.live_cluster import TIMEOUT_SECONDS, run_cluster
 from tests.support import wait_until
 
-DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs" / "operators"
 SMALL_JOB = {"positive_batch_rows": 200, "negative_batch_rows": 400}
 ENDLESS_ROUND_COUNT = 1_000_000
 MANUAL_DIRECTORY = "/var/lib/fedauc/replica"

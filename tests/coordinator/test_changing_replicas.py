@@ -1,4 +1,4 @@
-"""The procedures of docs/changing-replicas.md, on replica processes."""
+"""The procedures of docs/operators/changing-replicas.md, on replica processes."""
 
 import json
 from functools import partial

@@ -1,4 +1,4 @@
-"""The procedures of docs/backup.md, on replica processes."""
+"""The procedures of docs/operators/backup.md, on replica processes."""
 
 import shlex
 import shutil

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md and docs/jobs.md, on replica processes."""
+"""The procedures of operations.md and jobs.md in docs/operators, on replica processes."""
 
 from concurrent.futures import ThreadPoolExecutor
 

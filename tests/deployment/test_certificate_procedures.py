@@ -1,4 +1,4 @@
-"""The code blocks of docs/certificates.md, in their order, on a running cluster."""
+"""The code blocks of docs/operators/certificates.md, in their order, on a running cluster."""
 
 import re
 import shutil
@@ -13,7 +13,7 @@ from fedauc.pki.certificates import Credentials
 from tests.coordinator.live_cluster import run_cluster
 from tests.support import wait_until
 
-PAGE = (Path(__file__).parents[2] / "docs" / "certificates.md").read_text()
+PAGE = (Path(__file__).parents[2] / "docs" / "operators" / "certificates.md").read_text()
 
 
 def test_each_documented_command_has_its_documented_effect(tmp_path):

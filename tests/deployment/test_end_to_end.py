@@ -1,4 +1,4 @@
-"""A consortium's life cycle, with separate processes and the commands of docs/deployment.md."""
+"""A consortium's life cycle, as processes, with the commands of docs/operators/deployment.md."""
 
 import json
 import shutil

@@ -1,4 +1,4 @@
-"""Runs 380 days of docs/runbook.md on three replicas, an archive and member processes.
+"""Runs 380 days of docs/operators/runbook.md on three replicas, an archive and member processes.
 
     python -m benchmarks.faults.year [--day-step 1]
 

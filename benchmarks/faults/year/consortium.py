@@ -23,7 +23,7 @@ from fedauc.cli.main import app
 from fedauc.simulation.local_cluster import reserve_port
 from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 
-DOCS_DIRECTORY = Path(__file__).parents[3] / "docs"
+DOCS_DIRECTORY = Path(__file__).parents[3] / "docs" / "operators"
 TIMEOUT_SECONDS = 120
 FEATURE_COUNT, WINDOW_FILE_COUNT = 6, 3
 MEMBER_ROW_COUNTS, HOLDOUT_ROW_COUNTS = (150, 600), (400, 44_000)  # Fraud, then legitimate.

@@ -1,4 +1,4 @@
-"""Runs one job per day of the month data on a local deployment, as docs/runbook.md describes.
+"""Runs one job per day of the month data on a local deployment, by docs/operators/runbook.md.
 
     python -m benchmarks.quality.month.run RUN_DIR [--days 30] [--incidents] [--flat] [--seed 0]
 

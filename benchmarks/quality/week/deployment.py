@@ -1,4 +1,4 @@
-"""A deployment on this machine that is operated with the code blocks of docs/runbook.md."""
+"""A local deployment that is operated with the code blocks of docs/operators/runbook.md."""
 
 import json
 import os
@@ -12,7 +12,7 @@ from pathlib import Path
 from fedauc.simulation.local_cluster import reserve_port
 from fedauc.simulation.process_groups import ProcessGroup, supervise_groups
 
-RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "runbook.md"
+RUNBOOK_PATH = Path(__file__).parents[3] / "docs" / "operators" / "runbook.md"
 REPLICA_COUNT = 3
 CEILING_FACTOR = 1.5
 CONNECT_TIMEOUT_SECONDS = 120

@@ -1,4 +1,4 @@
-"""Runs a week of docs/runbook.md on tables of similar rows, and checks every recorded AUC.
+"""Runs a week of docs/operators/runbook.md on similar rows, and checks every recorded AUC.
 
     python -m benchmarks.quality.week.recorded_auc RUN_DIR [--window-days 3]
 

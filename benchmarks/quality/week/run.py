@@ -1,4 +1,4 @@
-"""Runs one job per day of the `cards` preset on a local deployment, as docs/runbook.md describes.
+"""Runs daily jobs of the `cards` preset on a local deployment, by docs/operators/runbook.md.
 
     fedauc synth week --preset cards --days 8 --members 20 --rows 4000000 --fraud-rate 0.002
     python -m benchmarks.quality.week.run week RUN_DIR [--bad-uploads]

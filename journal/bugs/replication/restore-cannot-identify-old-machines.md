@@ -8,7 +8,7 @@ With a replica that had missed a commit, they elected a leader without it.
 **Cause.** No enrollment revokes an old machine if its directory is installed again without `enroll`, or in the case of the last section.
 Each old machine then looked like a restarted replica, and the quorum rule allows for only one rolled-back disk among those.
 
-**Fix.** [Installation IDs](../../../docs/replication.md#recovery), from an independent model tester's prototype: each old machine counts as a lost disk.
+**Fix.** [Installation IDs](../../../docs/design/replication.md#recovery), from an independent model tester's prototype: each old machine counts as a lost disk.
 Beyond the prototype, a directory from `fedauc init` and a backup without its own `recover` also draw an ID. The IDs are an optional field of
 the metadata and of messages, so earlier logs open unchanged.
 

@@ -3,7 +3,7 @@
 **Found by** a model developer: about 1 in 500 whole-system schedules reported "lowers a weight without a cause". A model reviewer found that the first fix was too loose.
 
 **Cause.** The checker was wrong. Screening had lowered the weight of a member with 7 fraud rows, so its
-[remainder](../../../docs/masking.md#what-is-refused) was left out of the next rounds, in which all multipliers were full. The checker
+[remainder](../../../docs/design/masking.md#what-is-refused) was left out of the next rounds, in which all multipliers were full. The checker
 knew only causes within one version.
 
 **First fix, replaced.** The checker accepted an omission for every *possible* suspect. Without reference rows that was every member, and it never required an omission.

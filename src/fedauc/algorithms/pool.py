@@ -1,4 +1,4 @@
-"""The versioned score pool. Its membership rule and format are in docs/formats-training.md.
+"""The versioned score pool. docs/reference/formats-training.md has its rule and format.
 
 Each version adds one immutable segment. The pool is a pure function of its segments and the
 version, so a restored pool equals a running one; histograms are only a cache.

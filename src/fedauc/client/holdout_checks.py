@@ -43,7 +43,7 @@ from fedauc.protocol.data_report import DataFinding
 from fedauc.rounds.quorum import CLASS_NAMES
 
 INVERTED_LABELS = "inverted_labels"
-RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/runbook.md.
+RECOMMENDED_REPORT_ROW_COUNTS = 1000, 100_000  # As in docs/operators/runbook.md.
 MAX_SIZE_FACTOR = 4.0
 # Two columns with this many values in a profile tell the rows of a table apart.
 MIN_FINE_VALUE_COUNT, MAX_HASHED_COLUMN_COUNT = 0.9 * PROFILE_ROW_COUNT, 4

@@ -1,5 +1,6 @@
-"""The evaluation of a version on the members' untrained rows, without I/O (docs/evaluation.md).
+"""The evaluation of a version on the members' untrained rows, without I/O.
 
+docs/operators/evaluation.md describes it.
 A member turns its scores into `counts` under a `layout`. The screener checks their `validity`, the
 leader opens what `disclosure` allows of their masked sum, and `figures` computes the `result`.
 """

@@ -1,4 +1,4 @@
-"""What an evaluation commits. It has figures, and no histogram. docs/evaluation.md defines them."""
+"""What an evaluation commits. The figures of docs/operators/evaluation.md, no histogram."""
 
 from typing import Literal
 

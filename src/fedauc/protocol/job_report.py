@@ -1,4 +1,4 @@
-"""A job's lineage and the outcome for each of its members. docs/jobs.md describes the fields.
+"""A job's lineage and the outcome for each of its members. See docs/operators/jobs.md.
 
 Wherever a value is given per class, fraud comes first.
 """

@@ -1,4 +1,4 @@
-"""The records of the replicated log. docs/architecture.md describes their encoding.
+"""The records of the replicated log. docs/design/architecture.md describes their encoding.
 
 The leader computes a record and every replica stores the same bytes, so a version's digest is the
 SHA-256 of its log entry. Only a `ChunkStored` is ever erased, and no entry is rewritten:

@@ -1,4 +1,4 @@
-"""Messages between the leader, the helper and the screener. docs/masking.md explains them.
+"""Messages between the leader, the helper and the screener. docs/design/masking.md explains them.
 
 Delivery is best effort. `Ping` and `Pong` count the other messages between the leader and each
 peer, so a loss is noticed within one interval, and ends the epoch.

@@ -1,4 +1,4 @@
-"""The measured margins of docs/threat-model.md, for a job's report and for the tests."""
+"""The measured margins of docs/design/threat-model.md, for a job's report and for the tests."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""The contents of `report.json`. docs/simulation.md describes each field.
+"""The contents of `report.json`. docs/reference/simulation.md describes each field.
 
 `seconds` counts from the job's submission.
 """

@@ -1,4 +1,4 @@
-"""The payloads that leave a member, specified in docs/formats-training.md.
+"""The payloads that leave a member, specified in docs/reference/formats-training.md.
 
 Gradients are masked integers, and the scores of a batch below `MIN_GROUP_ROWS` are a masked
 histogram. One holder receives those values, and the other only the key of their masks:

@@ -1,1 +1,1 @@
-"""The boosting stage's model and algorithm, without I/O. See docs/boosting.md."""
+"""The boosting stage's model and algorithm, without I/O. See docs/design/boosting.md."""

@@ -1,4 +1,4 @@
-"""Prometheus metrics of one replica, computed when scraped. docs/operations.md lists them."""
+"""Prometheus metrics of one replica, computed when scraped. See docs/operators/operations.md."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass

@@ -8,7 +8,7 @@ Escape = Literal["none", "all", "quoted"]
 
 
 class CsvSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A key that is None is determined from each file. docs/csv.md describes the keys."""
+    """A key that is None is determined from each file. docs/reference/csv.md describes the keys."""
 
     delimiter: str | None = None
     decimal_mark: Literal[".", ","] | None = None

@@ -1,4 +1,4 @@
-"""The byte format of `Attack.change_payload`. docs/formats-training.md specifies it."""
+"""The byte format of `Attack.change_payload`. docs/reference/formats-training.md specifies it."""
 
 import numpy as np
 from ml_dtypes import bfloat16

@@ -1,4 +1,4 @@
-"""Checks an evaluation's result against its updates, by the rules of docs/evaluation.md."""
+"""Checks an evaluation's result against its updates, following docs/operators/evaluation.md."""
 
 import math
 from collections.abc import Collection, Iterator, Mapping

@@ -1,4 +1,4 @@
-"""Checks the boosting stage's increments, from docs/formats-training.md.
+"""Checks the boosting stage's increments, from docs/reference/formats-training.md.
 
 Invariant: a boosting version's model is its parent's plus one increment, over an unchanged network.
 """

@@ -1,4 +1,4 @@
-"""The checker's own unmasking and integer weights, from docs/formats-training.md."""
+"""The checker's own unmasking and integer weights, from docs/reference/formats-training.md."""
 
 import struct
 from dataclasses import dataclass

@@ -1,8 +1,8 @@
 """Recomputes a job's coefficients, aggregates and score pools from the payloads that were sent.
 
-The formats and rules are those of docs/formats-training.md. A correct list of update IDs says
-nothing about what was summed, and a correct sum says nothing about its coefficients, so all three
-are checked.
+The formats and rules are those of docs/reference/formats-training.md. A correct list of update
+IDs says nothing about what was summed, and a correct sum says nothing about its coefficients, so
+all three are checked.
 """
 
 import struct

@@ -1,4 +1,4 @@
-"""The rules that a history can violate. docs/guarantees.md maps them to the promises."""
+"""The rules that a history can violate. docs/reference/guarantees.md maps them to the promises."""
 
 from collections import Counter
 from typing import Literal

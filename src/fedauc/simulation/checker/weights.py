@@ -1,4 +1,4 @@
-"""The class weights of a job's members and the member quorum, from docs/guarantees.md."""
+"""The class weights of a job's members and the member quorum, from docs/reference/guarantees.md."""
 
 import math
 
